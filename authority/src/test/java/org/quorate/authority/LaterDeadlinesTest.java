@@ -266,6 +266,21 @@ class LaterDeadlinesTest extends OneAuthority {
     assertEquals(withdraws ? LATER : null, holdsUntil());
   }
 
+  /** The same, where the data folder is lost before the second is written. */
+  @Test
+  void aWordThatAFastClockDatedGivesWayAfterALostDataFolderToo() throws IOException {
+    writesBesideKeys = true;
+    restart();
+    assertEquals(200, post(hold(86_400, LATER)));
+    node.close();
+    Files.move(folder.resolve("data"), folder.resolve("lost"));
+    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
+        .write(hold(60, CloseHold.NONE));
+    clock.now = Fixture.OPENS.plusSeconds(120);
+    start();
+    assertEquals(null, holdsUntil());
+  }
+
   /** The second word came from another copy of the election folder. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})

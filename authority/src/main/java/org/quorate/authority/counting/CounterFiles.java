@@ -219,13 +219,13 @@ public final class CounterFiles {
     return Stream.ofNullable(besideKeys).map(keys -> keys.resolve(name(kind)));
   }
 
-  void saveLastingHold(CloseHold hold) {
-    saveBesideKeys("hold", hold.encode());
+  void saveLastingHold(String kind, CloseHold hold) {
+    saveBesideKeys(kind, hold.encode());
   }
 
   /** The hold that outlasts the data folder, if it is whole. */
-  Optional<CloseHold> loadLastingHold() {
-    return besideKeys("hold")
+  Optional<CloseHold> loadLastingHold(String kind) {
+    return besideKeys(kind)
         .flatMap(file -> read(file, bytes -> CloseHold.decode(self.manifest(), bytes)).stream())
         .filter(hold -> hold.authority() == self.number())
         .findFirst();

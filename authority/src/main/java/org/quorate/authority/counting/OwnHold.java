@@ -13,6 +13,10 @@ import org.quorate.protocol.entries.CloseHold;
 
 /** This authority's latest word on which of its signed deadlines still stands. Thread-safe. */
 final class OwnHold {
+  // The names of the copies beside the keys.
+  private static final String HOLD = "hold";
+  private static final String ARRIVAL = "arrival";
+
   private final Authority self;
   private final InstantSource clock;
   private final CounterFiles files;
@@ -53,8 +57,29 @@ final class OwnHold {
       doubted = written();
     }
     if (storedDamage == null) {
-      files.loadLastingHold().ifPresent(this::takeFromElsewhere);
-      latest().ifPresent(files::saveLastingHold);
+      files.loadLastingHold(HOLD).ifPresent(this::takeLasting);
+      saveLasting();
+    }
+  }
+
+  /** It came when it first did, so a word that was written since is still the later one. */
+  private void takeLasting(CloseHold hold) {
+    take(
+        hold,
+        files
+            .loadLastingHold(ARRIVAL)
+            .filter(came -> came.until().equals(hold.until()))
+            .map(CloseHold::givenAt)
+            .orElseGet(() -> nowOrAfter(written())));
+  }
+
+  private void saveLasting() {
+    CloseHold hold = latest;
+    if (hold != null) {
+      if (arrivedAt != null) {
+        files.saveLastingHold(ARRIVAL, sign(arrivedAt, hold.until()));
+      }
+      files.saveLastingHold(HOLD, hold);
     }
   }
 
@@ -62,7 +87,7 @@ final class OwnHold {
   synchronized void load() {
     CloseHold written = written();
     if (written != null) {
-      take(inOrder(written), written.givenAt());
+      take(inOrder(written), nowOrAfter(written));
     }
   }
 
@@ -97,27 +122,26 @@ final class OwnHold {
     CloseHold hold = CloseHold.decode(self.manifest(), body);
     Require.that(hold.authority() == self.number(), "the hold is another authority's");
     load();
-    takeFromElsewhere(hold);
+    take(hold, nowOrAfter(written()));
     return damage().isEmpty()
         && latest().filter(word -> word.until().equals(hold.until())).isPresent();
   }
 
-  private void takeFromElsewhere(CloseHold hold) {
-    CloseHold written = written();
-    take(hold, written == null ? Instant.EPOCH : written.givenAt());
+  /** An arrival is dated no earlier than the written word, even if this clock is slow. */
+  private Instant nowOrAfter(@Nullable CloseHold written) {
+    Instant now = clock.instant();
+    return written != null && written.givenAt().isAfter(now) ? written.givenAt() : now;
   }
 
-  /** Its arrival is dated no earlier than {@code written}, even if this clock is slow. */
-  private void take(CloseHold hold, Instant written) {
+  private void take(CloseHold hold, Instant came) {
     CloseHold known = latest != null ? latest : doubted;
     if (known == null || hold.givenAt().isAfter(known.givenAt())) {
       files.saveHold(stored, hold);
       latest = hold;
       storedDamage = null;
-      Instant now = written.isAfter(clock.instant()) ? written : clock.instant();
-      files.saveHold(arrival, sign(now, hold.until()));
-      arrivedAt = now;
-      files.saveLastingHold(hold);
+      files.saveHold(arrival, sign(came, hold.until()));
+      arrivedAt = came;
+      saveLasting();
     }
   }
 
