@@ -25,4 +25,4 @@ State: fixed
 | Drills, mail, organisers, members | The independent check uses 360 ports, where the guide said 410 and the help 380. A reminder needs no code. Four small behaviours were missing. |
 | Help | `status` named two of its five reasons to fail, and `erase` only the counter's folder. |
 
-The code was wrong in one place: `mirror --saved --follow` wrote no `tail`, and did not say so.
+The code was wrong in one place: `mirror --saved --follow` wrote no `tail`, and did not say so ([B225](B225.md)).
