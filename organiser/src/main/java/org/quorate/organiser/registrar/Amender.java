@@ -193,7 +193,7 @@ public final class Amender {
     ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
     List<String> refusals =
         plan.begin(members, new ChangePlan.Addresses(typed, delivery.file().isPresent()));
-    Map<String, Change> pending = register.pending();
+    Map<String, Change> pending = register.journal().pending();
     List<Change> changes =
         members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
     if (requestFile != null && proposes && !changes.isEmpty()) {

@@ -58,7 +58,7 @@ final class ChangePlan {
     this.action = action;
     this.anotherPerson = anotherPerson;
     this.requests = requests;
-    pending = register.pending();
+    pending = register.journal().pending();
   }
 
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
@@ -184,7 +184,7 @@ final class ChangePlan {
       return Optional.empty();
     }
     if (hasNewCode(earlier)) {
-      if (!register.isHeld(earlier.index())) {
+      if (!register.journal().isHeld(earlier.index())) {
         requireSameDetails(holder, earlier);
       }
       correct(holder, earlier, like);
@@ -192,7 +192,7 @@ final class ChangePlan {
       return Optional.empty();
     }
     if (action == Action.REPLACE
-        && register.isHeldInCopy(holder.index())
+        && register.journal().isHeldInCopy(holder.index())
         && ChangePoster.bar(holder, states).isEmpty()) {
       warned.add(earlier);
       throw new IllegalArgumentException(
@@ -252,7 +252,7 @@ final class ChangePlan {
 
   private void requireRoomFor(int revocations) {
     Definition definition = desk.board().manifest().definition();
-    long room = Amendment.revocationLimit(definition) - register.revocations();
+    long room = Amendment.revocationLimit(definition) - register.journal().revocations();
     if (revocations > room) {
       throw new IllegalStateException(
           "%s There is room for %d more, and this would take %d, so nothing was changed."
@@ -330,7 +330,7 @@ final class ChangePlan {
     return action == Action.ADD
         || (request != null
             ? request.amendment().activate() == holder.index()
-            : register.isHeld(holder.index()) || wasPending(holder));
+            : register.journal().isHeld(holder.index()) || wasPending(holder));
   }
 
   /** The log lacked her change when this run began, so no copy had handed out its code. */

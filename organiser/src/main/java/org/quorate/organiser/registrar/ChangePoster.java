@@ -51,7 +51,7 @@ record ChangePoster(HelpDesk desk) {
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();
     List<Change> spareTaken = new ArrayList<>();
-    for (Change change : register.pending().values()) {
+    for (Change change : register.journal().pending().values()) {
       int revoke = change.holder().index();
       if (change.activate() != Amendment.NONE && states.activated().get(change.activate())) {
         spareTaken.add(change);

@@ -135,7 +135,7 @@ public record HelpDesk(
     if (states.voted().get(holder.index())) {
       return who + " has voted.";
     }
-    if (register.isHeld(holder.index())) {
+    if (register.journal().isHeld(holder.index())) {
       return who + " has a new code that was never handed out. `quorate roll replace` prints it.";
     }
     if (register.unsent(holder.index()).isPresent()) {

@@ -140,7 +140,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       if (amendable) {
         RollColumns read =
             new RollColumns(header.idHeading(), header.emailHeading(), columns.headings());
-        Register.writeHead(register, stored, manifest, seed, number, read);
+        RegisterFormat.writeHead(register, stored, manifest, seed, number, read);
       }
       Issue issue =
           new Issue(
@@ -149,11 +149,11 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
               places,
               (holder, code) -> {
                 codes.add(holder, code, holder.details().cells());
-                register.write(Register.memberLine(stored, holder));
+                register.write(RegisterFormat.memberLine(stored, holder));
               });
       steady.forEach("Writing the codes", progress, row -> issue.add(Holder.of(row, columns)));
       issue.finish(checked.digest());
-      register.write(Register.codesLine(stored, out));
+      register.write(RegisterFormat.codesLine(stored, out));
       codes.flush();
       register.flush();
       // A run that died after this step left the very same file, and the seed.

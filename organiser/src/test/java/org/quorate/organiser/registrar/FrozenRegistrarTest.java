@@ -142,7 +142,8 @@ class FrozenRegistrarTest {
     var requests = AmendmentRequest.read(folder.resolve("request"), ElectionFolder.open(election));
     try (Register register = Register.open(file, manifest, _ -> true)) {
       assertArrayEquals(
-          requests.get("007").signature(), register.signature(register.pending().get("007")));
+          requests.get("007").signature(),
+          register.signature(register.journal().pending().get("007")));
     }
   }
 

@@ -1,0 +1,118 @@
+package org.quorate.organiser.registrar;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.quorate.organiser.registrar.Register.Change;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.tlog.Sha256;
+
+/** Where each amendment stands, by the lines of a {@link Register}'s journal. It does no I/O. */
+final class ChangeJournal {
+  private final Set<Integer> promised = new HashSet<>();
+  private final Map<String, Change> pending = new LinkedHashMap<>();
+
+  /** The spares that the log has activated, and that no command has begun to hand out. */
+  private final Set<Integer> held = new HashSet<>();
+
+  /** The spares that the file from which this one was copied may have handed out. */
+  private final Set<Integer> copied = new HashSet<>();
+
+  /** By member id, what makes the signature on her pending change unlike that on another's. */
+  private final Map<String, byte[]> marks = new HashMap<>();
+
+  private int revocations;
+
+  static List<String> fields(Change change) {
+    List<String> fields = new ArrayList<>(change.holder().fields(true));
+    fields.add(String.valueOf(change.activate()));
+    return fields;
+  }
+
+  /**
+   * Takes the next line, and returns whether it is of a known kind.
+   *
+   * @param standing is told of a member who now stands otherwise
+   */
+  boolean apply(String kind, List<String> fields, Consumer<Holder> standing) {
+    Change change =
+        new Change(
+            Holder.read(fields.subList(0, fields.size() - 1)), Integer.parseInt(fields.getLast()));
+    String id = change.holder().id();
+    switch (kind) {
+      // Formats 1 and 2 have "begun", whose signature has no mark.
+      case "promised", "begun" -> {
+        pending.put(id, change);
+        promised.add(change.activate());
+        marks.put(
+            id, kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
+      }
+      case "corrected" -> {
+        if (pending.replace(id, change) == null) {
+          standing.accept(change.holder());
+        }
+      }
+      // Format 1 has "logged" alone, after which the code may have been handed out.
+      case "held", "logged" -> {
+        pending.remove(id);
+        standing.accept(change.holder().at(change.activate()));
+        if (change.activate() == Amendment.NONE) {
+          revocations++;
+        } else if (kind.equals("held")) {
+          held.add(change.activate());
+        }
+      }
+      case "copied" -> copied.add(change.activate());
+      case "handing" -> held.remove(change.activate());
+      case "refused" -> {
+        pending.remove(id);
+        promised.remove(change.activate());
+        copied.remove(change.activate());
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether this new code has never left this file, but may have left its original. */
+  boolean isHeldInCopy(int index) {
+    return held.contains(index) && copied.contains(index);
+  }
+
+  /** Whether this is a new code that is certain never to have left the file. */
+  boolean isHeld(int index) {
+    return held.contains(index) && !copied.contains(index);
+  }
+
+  /** The revocations without a new code that it has begun or seen logged. */
+  long revocations() {
+    return revocations
+        + pending.values().stream().filter(c -> c.activate() == Amendment.NONE).count();
+  }
+
+  /** By member id, the changes that were begun and whose fate has not been recorded. */
+  Map<String, Change> pending() {
+    return new LinkedHashMap<>(pending);
+  }
+
+  boolean hasChangeUnderWay() {
+    return !pending.isEmpty() || !held.isEmpty();
+  }
+
+  boolean isPromised(int spare) {
+    return promised.contains(spare);
+  }
+
+  byte[] mark(Change pendingChange) {
+    return requireNonNull(marks.get(pendingChange.holder().id()));
+  }
+}
