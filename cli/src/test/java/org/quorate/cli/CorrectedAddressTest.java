@@ -62,6 +62,32 @@ class CorrectedAddressTest extends DeskFixture {
   }
 
   @Test
+  void oneWhoseAddressWasDeletedCanHaveHerNextCodeInALetter() throws Exception {
+    open(1, 10, "");
+    correctAndMail(dir.resolve("codes-1"), "ada@example.org", "");
+    Path out = dir.resolve("new.csv");
+    refused("--email none", "replace", "01", SITE, "--out", out);
+    roll(0, 1, "replace", "01", SITE, "--out", out, "--email=none");
+    assertHolds("\"01\",\"Ada\",\"\",", Files.readString(out));
+    assertHolds(": 1.", small.command(0, "mail", "letters", out, "--out", dir.resolve("letters")));
+    roll(0, 1, "replace", "01", SITE, "--out", dir.resolve("third.csv"));
+  }
+
+  @Test
+  void sheIsKnownByTheAddressThatHerCodeWentTo() throws Exception {
+    open(1, 10, "");
+    mail(dir.resolve("codes-1"));
+    correctAndMail(dir.resolve("codes-1"), "ada@example.org", "ada@example.net");
+    Object[] again = {"add", "250", "--name=Ada", "--email=Ada@example.net", SITE};
+    refused("the member \"01\"", again);
+    assertHolds("\"01\"", roll(0, 1, "lookup", "ada@example.net"));
+
+    roll(0, 1, "replace", "01", SITE);
+    refused("the member \"01\"", again);
+    roll(0, 1, "add", "250", "--name=Her sister", "--email=ada@example.net", SITE);
+  }
+
+  @Test
   void anAddressThatTheHelpDeskWasGivenSinceIsNoDoubt() throws Exception {
     open(1, 10, "");
     correctAndMail(dir.resolve("codes-1"), "bo@example.org", "BO@example.org");

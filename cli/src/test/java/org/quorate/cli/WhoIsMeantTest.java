@@ -75,7 +75,8 @@ class WhoIsMeantTest extends DeskFixture {
     refused(
         "--email-column",
         replace("Email,Member No,Member email\nclerk@example.org,4,d@example.org\n"));
-    roll(0, 1, replace("ID,Email\n4,d@example.net\n"));
+    refused("--id-column", replace("ID,Email\n4,d@example.net\n"));
+    roll(0, 1, replace("ID,Email\n4,d@example.net\n", "--id-column=ID"));
   }
 
   @Test
@@ -84,6 +85,21 @@ class WhoIsMeantTest extends DeskFixture {
     refused("--id-column", "revoke", "--list", file("No,Email\n1,D@x.org\n"));
     refused("--id-column", "revoke", "--list", file("No,Card number,Reason\n1,4,left\n"));
     roll(0, 1, "revoke", "--list", file("No\n4\n"));
+  }
+
+  @Test
+  void underAVagueHeadingARowWithNoNameMustAgreeWithTheRoll() throws Exception {
+    open(
+        1,
+        10,
+        "ID,Name,Email,Address\n1,Al,a@x.org,1 Ash Rd\n2,Bo,,\n3,Cy,,\n4,Di,d@x.org,4 Elm Rd\n5,Ed,,\n");
+    for (String list : List.of("ID,Address\n1,4 Elm Rd\n", "ID,Email\n1,d@x.org\n")) {
+      refused("line 2", replace(list));
+      assertHolds("--only-column", letters(1, "--only", file(list)));
+    }
+    String hers = "ID,Email,Address\n4,D@x.org,4 Elm Rd\n";
+    letters(0, "--only", file(hers));
+    roll(0, 1, replace(hers));
   }
 
   @Test
@@ -111,6 +127,26 @@ class WhoIsMeantTest extends DeskFixture {
     String note = "x".repeat(70_000);
     refused(
         "--email-column", replace("Member No,Note,Now at\n01," + note + ",\n02,,b@example.net\n"));
+  }
+
+  @Test
+  void aMistypedAddressInANewColumnIsADoubtToo() throws Exception {
+    open(1, 10, "");
+    refused("line 3", replace("Member No,New address\n01,\n02,bo@example\n"));
+  }
+
+  @Test
+  void aCellThatMayBeHerNewPostalAddressIsNotPassedOver() throws Exception {
+    open(1, 10, "id,name,Address,Branch\n1,Ada Ash,1 Old St,N\n2,Bo,,N\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
+    refused(
+        "\"1\": \"New address\"", replace("Member No,Address,New address\n1,1 Old St,2 New St\n"));
+    refused("\"1\": \"Moved to\"", replace("Member No,Moved to\n2,\n1,2 New St\n"));
+    refused("\"Adress now\"", "replace", "1", SITE, "--column=Adress now=2 New St");
+
+    roll(0, 1, replace("Member No,Surname,Language,Branch,Reason\n1,Ash,en,S,\n2,,,,lost\n"));
+    assertHolds("1 Old St", newCodes());
+    roll(0, 1, replace("member_id,name,email,reason\n1,Ada Ash,,no address\n"));
+    assertHolds("1 Old St", newCodes());
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
 import org.quorate.organiser.members.Header;
+import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
@@ -88,8 +89,13 @@ public final class MailMerge {
     List<String> all = new ArrayList<>(ids);
     later.list.forEach("", Progress.NONE, member -> all.add(member.id()));
     Map<String, Member> chosen = Selection.in(list, all);
-    later.requireSameMembers(id -> Objects.requireNonNull(chosen.get(id)).name());
+    later.requireSameMembers(id -> known(Objects.requireNonNull(chosen.get(id))));
     choose(chosen);
+  }
+
+  private LaterList.Known known(Member member) {
+    return new LaterList.Known(
+        member.name(), member.email(), heading -> cell(member, Headings.key(heading)));
   }
 
   private void choose(Map<String, Member> chosen) {

@@ -132,7 +132,7 @@ public final class Header {
                 seen));
   }
 
-  boolean isOwnFile() {
+  public boolean isOwnFile() {
     return OWN_FILE.matcher(String.join("\t", row.texts())).matches();
   }
 

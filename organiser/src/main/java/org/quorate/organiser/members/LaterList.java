@@ -3,10 +3,14 @@ package org.quorate.organiser.members;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
@@ -67,38 +71,49 @@ public final class LaterList {
             .filter(column -> !header.isOwnColumn(column) && !roll.hasOther(header.row.get(column)))
             .boxed()
             .toList();
-    Set<Integer> withAddresses = new TreeSet<>();
+    Map<Integer, Long> firstLines = new TreeMap<>();
     list.forEach(
         "",
         Progress.NONE,
         row ->
             added.stream()
-                .filter(c -> MailAddress.in(row.cell(c)).isPresent())
-                .forEach(withAddresses::add));
-    List<String> unsure = withAddresses.stream().map(header.row::get).toList();
+                .filter(c -> row.cell(c).contains("@"))
+                .forEach(c -> firstLines.putIfAbsent(c, row.line())));
+    List<String> unsure = firstLines.keySet().stream().map(header.row::get).toList();
+    long line = firstLines.values().stream().min(Long::compare).orElse(header.row.line());
     if (header.email >= 0 && !header.isOwnFile() && roll.hasOther(header.emailHeading())) {
       unsure = List.of(header.emailHeading());
     }
     if (!unsure.isEmpty()) {
       throw doubt(
-          "%s holds e-mail addresses, which may or may not be the members' own. Name the column of theirs with --email-column, or delete this one."
-              .formatted(DisplayText.quoted(unsure)));
+          "line %d: %s holds e-mail addresses, which may or may not be the members' own. Name the column of theirs with --email-column, or delete this one."
+              .formatted(line, DisplayText.quoted(unsure)));
     }
   }
 
   /**
-   * For a list of people who are on the roll.
+   * What the roll has for an id. All is empty if it has nothing.
    *
-   * @param nameOf gives the name that the roll has for an id, or empty
+   * @param cell gives her cell under another heading
    */
-  public void requireSameMembers(UnaryOperator<String> nameOf) throws IOException {
+  public record Known(String name, String email, UnaryOperator<String> cell) {
+    public static final Known NOBODY = new Known("", "", _ -> "");
+  }
+
+  /**
+   * For a list of people who are on the roll. Under a heading that does not name members, the ids
+   * may be the rows' numbers. Then a name must bear them out, or else every cell.
+   */
+  public void requireSameMembers(Function<String, Known> onRoll) throws IOException {
     Problems strangers = new Problems();
-    boolean[] confirmed = {false};
+    Problems differing = new Problems();
+    boolean[] confirmed = {!hasVagueIds()};
     list.forEach(
         "Comparing the names",
         Progress.NONE,
         row -> {
-          String hers = nameOf.apply(row.id());
+          Known known = onRoll.apply(row.id());
+          String hers = known.name();
           if (!TypedWords.mayBeOneName(row.name(), hers)
               && !list.keptLines().contains(row.line())) {
             strangers.add(
@@ -107,6 +122,14 @@ public final class LaterList {
                         .formatted(DisplayText.quoted(hers), DisplayText.quoted(row.name()))));
           }
           confirmed[0] |= !hers.isEmpty() && !row.name().isEmpty();
+          if (!confirmed[0]) {
+            firstDifference(row, known)
+                .ifPresent(
+                    cell ->
+                        differing.add(
+                            row.about(
+                                "has " + DisplayText.quoted(cell) + " here, but not on the roll")));
+          }
         });
     if (!strangers.isEmpty()) {
       throw doubt(
@@ -116,9 +139,26 @@ public final class LaterList {
                   String.join("\n  ", strangers.lines()),
                   idOption));
     }
-    if (!confirmed[0] && !rivalsOfVagueIds().isEmpty()) {
-      throw vagueIds();
+    if (!confirmed[0] && !differing.isEmpty()) {
+      throw vagueIds("\n  " + String.join("\n  ", differing.lines()));
     }
+  }
+
+  private Optional<String> firstDifference(Member row, Known known) {
+    return IntStream.range(0, header.width())
+        .filter(column -> column != header.id && !row.cell(column).isEmpty())
+        .filter(
+            column ->
+                column == header.email
+                    ? !bare(row.email()).equalsIgnoreCase(bare(known.email()))
+                    : !row.cell(column)
+                        .equalsIgnoreCase(known.cell().apply(header.row.get(column))))
+        .mapToObj(row::cell)
+        .findFirst();
+  }
+
+  private static String bare(String email) {
+    return MailAddress.in(email).orElse(email);
   }
 
   /** Asks the roll whether it has any of these ids, in the form of {@link MemberIds#likeness}. */
@@ -142,7 +182,7 @@ public final class LaterList {
           named[0] |= !row.name().isEmpty();
         });
     if (!named[0] || onRoll.hasAny(cells)) {
-      throw vagueIds();
+      throw vagueIds("");
     }
   }
 
@@ -162,15 +202,15 @@ public final class LaterList {
         .toList();
   }
 
-  public boolean hasVagueIds() {
+  private boolean hasVagueIds() {
     return isGuess(list.idHeading(), header.id)
         && !Headings.means(Headings.MEMBER_ID, header.idHeading());
   }
 
-  public IllegalArgumentException vagueIds() {
+  private IllegalArgumentException vagueIds(String rows) {
     return doubt(
-        "%s may not hold the members' ids. If it does, name it with %s."
-            .formatted(DisplayText.quoted(header.idHeading()), idOption));
+        "%s may not hold the members' ids. If it does, name it with %s.%s"
+            .formatted(DisplayText.quoted(header.idHeading()), idOption, rows));
   }
 
   private IllegalArgumentException doubt(String what) {

@@ -3,8 +3,8 @@ package org.quorate.organiser.members;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.RowSource.Cells;
 
@@ -95,7 +95,7 @@ final class LostRows {
   /** Ditto marks join cells and rows, so this comes before any look at her id. */
   void inspectQuotes(Member row) {
     for (String cell : row.cells.untrimmed()) {
-      if (isBetweenDittoMarks(cell)) {
+      if (isBetweenDittoMarks(cell) && !isWhole(row)) {
         findings.doubt(
             row.line(),
             "line %d: ditto marks or stray quotes join cells here. Write those cells out"
@@ -103,6 +103,12 @@ final class LostRows {
         return;
       }
     }
+  }
+
+  /** Two marks on one line would have left it short, and others would have joined two lines. */
+  private boolean isWhole(Member row) {
+    return row.cells.texts().size() >= header.width()
+        && row.cells.untrimmed().stream().noneMatch(LostRows::hasLines);
   }
 
   /** Two stray quotes make one cell of all the rows between them. */
@@ -124,15 +130,17 @@ final class LostRows {
     }
   }
 
-  /** A quote that is a cell by itself opens a cell at its own end, or closes one at its start. */
+  /**
+   * A quote that is a cell by itself, but for space, opens a cell at its own end or closes one at
+   * its start.
+   */
   private boolean isBetweenDittoMarks(String cell) {
-    return separator
-        .filter(
-            between ->
-                cell.indexOf(between) >= 0
-                    && IntStream.of(cell.charAt(0), cell.charAt(cell.length() - 1))
-                        .allMatch(end -> end == between || end == '\n' || end == '\r'))
-        .isPresent();
+    if (separator.isEmpty() || cell.indexOf(separator.get()) < 0) {
+      return false;
+    }
+    IntPredicate isEdge = c -> c == separator.get() || c == '\n' || c == '\r';
+    int[] seen = cell.chars().filter(isEdge.or(c -> !RowSource.isInvisible((char) c))).toArray();
+    return isEdge.test(seen[0]) && isEdge.test(seen[seen.length - 1]);
   }
 
   private static boolean hasLines(String cell) {

@@ -77,7 +77,7 @@ interface RowSource {
     return text.substring(from, to);
   }
 
-  private static boolean isInvisible(char c) {
+  static boolean isInvisible(char c) {
     return Character.isWhitespace(c)
         || Character.isSpaceChar(c)
         || Character.getType(c) == Character.FORMAT;

@@ -3,8 +3,10 @@ package org.quorate.organiser.registrar;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.PostalColumns;
 
 /**
@@ -48,6 +50,27 @@ final class AddressChange {
     return places.get(column);
   }
 
+  /** Any cell under a heading that means nothing here may say where she has moved to. */
+  void requireEveryCellRead() {
+    List<Integer> postal = PostalColumns.all(given.headings());
+    List<String> unread =
+        IntStream.range(0, given.headings().size())
+            .filter(i -> !given.cells().get(i).isEmpty() && isGuessed(i) && !postal.contains(i))
+            .mapToObj(given.headings()::get)
+            .filter(heading -> !Headings.isNameOrLanguage(heading))
+            .toList();
+    if (!unread.isEmpty() && !earlier.street().isEmpty()) {
+      throw new IllegalArgumentException(
+          "%s is no column of the roll, so her letter would not go by it. Put a new postal address under %s, and leave out anything else."
+              .formatted(DisplayText.quoted(unread), earlierHeadings()));
+    }
+  }
+
+  private String earlierHeadings() {
+    return DisplayText.quoted(
+        PostalColumns.all(earlier.headings()).stream().map(earlier.headings()::get).toList());
+  }
+
   /** Whether it is a whole address. Fails if it is a part that cannot be put in its place. */
   boolean isWhole() {
     Set<String> parts = PostalColumns.placeParts(address.headings(), address.cells());
@@ -70,12 +93,7 @@ final class AddressChange {
     if (guessed && !(single && hadNone())) {
       throw new IllegalArgumentException(
           "%s may be only part of an address, or parts of two. Give a street with a town and a postcode, or use the roll's headings, %s."
-              .formatted(
-                  DisplayText.quoted(address.headings()),
-                  DisplayText.quoted(
-                      PostalColumns.all(earlier.headings()).stream()
-                          .map(earlier.headings()::get)
-                          .toList())));
+              .formatted(DisplayText.quoted(address.headings()), earlierHeadings()));
     }
     for (String part : had) {
       if (meantAsWhole && !parts.contains(part)) {

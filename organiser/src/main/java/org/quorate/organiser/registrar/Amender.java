@@ -10,7 +10,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.CredentialStates;
@@ -138,10 +137,8 @@ public final class Amender {
         later.requireSureIds(
             ids -> register.hasAnyone(one -> ids.contains(MemberIds.likeness(one.id()))));
       } else {
-        later.requireSameMembers(id -> register.find(id).map(Holder::name).orElse(""));
-        if (later.hasVagueIds() && hasOthersAddresses(members, register)) {
-          throw later.vagueIds();
-        }
+        later.requireSameMembers(
+            id -> register.find(id).map(Holder::known).orElse(LaterList.Known.NOBODY));
       }
       if (action != Action.REVOKE) {
         later.requireSureAddresses();
@@ -152,18 +149,6 @@ public final class Amender {
           false,
           delivery);
     }
-  }
-
-  private static boolean hasOthersAddresses(List<Holder> rows, Register register)
-      throws IOException {
-    Set<String> changed = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
-    for (Holder row : rows) {
-      String hers = register.find(row.id()).map(Holder::email).orElse("");
-      if (!row.email().isEmpty() && !row.email().equalsIgnoreCase(hers)) {
-        changed.add(row.email());
-      }
-    }
-    return !changed.isEmpty() && register.hasAnyone(one -> changed.contains(one.email()));
   }
 
   /** A list may have only surnames, which correct nothing. */

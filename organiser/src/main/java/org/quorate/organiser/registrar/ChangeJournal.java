@@ -28,6 +28,9 @@ final class ChangeJournal {
   /** By member id, what makes the signature on her pending change unlike that on another's. */
   private final Map<String, byte[]> marks = new HashMap<>();
 
+  /** By member id, the indexes of her earlier codes. */
+  private final Map<String, List<Integer>> revoked = new HashMap<>();
+
   private int revocations;
 
   static List<String> fields(Change change) {
@@ -62,6 +65,9 @@ final class ChangeJournal {
       // Format 1 has "logged" alone, after which the code may have been handed out.
       case "held", "logged" -> {
         pending.remove(id);
+        if (change.holder().hasCode()) {
+          revoked.computeIfAbsent(id, _ -> new ArrayList<>()).add(change.holder().index());
+        }
         standing.accept(change.holder().at(change.activate()));
         if (change.activate() == Amendment.NONE) {
           revocations++;
@@ -106,6 +112,15 @@ final class ChangeJournal {
 
   boolean hasChangeUnderWay() {
     return !pending.isEmpty() || !held.isEmpty();
+  }
+
+  /** The indexes of all the codes that she has had. */
+  List<Integer> codesOf(Holder member) {
+    List<Integer> all = new ArrayList<>(revoked.getOrDefault(member.id(), List.of()));
+    if (member.hasCode()) {
+      all.add(member.index());
+    }
+    return all;
   }
 
   boolean isPromised(int spare) {

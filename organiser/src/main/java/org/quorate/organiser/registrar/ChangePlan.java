@@ -8,9 +8,11 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.Problems;
 import org.quorate.organiser.members.TypedWords;
 import org.quorate.organiser.registrar.Amender.Action;
@@ -64,7 +66,7 @@ final class ChangePlan {
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
   List<String> begin(List<Holder> members, Addresses addresses) throws IOException {
     MailedAddresses mailed = register.mailed();
-    Likeness like = likenessFor(members);
+    Likeness like = likenessFor(members, mailed);
     NavigableSet<Integer> spares =
         new TreeSet<>(
             register.freeSpares().filter(index -> !states.activated().get(index)).toList());
@@ -125,27 +127,50 @@ final class ChangePlan {
     }
     if (addresses.forMail()) {
       throw new IllegalArgumentException(
-          "the code of %s was mailed to another address than %s, which this file has for her. Give the right one with --email."
-              .formatted(DisplayText.quoted(holder.id()), DisplayText.quoted(holder.email())));
+          "the code of %s was mailed to another address than %s, which this file has for her. Give the right one with --email, or --email %s if she needs a letter."
+              .formatted(
+                  DisplayText.quoted(holder.id()),
+                  DisplayText.quoted(holder.email()),
+                  Holder.NO_EMAIL));
     }
-    return new Holder(
-        holder.index(), holder.id(), holder.name(), "", holder.language(), holder.details());
+    return holder.withEmail("");
   }
 
-  /** What was typed found her twins. The details that the register has of her may find more. */
-  private Likeness likenessFor(List<Holder> members) throws IOException {
-    if (action == Action.ADD && !anotherPerson) {
-      List<Holder> met =
-          members.stream()
-              .filter(
-                  asked -> pending.containsKey(asked.id()) || register.find(asked.id()).isPresent())
-              .map(asked -> asked.over(standing(asked)))
-              .toList();
-      if (!met.isEmpty()) {
-        register.remember(new Likeness(met.stream())::resembles);
-      }
+  /**
+   * What was typed found her twins. The details that the register has of her may find more, and so
+   * may an address that was corrected in a file of codes.
+   */
+  private Likeness likenessFor(List<Holder> members, MailedAddresses mailed) throws IOException {
+    if (action != Action.ADD || anotherPerson) {
+      return register.likeness();
     }
-    return register.likeness();
+    List<Holder> met =
+        members.stream()
+            .filter(
+                asked -> pending.containsKey(asked.id()) || register.find(asked.id()).isPresent())
+            .map(asked -> asked.over(standing(asked)))
+            .toList();
+    if (!met.isEmpty()) {
+      register.remember(new Likeness(met.stream())::resembles);
+    }
+    Likeness like = register.likeness();
+    List<String> given =
+        Stream.concat(members.stream(), met.stream())
+            .map(Holder::email)
+            .filter(email -> MailAddress.in(email).isPresent())
+            .toList();
+    register.forEachMember(
+        one -> {
+          for (int code : register.journal().codesOf(one)) {
+            if (one.hasCode() && mailed.wentElsewhere(code, one.email())) {
+              given.stream()
+                  .filter(email -> mailed.wentTo(code, email))
+                  .map(one::withEmail)
+                  .forEach(like::add);
+            }
+          }
+        });
+    return like;
   }
 
   /** Her record, before what was typed. A new person under a revoked id inherits nothing. */

@@ -97,6 +97,7 @@ public record Details(List<String> headings, List<String> cells) {
   Details over(Details earlier) {
     Details both = new Details(new ArrayList<>(earlier.headings), new ArrayList<>(earlier.cells));
     AddressChange change = new AddressChange(this, earlier);
+    change.requireEveryCellRead();
     if (change.isWhole()) {
       PostalColumns.all(earlier.headings).forEach(column -> both.cells.set(column, ""));
     }

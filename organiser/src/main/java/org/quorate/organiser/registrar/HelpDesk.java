@@ -17,6 +17,7 @@ import org.quorate.election.Zones;
 import org.quorate.net.Network;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.Problems;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -113,10 +114,17 @@ public record HelpDesk(
       if (register.find(asked.id()).isEmpty()
           && register.likeness().withLikeId(asked.id()).isEmpty()) {
         MemberSearch search = new MemberSearch(query);
+        MailedAddresses mailed = MailAddress.in(asked.id()).isPresent() ? register.mailed() : null;
         register.forEachMember(
             holder -> {
               if (search.test(holder)) {
                 found.add(standing(holder, register, states));
+              } else if (mailed != null
+                  && register.journal().codesOf(holder).stream()
+                      .anyMatch(code -> mailed.wentTo(code, asked.id()))) {
+                found.add(
+                    standing(holder, register, states)
+                        + " A code of hers was mailed to this address.");
               }
             });
       }

@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.Member;
@@ -24,6 +25,9 @@ public record Holder(
     int index, String id, String name, String email, String language, Details details) {
   /** Longer than any membership number, UUID or e-mail address. */
   private static final int MAX_ID_CHARS = 256;
+
+  /** Given as her address, it removes the earlier one. */
+  static final String NO_EMAIL = "none";
 
   private static final int FIXED_FIELDS = 5;
 
@@ -47,14 +51,15 @@ public record Holder(
     return new Holder(index, id, name, email, spoken, given.over(details));
   }
 
-  /** Everyone in a list. If it is a file of codes, those are left out. */
+  /** Everyone in a list, without the codes or the reasons that Quorate's own lists have. */
   static List<Holder> allIn(LaterList later) throws IOException {
     MemberList list = later.list;
     boolean codes =
         list.headings().stream().map(Headings::key).toList().containsAll(List.of("code", "link"));
-    Details.Columns columns =
-        Details.Columns.of(
-            list.header(), later.checked.filledColumns(), codes ? CodesFile.OWN_KEYS : List.of());
+    Header header = list.header();
+    List<String> dropped =
+        codes ? CodesFile.OWN_KEYS : header.isOwnFile() ? List.of("reason") : List.of();
+    Details.Columns columns = Details.Columns.of(header, later.checked.filledColumns(), dropped);
     List<Holder> members = new ArrayList<>();
     list.forEach("Reading the list", Progress.NONE, row -> members.add(of(row, columns)));
     return members;
@@ -76,19 +81,29 @@ public record Holder(
     return this;
   }
 
+  Holder withEmail(String other) {
+    return new Holder(index, id, name, other, language, details);
+  }
+
   Holder at(int other) {
     return new Holder(other, id, name, email, language, details);
   }
 
   /** These details, with any that are empty taken from an earlier record. */
   Holder over(Holder earlier) {
+    Details both;
+    try {
+      both = details.over(earlier.details);
+    } catch (IllegalArgumentException doubt) {
+      throw new IllegalArgumentException(shown(id) + ": " + doubt.getMessage(), doubt);
+    }
     return new Holder(
         earlier.index,
         id,
         name.isEmpty() ? earlier.name : name,
-        email.isEmpty() ? earlier.email : email,
+        email.isEmpty() ? earlier.email : email.equalsIgnoreCase(NO_EMAIL) ? "" : email,
         language.isEmpty() ? earlier.language : language,
-        details.over(earlier.details));
+        both);
   }
 
   /** Her id, name and addresses, for a message. */
@@ -117,6 +132,10 @@ public record Holder(
       }
     }
     return changes;
+  }
+
+  LaterList.Known known() {
+    return new LaterList.Known(name, email, details::get);
   }
 
   boolean hasCode() {

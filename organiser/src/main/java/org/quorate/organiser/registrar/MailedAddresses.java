@@ -15,9 +15,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.quorate.base.PendingFile;
 import org.quorate.organiser.members.MailAddress;
@@ -35,11 +38,11 @@ public final class MailedAddresses {
 
   private final Manifest manifest;
 
-  /** No hash is even. */
-  private static final long SEVERAL = 2;
-
-  /** By roll index. It is 0 for a code that was in no mailing. */
+  /** The first hash of each code, by roll index. It is 0 for a code that was in no mailing. */
   private final long[] addresses;
+
+  /** Any other hashes of a code. */
+  private final Map<Integer, Set<Long>> further = new HashMap<>();
 
   private MailedAddresses(Manifest manifest) {
     this.manifest = manifest;
@@ -63,8 +66,20 @@ public final class MailedAddresses {
   boolean outdates(Holder holder) {
     return holder.hasCode()
         && !holder.email().isEmpty()
-        && addresses[holder.index()] != 0
-        && addresses[holder.index()] != hash(holder.index(), holder.email());
+        && wentElsewhere(holder.index(), holder.email());
+  }
+
+  /** Whether this code's row had another address, in any mailing. */
+  boolean wentElsewhere(int index, String address) {
+    return addresses[index] != 0 && (further.containsKey(index) || !wentTo(index, address));
+  }
+
+  boolean wentTo(int index, String address) {
+    return addresses[index] != 0 && has(index, hash(index, address));
+  }
+
+  private boolean has(int index, long hash) {
+    return addresses[index] == hash || further.getOrDefault(index, Set.of()).contains(hash);
   }
 
   private long hash(int index, String cell) {
@@ -89,7 +104,11 @@ public final class MailedAddresses {
             if (line.get(1).equals(election())) {
               int index = Integer.parseInt(line.get(2));
               long hash = HexFormat.fromHexDigitsToLong(line.get(3));
-              addresses[index] = addresses[index] == 0 || addresses[index] == hash ? hash : SEVERAL;
+              if (addresses[index] == 0) {
+                addresses[index] = hash;
+              } else if (addresses[index] != hash) {
+                further.computeIfAbsent(index, _ -> new HashSet<>()).add(hash);
+              }
             }
           } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw damaged(file, offset);
@@ -138,7 +157,7 @@ public final class MailedAddresses {
     /** {@code index} is her code's. */
     public void add(int index, String address) throws IOException {
       long hash = known.hash(index, address);
-      if (known.addresses[index] != hash && known.addresses[index] != SEVERAL) {
+      if (!known.has(index, hash)) {
         out.write(
             CheckedLines.encode(
                 KIND,

@@ -151,6 +151,7 @@ class NobodyDroppedTest {
       strings = {
         "Member No,Type,Contact by\n1,Member,Email\n2,Member,Mail\n",
         "Member No,Name,Address\n1,Al,\"12, High Street,\nLeeds\"\n2,Bo,\"1 Elm St, Troy,\n12180\"\n",
+        "Member No,Name,Address\n1,Al,\", Leeds, \"\n2,Bo,\", , \"\n",
         "Exported,2026-01-05\nName,Member No,Email\nAl,1,al@example.org\nBo,2,\n",
         "Total members:,2\nName,Member No,Email,Town\nAl,1,a@example.org,Ely\nBo,2,b@example.org,Ely\n",
         "Run by,jane@example.org\nMember No,Email\n1,al@example.org\n2,\n"
@@ -184,6 +185,18 @@ class NobodyDroppedTest {
     String text = "Member No,Town,Phone,Note\n1,\"Ely\n2,Leeds\"\n3,York\n";
     String refusal = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
     assertTrue(refusal.contains("stray quote"), refusal);
+  }
+
+  @Test
+  void dittoMarksShowWhateverSpaceIsAroundThem() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Sample sample = new Sample(seed);
+      String around = sample.any(List.of("$0 ", " $0 ", " $0", "$0  "));
+      String text = sample.spoiled(Fault.DITTO_MARKS).replaceAll("[,;\\n]", around);
+      String refusal =
+          assertThrows(IllegalArgumentException.class, () -> read(text), text).getMessage();
+      assertTrue(refusal.contains("stray quote"), text + refusal);
+    }
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -144,6 +146,27 @@ class FrozenRegistrarTest {
       assertArrayEquals(
           requests.get("007").signature(),
           register.signature(register.journal().pending().get("007")));
+    }
+  }
+
+  @Test
+  void aCommandThatDiesBetweenAWriteAndItsStampIsNotTakenForACopy() throws IOException {
+    Path file = folder.resolve("register-of-format-2");
+    Files.write(file, Files.readAllLines(file).subList(0, 6));
+    Manifest manifest = ElectionFolder.readManifest(election);
+    try (Register register = Register.open(file, manifest, _ -> true)) {
+      var replace = new Register.Change(register.find("007").orElseThrow(), 3);
+      register.begin(List.of(replace));
+      Object stamped = Files.getAttribute(file, "unix:ctime");
+      do {
+        // It writes the first, and dies of the second.
+        assertThrows(
+            NullPointerException.class, () -> register.logged(Arrays.asList(replace, null)));
+      } while (stamped.equals(Files.getAttribute(file, "unix:ctime")));
+    }
+    try (Register register = Register.open(file, manifest, _ -> true)) {
+      register.noteIfCopy();
+      assertTrue(register.journal().isHeld(3), "it is taken for a copy");
     }
   }
 
