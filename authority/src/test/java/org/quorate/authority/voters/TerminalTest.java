@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -259,8 +260,33 @@ class TerminalTest extends ClientFixture {
   void aSiteWhoseCopyHangsDoesNotHoldUpHerVote() throws Exception {
     CompletableFuture<Optional<Proven>> hung = new CompletableFuture<>();
     inCopy = _ -> hung.join();
-    assertNotNull(session(client, "").run(code, Parties.answers(), folder).receipt());
-    hung.complete(Optional.empty());
+    try {
+      // Elsewhere, since no interrupt ends a join.
+      var vote = new FutureTask<>(() -> session(client, "").run(code, Parties.answers(), folder));
+      Thread.startVirtualThread(vote);
+      assertNotNull(vote.get().receipt());
+    } finally {
+      hung.complete(Optional.empty());
+    }
+  }
+
+  @Test
+  void withTheReplicasOffASlowCopyStillGivesHerReceipt() throws Exception {
+    cast(7);
+    cluster.board.close();
+    Response closed = Response.bytes(410, cluster.board.proven(2, 5).encode());
+    cluster.conduct =
+        (call, _) ->
+            call.is("/hello/")
+                ? closed.now()
+                : CompletableFuture.failedFuture(new IOException("off"));
+    inCopy =
+        _ -> {
+          eventually("the close", () -> screen.toString().contains("Voting has closed"));
+          return Optional.of(cluster.board.proven(1, 5));
+        };
+    assertInstanceOf(
+        Verdict.AlreadyVoted.class, session(client, "").run(code, null, folder).verdict());
   }
 
   @Test

@@ -150,7 +150,7 @@ public final class TerminalVote {
       }
       dialogue.say("This computer has already made your ballot. Its answers stand.");
       return held == null
-          ? await(client.post(member, saved, client.anyReplica()).applyToEither(copied, v -> v))
+          ? await(client.post(member, saved, client.anyReplica()), copied)
           : confirm(() -> client.post(member, saved, client.anyReplica()), held);
     }
     if (held != null) {
@@ -183,10 +183,10 @@ public final class TerminalVote {
       }
       Prepared made = Futures.await(prepared);
       if (made instanceof Prepared.Refused(Verdict verdict)) {
-        return verdict instanceof Verdict.Closed ? afterClose(member) : verdict;
+        return verdict instanceof Verdict.Closed ? afterClose(member, copied) : verdict;
       }
       folder.write(BALLOT, ((Prepared.Ballot) made).bytes());
-      return await(client.post(member, made, observer));
+      return await(client.post(member, made, observer), copied);
     } finally {
       visit.leave();
     }
@@ -217,11 +217,7 @@ public final class TerminalVote {
       int member, byte[] saved, Path file, CompletableFuture<Verdict> copied)
       throws InterruptedException {
     dialogue.say("This code does not fit the ballot that is saved here. Asking the board.");
-    Optional<Verdict> known =
-        Futures.await(
-            client
-                .lookUp(member, client.anyReplica())
-                .applyToEither(copied.thenApply(Optional::of), v -> v));
+    Optional<Verdict> known = lookUp(member, copied);
     if (known.isPresent()) {
       return known.get();
     }
@@ -237,6 +233,15 @@ public final class TerminalVote {
     return posted instanceof Verdict.Receipt hers
         ? new Verdict.AlreadyVoted(hers.position(), hers.ballot(), hers.proof())
         : posted;
+  }
+
+  /** From the board or the site's copy, whichever answers first. */
+  private Optional<Verdict> lookUp(int member, CompletableFuture<Verdict> copied)
+      throws InterruptedException {
+    return Futures.await(
+        client
+            .lookUp(member, client.anyReplica())
+            .applyToEither(copied.thenApply(Optional::of), v -> v));
   }
 
   /** The board answers a post about whichever member the bytes name. */
@@ -305,10 +310,11 @@ public final class TerminalVote {
   }
 
   /** One node can prove the close, but not that she has no ballot. That takes f + 1 replicas. */
-  private Verdict afterClose(int member) throws InterruptedException {
+  private Verdict afterClose(int member, CompletableFuture<Verdict> copied)
+      throws InterruptedException {
     dialogue.say("Voting has closed. Asking the board whether this code has voted.");
     while (true) {
-      Optional<Verdict> known = Futures.await(client.lookUp(member, client.anyReplica()));
+      Optional<Verdict> known = lookUp(member, copied);
       if (known.isPresent()) {
         return known.get();
       }
@@ -336,10 +342,11 @@ public final class TerminalVote {
     }
   }
 
-  private Verdict await(CompletableFuture<Verdict> post) throws InterruptedException {
+  private Verdict await(CompletableFuture<Verdict> post, CompletableFuture<Verdict> copied)
+      throws InterruptedException {
     dialogue.say("Posting the ballot. It is not cast until there is a receipt.");
     dialogue.say("If this is interrupted, run the same command again.");
-    return Futures.await(post);
+    return Futures.await(post.applyToEither(copied, v -> v));
   }
 
   /** The authorities' word that it is too early stops her only if her own clock agrees. */
