@@ -27,6 +27,7 @@ the page's member in turn. The traces caught 135. Of the rest, one is the page's
 | In version 1 it looks her up before every post of a ballot with a standby slot | A laptop may come back online long after her phone has voted. |
 | A look-up that the page starts has a time limit, and comes out of her purse | The page must be able to say that the board is silent. It follows a reload, a click or the close. |
 | Before the review, "early" and "closed" need her clock and the ticket's to agree | Her clock may be wrong, and one sealer may lie. Neither alone hides her ballot. From the review on, her open goes ahead whatever she is shown. |
+| Every two minutes it asks a second authority for the hours | Her sealer may be cut off from the board. A drill's voter has nothing to draw, and learns of the close when she casts. |
 | It says nothing of a quote under 2 s | The notice would be gone before she had read it. |
 
 ## Beats in a browser

@@ -7,6 +7,7 @@ import { Board } from "../src/client/board.ts";
 import { type Network, NO_REPLY } from "../src/client/network.ts";
 import { checkReceipt } from "../src/client/receipt-check.ts";
 import { at } from "../src/protocol/bytes.ts";
+import { CROWDED_HOURS_GAP } from "../src/protocol/casting-limits.ts";
 import { watchBallots } from "./support/ballots.ts";
 import {
   answer,
@@ -19,6 +20,7 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
+import { askIfNeedBe } from "./support/look-up.ts";
 import { manifestOf, nodeNetwork } from "./support/member.ts";
 import { eventually, freeAddresses, quorate } from "./support/programs.ts";
 
@@ -231,6 +233,24 @@ test("a saved ballot reaches a board that has moved", async () => {
   assert.match(checked, /On the board: yes/);
 });
 
+/** Her sealer hears nothing more from the board, and so greets her as it did at first. */
+async function readAtASealerThatIsCutOff(): Promise<Page> {
+  const page = await newDevice(browser);
+  await page.clock.setFixedTime(Date.now());
+  const greeted = page.waitForResponse("**/look-up");
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  const greeting = await greeted;
+  const { host: address, pathname } = new URL(greeting.url());
+  const path = pathname.replace("/look-up", "");
+  const { body } = await nodeNetwork(cluster)({ address, path, timeout: 60_000 });
+  const headers = { "access-control-allow-origin": "*" };
+  await page.route(`https://${address}/hello/*`, (route) =>
+    route.fulfill({ headers, body: Buffer.from(body) }),
+  );
+  await heading(page, "Your ballot");
+  return page;
+}
+
 test("neither an open ballot nor the status page is stale after the close", async () => {
   const [reader, arrival] = [await newDevice(browser), Date.now()];
   await reader.clock.setFixedTime(arrival);
@@ -246,6 +266,7 @@ test("neither an open ballot nor the status page is stale after the close", asyn
   const answered = reader.waitForResponse("**/hello/*");
   await reader.clock.setFixedTime(arrival + 30_000);
   await answered;
+  const misled = await readAtASealerThatIsCutOff();
   const page = await newDevice(browser);
   await page.goto(`${cluster.site}status.html`);
   await page.getByText("Voting is open.").waitFor();
@@ -264,6 +285,8 @@ test("neither an open ballot nor the status page is stale after the close", asyn
   }
   await reader.clock.setFixedTime(arrival + 40_000);
   await reader.getByText("holds no ballot for this code").waitFor();
+  await misled.clock.setFixedTime(Date.now() + CROWDED_HOURS_GAP);
+  await misled.getByText("holds no ballot for this code").waitFor();
 
   const late = await newDevice(browser);
   await late.goto(`${cluster.site}#${nextCode()}`);
@@ -277,6 +300,12 @@ test("with the nodes off, her code gets her receipt from the site's copy", async
     return JSON.parse(await quorate("audit", cluster.election, "--replicas", "--json")).yes;
   });
   await quorate("mirror", cluster.election, "--replicas", "--out", cluster.path("site", "record"));
+  await cluster.kill("replica-1");
+  // A server proves the close, and nobody is left to say whether she voted.
+  const early = await newDevice(browser);
+  await early.goto(`${cluster.site}#${voter.code}`);
+  await askIfNeedBe(early, "You have already voted");
+
   await cluster.kill(...cluster.addresses.keys());
   const page = await newDevice(browser);
   await page.goto(`${cluster.site}#${voter.code}`);

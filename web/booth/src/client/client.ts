@@ -16,7 +16,7 @@ import { patienceOn } from "./member/errand.ts";
 import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
 import { random } from "./member/turns.ts";
-import { FAILED, type World } from "./member/world.ts";
+import { type Answer, FAILED, type World } from "./member/world.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
@@ -57,6 +57,8 @@ export class Client {
   private connected: Peer | undefined;
   /** Her sealer, once it has failed to tell them. */
   private silent: Peer | undefined;
+  /** The authority that was last asked for a second word on them. */
+  private another: number | undefined;
 
   /**
    * Throws Invalid unless every authority has signed the manifest. `roundTrip` is what the page knows
@@ -105,24 +107,46 @@ export class Client {
     // The server that holds her would tell her of the close.
     if (visit?.isInLine) return false;
     const hers = this.maker?.sealer;
-    const any = 1 + random(manifest.authorities.length);
-    const other = server(any, random(authorityOf(manifest, any).servers.length));
+    const other = this.serverOf(1 + random(manifest.authorities.length));
     const peer = hers && hers === this.silent ? (this.connected ?? other) : (hers ?? other);
-    const [address, member] = [addressOf(manifest, peer), visit?.member ?? 0];
     this.connected = peer;
-    const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
-    const answer = new ReplyJudge(board, member).judge("hello", reply);
+    const { answer, reply } = await this.hello(peer);
     // With no sealer, each hello goes to another server, and costs a new connection.
     visit?.saidHello(hers ? answer : FAILED, reply);
-    if (answer.kind === "greeted") {
-      if (hers) visit?.greeted(answer.ticket.time);
-      return board.closes > deadline;
+    if (hers && answer.kind === "greeted") visit?.greeted(answer.ticket.time);
+    const changed = this.isNews(answer, deadline);
+    if (changed === undefined) {
+      this.connected = undefined;
+      if (peer === hers) this.silent = hers;
     }
+    return changed;
+  }
+
+  /** The same question for each other authority in turn. Hers may be cut off from the board, or lie. */
+  async anotherKnowsMore(deadline: number): Promise<boolean> {
+    const { length } = this.board.manifest.authorities;
+    if (this.visit?.isInLine) return false;
+    const next = (number: number) => 1 + (number % length);
+    this.another = next(this.another ?? random(length));
+    if (this.another === this.connected?.number) this.another = next(this.another);
+    return this.isNews((await this.hello(this.serverOf(this.another))).answer, deadline) ?? false;
+  }
+
+  private serverOf(authority: number): Peer {
+    return server(authority, random(authorityOf(this.board.manifest, authority).servers.length));
+  }
+
+  private async hello(peer: Peer) {
+    const { board } = this;
+    const [address, member] = [addressOf(board.manifest, peer), this.visit?.member ?? 0];
+    const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
+    return { reply, answer: new ReplyJudge(board, member).judge("hello", reply) };
+  }
+
+  private isNews({ kind }: Answer, deadline: number): boolean | undefined {
+    if (kind === "greeted") return this.board.closes > deadline;
     // Without a look-up, a server tells of her ballot or her code only after the close.
-    if (answer.kind === "settled" || answer.kind === "refused") return true;
-    this.connected = undefined;
-    if (peer === hers) this.silent = hers;
-    return undefined;
+    return kind === "settled" || kind === "refused" ? true : undefined;
   }
 
   /**

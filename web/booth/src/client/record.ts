@@ -40,7 +40,7 @@ export class PublicRecord {
     return this.firstOf([[MIRROR]], read);
   }
 
-  /** Her ballot and a receipt for it, by the mirror's list of positions. */
+  /** Her ballot and a receipt for it, by the mirror's list of positions, if its log has closed. */
   ballotInMirror(member: number): Promise<{ entry: Bytes; proof: string } | undefined> {
     return this.inMirror(async (log, { note, files }) => {
       const list = new Reader(
@@ -49,7 +49,7 @@ export class PublicRecord {
       check(list.u8() === 1, "no list of this version");
       list.raw(4 * (member % POSITIONS));
       const position = list.u32();
-      if (position === 0) return undefined;
+      if (position === 0 || !(await this.ending(log))) return undefined;
       const entry = await log.entry(position);
       check(Reader.of(Tag.ballot, entry).u32() === member, "another member's ballot");
       return { entry, proof: writeReceipt(position, await log.path(position), note) };

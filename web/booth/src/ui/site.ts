@@ -3,6 +3,7 @@ import { finalDeadline, hasEnded, KnownEnding } from "../device/known-ending.ts"
 import { type Fate, Outbox } from "../device/outbox.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
 import type { RemoteClient } from "../device/worker-link.ts";
+import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { h, setText } from "./dom.ts";
 import type { Explanations } from "./explanations.ts";
@@ -18,6 +19,8 @@ export class Site {
   private readonly endings: KnownEnding;
   private fates: Fate[] = [];
   private silent = false;
+  /** When a second server was last asked for the hours. */
+  private compared = Date.now();
 
   constructor(
     readonly manifest: Manifest,
@@ -51,10 +54,15 @@ export class Site {
     return this.endings.soFar;
   }
 
-  /** Learns of a close or an extension. While there is none, it costs one request to one server. */
+  /** Learns of a close or an extension. While there is none, it asks one server, and now and then a second. */
   async checkHours(): Promise<void> {
     if (this.ended) return;
-    const changed = await (await this.client).hoursMayHaveChanged(this.deadline);
+    const client = await this.client;
+    let changed = await client.hoursMayHaveChanged(this.deadline);
+    if (changed === false && Math.abs(Date.now() - this.compared) >= CROWDED_HOURS_GAP) {
+      this.compared = Date.now();
+      changed = await client.anotherKnowsMore(this.deadline);
+    }
     if (changed === undefined) {
       await this.askMirror();
       if (this.ended || !this.overdue) return;

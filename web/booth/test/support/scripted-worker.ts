@@ -23,6 +23,7 @@ const client: Partial<Client> = {
   knowsNotices: () => false,
   showsFork: async () => false,
   hoursMayHaveChanged: async () => false,
+  anotherKnowsMore: async () => false,
   deadline: async () => 0,
   ending: async () => script.ending,
   mirroredEnding: async () => script.ending,
