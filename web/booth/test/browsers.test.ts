@@ -148,6 +148,10 @@ test("after the close, each member is told when it was, that she counted, and th
     await page.goto(cluster.site);
     await see(page, "The returning officer closed the voting on");
     await paste(page, "#code", at(cluster.codes, member));
+    // A sealer that the board keeps waiting proves only the close. She then asks for herself.
+    await page.waitForSelector("main ::-p-text(Save my receipt), main ::-p-text(Check whether I)");
+    if (await page.$("main ::-p-text(Check whether I)"))
+      await tap(page, "::-p-text(Check whether I)");
     await see(page, "it is part of the count");
     await scan(page, `${name}-after-close`);
     await tap(page, 'a[href="status.html"]');

@@ -4,6 +4,7 @@ import { after, before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
+import { lookUpInTime } from "./support/look-up.ts";
 import { nodeNetwork } from "./support/member.ts";
 import { eventually, java, quorate, ROOT } from "./support/programs.ts";
 
@@ -77,6 +78,9 @@ test("a code that was replaced or withdrawn is told so, at its link or when it c
   await press(reading, "Cast my ballot");
   await reading.getByText("It was replaced by a newer code").waitFor();
   await scan(reading, "replaced-phone");
-  await (await follow(3)).getByText("The organiser has withdrawn it").waitFor();
+  const withdrawn = await newDevice(browser, PHONE);
+  await lookUpInTime(withdrawn, cluster, 3);
+  await withdrawn.goto(`${cluster.site}#${cluster.codes[3]}`);
+  await withdrawn.getByText("The organiser has withdrawn it").waitFor();
   await (await visit("status.html")).getByText(`1 of ${MEMBERS - 1} members`).waitFor();
 });

@@ -20,6 +20,7 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
+import { askIfNeedBe, lookUpInTime } from "./support/look-up.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
 const HOSTILE = `<img src=x onerror="document.title='owned'"></legend><script>x=1</script> {id} &amp;`;
@@ -163,6 +164,7 @@ test("a mistyped code is named, and reaches no node", async () => {
 test("a code that has voted is told so on another device, and gets its receipt", async () => {
   const page = await newDevice(browser);
   const ballots = watchBallots(page);
+  await lookUpInTime(page, cluster, 0);
   await page.goto(link(0));
   await heading(page, "You have already voted");
   await scan(page, "already-voted");
@@ -329,13 +331,7 @@ test("after the close, latecomers are told, and the audit counts exactly the rec
   // A server may not know of the close yet, and seal one's ballot or greet the other as usual.
   const page = await newDevice(browser, PHONE);
   await page.goto(link(11));
-  for (const late of [slow, page]) {
-    const proven = late.getByText("holds no ballot for this code");
-    const unproven = late.getByText("No ballot was cast from this device");
-    await proven.or(unproven).waitFor();
-    if (await unproven.isVisible()) await press(late, "Check whether I voted");
-    await proven.waitFor();
-  }
+  for (const late of [slow, page]) await askIfNeedBe(late, "holds no ballot for this code");
   await page.getByRole("link", { name: "See the result" }).waitFor();
   await scan(page, "late-phone");
 
