@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
+import org.quorate.lab.fixture.FalseClock;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.organiser.result.ElectionResult;
 
@@ -27,10 +28,22 @@ class WalkThroughTest {
   private static final Pattern ADDRESS = Pattern.compile("127\\.0\\.0\\.1:\\d+");
 
   /**
-   * The wait for the opening, and the time open, as bash arithmetic. They grow with the time that
-   * the set-up by files has taken, so that a slow machine gets a slow schedule.
+   * The wait for the opening, and the time open. Each is longer than the test may take, so no step
+   * can be late. Where the page waits for a time, the script skips to just before it.
    */
-  private static final String WAIT = "+ 15 + SECONDS ))";
+  private static final String WAIT = "+ 3600 ))";
+
+  private static final String SKIP_TO =
+      """
+      skip_to() {
+        printf '%+d\\n' $(( $(<"$FAKETIME_TIMESTAMP_FILE") + $1 - 5 - $(date +%s) )) > next-clock
+        mv next-clock "$FAKETIME_TIMESTAMP_FILE"
+      }
+      """;
+
+  private static final String AWAIT_OPENING = "until (( $(date +%s) >= opens ))";
+  private static final String AWAIT_CLOSE =
+      "until quorate status --election organiser/election | grep";
 
   /** Stops the nodes if a step fails. The id of a job that has ended may be another's by then. */
   private static final String STOP_JOBS = "trap 'kill $(jobs -pr) 2>/dev/null || true' EXIT\n";
@@ -47,6 +60,8 @@ class WalkThroughTest {
             .formatted(blocks("set-up-by-files.md"), blocks("walk-through.md"));
     script = replaceOnce(script, "+ 300 ))", WAIT);
     script = replaceOnce(script, "+ 120 ))", WAIT);
+    script = replaceOnce(script, AWAIT_OPENING, "skip_to $opens\n" + AWAIT_OPENING);
+    script = replaceOnce(script, AWAIT_CLOSE, "skip_to $closes\n" + AWAIT_CLOSE);
     Path work = Files.createDirectory(dir.resolve("work"));
 
     String output;
@@ -91,7 +106,7 @@ class WalkThroughTest {
     ProcessBuilder bash =
         new ProcessBuilder(
                 "bash",
-                Files.writeString(dir.resolve("script"), "set -ex\n" + STOP_JOBS + script)
+                Files.writeString(dir.resolve("script"), "set -ex\n" + STOP_JOBS + SKIP_TO + script)
                     .toString())
             .directory(work.toFile())
             .redirectErrorStream(true)
@@ -100,6 +115,7 @@ class WalkThroughTest {
     Path installed = given == null ? releaseWithoutTheLab() : Path.of(given);
     bash.environment().put("PATH", installed + ":" + System.getenv("PATH"));
     bash.environment().put("JAVA_OPTS", "-Xmx512m");
+    bash.environment().putAll(new FalseClock(dir.resolve("clock")).start());
     Process process = bash.start();
     try {
       boolean ended = process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES);
@@ -109,6 +125,7 @@ class WalkThroughTest {
     } finally {
       process.descendants().forEach(ProcessHandle::destroyForcibly);
       process.destroyForcibly();
+      FalseClock.tidyAfter(process);
     }
   }
 
