@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
@@ -103,12 +104,14 @@ public final class VoteCommand implements Callable<Integer> {
     try (Network network = election.network(manifest);
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
-      spec.commandLine().getErr().println(BoardNotice.deadline(manifest, network));
+      var deadline = new FutureTask<>(() -> BoardNotice.deadline(manifest, network));
+      Thread.startVirtualThread(deadline);
       VotingClient hers = client.atHome(network, ROUND_TRIP, new Standing());
       IntFunction<Optional<Proven>> inCopy =
           member -> MirroredBallots.find(VotingSite.recordOf(election.source), manifest, member);
       return report(
-          new TerminalVote(manifest, hers, inCopy, dialogue, wording).run(code, given, data));
+          new TerminalVote(manifest, hers, inCopy, deadline, dialogue, wording)
+              .run(code, given, data));
     }
   }
 

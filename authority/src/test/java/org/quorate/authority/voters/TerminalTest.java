@@ -59,11 +59,13 @@ class TerminalTest extends ClientFixture {
   private StringWriter screen;
   private String code;
   private IntFunction<Optional<Proven>> inCopy;
+  private CompletableFuture<String> deadline;
 
   @BeforeEach
   void sitDown(@TempDir Path own) {
     folder = own;
     inCopy = _ -> Optional.empty();
+    deadline = CompletableFuture.completedFuture("The deadline is far off.");
     screen = new StringWriter();
     code = parties.credential(7).code(parties.manifest);
   }
@@ -268,6 +270,20 @@ class TerminalTest extends ClientFixture {
     } finally {
       hung.complete(Optional.empty());
     }
+  }
+
+  @Test
+  void herHelloDoesNotWaitForTheBoardsWordOnTheDeadline() throws Exception {
+    deadline = new CompletableFuture<>();
+    cluster.conduct =
+        (call, honest) -> {
+          if (call.is("/hello/")) {
+            deadline.complete("The deadline is near.");
+          }
+          return honest.get();
+        };
+    assertNotNull(session(client, "").run(code, Parties.answers(), folder).receipt());
+    assertTrue(screen.toString().contains("The deadline is near."), screen::toString);
   }
 
   @Test
@@ -486,6 +502,7 @@ class TerminalTest extends ClientFixture {
         parties.manifest,
         through,
         inCopy,
+        deadline,
         new Dialogue(in, new PrintWriter(screen), null),
         parties.manifest.definition().wordings().getFirst());
   }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -70,20 +71,26 @@ public final class TerminalVote {
   private final Definition definition;
   private final VotingClient client;
   private final IntFunction<Optional<Proven>> inCopy;
+  private final Future<String> deadline;
   private final Dialogue dialogue;
   private final Wording wording;
   private final Set<Delay> told = ConcurrentHashMap.newKeySet();
+  private boolean toldDeadline;
 
   /**
-   * {@code inCopy} finds a member's ballot in the site's finished copy of the record. It may block.
+   * @param inCopy finds a member's ballot in the site's finished copy of the record. It may block
+   * @param deadline from {@link BoardNotice}, which can take seconds. Her hello or her post goes
+   *     first
    */
   public TerminalVote(
       Manifest manifest,
       VotingClient client,
       IntFunction<Optional<Proven>> inCopy,
+      Future<String> deadline,
       Dialogue dialogue,
       Wording wording) {
     this.inCopy = inCopy;
+    this.deadline = deadline;
     this.wording = wording;
     this.manifest = manifest;
     this.definition = manifest.definition();
@@ -146,6 +153,7 @@ public final class TerminalVote {
     CompletableFuture<Verdict> copied = searchCopy(member, saved);
     if (saved != null) {
       if (!MemberMessage.isSigned(manifest, Label.BALLOT, key(credential), saved)) {
+        tellDeadline();
         return judgeOnBoard(member, saved, file, copied);
       }
       dialogue.say("This computer has already made your ballot. Its answers stand.");
@@ -168,6 +176,7 @@ public final class TerminalVote {
     try {
       CompletableFuture<Prepared> prepared =
           visit.prepared().applyToEither(refusal, first -> first);
+      tellDeadline();
       awaitGreeting(visit, prepared);
       if (!prepared.isDone()) {
         var _ =
@@ -189,6 +198,13 @@ public final class TerminalVote {
       return await(client.post(member, made, observer), copied);
     } finally {
       visit.leave();
+    }
+  }
+
+  private void tellDeadline() throws InterruptedException {
+    if (!toldDeadline) {
+      toldDeadline = true;
+      dialogue.say(Futures.await(deadline));
     }
   }
 
@@ -258,6 +274,7 @@ public final class TerminalVote {
    * since a board that was restored may lack her ballot.
    */
   private <T> T confirm(Supplier<CompletableFuture<T>> ask, T held) throws InterruptedException {
+    tellDeadline();
     var _ = Futures.await(client.findBoard());
     T answer =
         Futures.await(
@@ -344,6 +361,7 @@ public final class TerminalVote {
 
   private Verdict await(CompletableFuture<Verdict> post, CompletableFuture<Verdict> copied)
       throws InterruptedException {
+    tellDeadline();
     dialogue.say("Posting the ballot. It is not cast until there is a receipt.");
     dialogue.say("If this is interrupted, run the same command again.");
     return Futures.await(post.applyToEither(copied, v -> v));

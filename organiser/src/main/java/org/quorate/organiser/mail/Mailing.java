@@ -179,6 +179,12 @@ public final class Mailing {
     private int failuresInARow;
     private boolean toldOfWait;
 
+    /**
+     * Of a message that had failed before, so the cause may be its mailbox. It counts against the
+     * server only once the others of its round have had their turn.
+     */
+    private @Nullable Attempt deferralInRound;
+
     /** What has failed once goes last, so that bad addresses never hold up the others. */
     private final Queue<Job> later = new ConcurrentLinkedQueue<>();
 
@@ -229,6 +235,7 @@ public final class Mailing {
       for (connections.awaitAllBack(); !later.isEmpty(); connections.awaitAllBack()) {
         List<Job> jobs = new ArrayList<>(later);
         later.clear();
+        endRound();
         // A mailbox gets time between its attempts, though no message waits for another's.
         if (jobs.stream().allMatch(job -> job.attempts > 0)) {
           pace.restBefore(jobs.stream().mapToInt(job -> job.attempts).min().orElseThrow());
@@ -236,6 +243,13 @@ public final class Mailing {
         for (Job job : jobs) {
           start(job);
         }
+      }
+    }
+
+    private synchronized void endRound() {
+      if (deferralInRound != null) {
+        waitForServer(deferralInRound.reason());
+        deferralInRound = null;
       }
     }
 
@@ -298,7 +312,11 @@ public final class Mailing {
     private synchronized void settle(Job job, Attempt attempt) {
       if (attempt.ending() == Ending.DEFERRED) {
         if (!attempt.isAboutRecipient()) {
-          waitForServer(attempt.reason());
+          if (job.before == State.FAILED || job.deferral != null) {
+            deferralInRound = attempt;
+          } else {
+            waitForServer(attempt.reason());
+          }
         }
         if (!attempt.isAboutRecipient() || ++job.attempts < ATTEMPTS) {
           job.deferral = attempt;

@@ -151,6 +151,17 @@ class RelayTroubleTest extends MailFixture {
   }
 
   @Test
+  void deferralsThatNameNoCauseKeepNoRetryFromItsTurn() throws IOException {
+    relay.onRecipient = _ -> "550 no";
+    send();
+    send();
+    patience = Duration.ZERO;
+    relay.onRecipient = to -> to.startsWith("m29@") ? "250 ok" : "452 Mailbox full";
+    assertHolds("Stopped with 29 to go", send());
+    assertEquals(1, relay.taken.size());
+  }
+
+  @Test
   void aRefusalThatQuotesHerCodeIsListedWithoutIt() throws IOException {
     relay.onDot = to -> to.startsWith("m3@") ? "554 spam: #" + codes.get(3) : "250 ok";
     assertFalse(send().contains(codes.get(3)));
