@@ -60,3 +60,14 @@ test("while she casts, ten healthy replicas are not taken for silent", async () 
   assert.deepEqual(new Set(checks), new Set([undefined]));
   assert.equal(ending.close, "open");
 });
+
+test("a look-up after a reload finds a board that only the authorities know of", async () => {
+  let [toldOfMove, answered] = [false, 0];
+  const network: Network = async ({ address }) => {
+    if (real.authorities.some(({ servers }) => servers.includes(address))) toldOfMove = true;
+    else if (toldOfMove) answered++;
+    return toldOfMove ? { ...NO_REPLY, status: 404 } : NO_REPLY;
+  };
+  await new Client(real, network, 0).lookUp(0);
+  assert.ok(answered > real.faults);
+});

@@ -15,7 +15,7 @@ import { BallotMaker } from "./member/ballot-maker.ts";
 import { patienceOn } from "./member/errand.ts";
 import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
-import { random } from "./member/turns.ts";
+import { random, shuffled } from "./member/turns.ts";
 import { type Answer, FAILED, type World } from "./member/world.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
@@ -218,11 +218,20 @@ export class Client {
 
   /** Undefined if she has not voted, or if the board does not say soon. */
   async lookUp(member: number): Promise<Verdict | undefined> {
+    if (this.making === undefined) void this.reachAnAuthority();
     const runner = this.askBoard(new ReplyJudge(this.board, member), "look-up");
     const turns = this.board.manifest.replicas.length * patienceOn(this.roundTrip);
     const end = await Promise.race([runner.result, sleep(GIVE_UP + turns)]);
     runner.stop();
     return end ? verdictOf(end) : undefined;
+  }
+
+  /** Any answer of theirs brings the notices, which a reload has forgotten. */
+  private async reachAnAuthority(): Promise<void> {
+    for (const { servers } of shuffled(this.board.manifest.authorities)) {
+      const call = { address: at(shuffled(servers), 0), path: "/health", timeout: REQUEST };
+      if ((await this.board.network(call)).status !== 0) return;
+    }
   }
 
   /** Her ballot, if the site's copy of the record has it. */

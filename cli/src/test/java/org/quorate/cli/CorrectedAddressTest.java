@@ -88,6 +88,20 @@ class CorrectedAddressTest extends DeskFixture {
   }
 
   @Test
+  void aCorrectionCountsForAChangeThatIsUnderWay() throws Exception {
+    open(2, 10, "");
+    Object[] replace = {"replace", "01", SITE, "--request", dir.resolve("request")};
+    Object[] toFile = with(new Object[] {"--out", dir.resolve("new.csv")}, replace);
+    roll(3, 1, toFile);
+    correctAndMail(dir.resolve("codes-1"), "ada@example.org", "ada@example.net");
+    refused(DOUBT, toFile);
+    roll(0, 2, replace);
+    assertHolds(DOUBT, roll(1, 1, toFile));
+    roll(0, 1, with(new Object[] {"--email=ada@example.net"}, toFile));
+    assertHolds("ada@example.net", Files.readString(dir.resolve("new.csv")));
+  }
+
+  @Test
   void anAddressThatTheHelpDeskWasGivenSinceIsNoDoubt() throws Exception {
     open(1, 10, "");
     correctAndMail(dir.resolve("codes-1"), "bo@example.org", "BO@example.org");

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.quorate.organiser.registrar.Register.Change;
@@ -30,6 +31,11 @@ final class ChangeJournal {
 
   /** By member id, the indexes of her earlier codes. */
   private final Map<String, List<Integer>> revoked = new HashMap<>();
+
+  /** By member id, how she stands after her latest logged change, and stood before it. */
+  private final Map<String, Holder> latest = new HashMap<>();
+
+  private final Map<String, Holder> before = new HashMap<>();
 
   private int revocations;
 
@@ -59,16 +65,19 @@ final class ChangeJournal {
       }
       case "corrected" -> {
         if (pending.replace(id, change) == null) {
-          standing.accept(change.holder());
+          stands(change.holder(), standing);
         }
       }
       // Format 1 has "logged" alone, after which the code may have been handed out.
       case "held", "logged" -> {
         pending.remove(id);
+        if (latest.containsKey(id)) {
+          before.put(id, latest.get(id));
+        }
         if (change.holder().hasCode()) {
           revoked.computeIfAbsent(id, _ -> new ArrayList<>()).add(change.holder().index());
         }
-        standing.accept(change.holder().at(change.activate()));
+        stands(change.holder().at(change.activate()), standing);
         if (change.activate() == Amendment.NONE) {
           revocations++;
         } else if (kind.equals("held")) {
@@ -121,6 +130,16 @@ final class ChangeJournal {
       all.add(member.index());
     }
     return all;
+  }
+
+  private void stands(Holder holder, Consumer<Holder> standing) {
+    latest.put(holder.id(), holder);
+    standing.accept(holder);
+  }
+
+  /** Her record before her latest logged change, unless that was her first. */
+  Optional<Holder> before(String id) {
+    return Optional.ofNullable(before.get(id));
   }
 
   boolean isPromised(int spare) {

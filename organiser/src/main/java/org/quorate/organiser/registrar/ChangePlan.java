@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.CredentialStates;
@@ -67,6 +69,8 @@ final class ChangePlan {
   List<String> begin(List<Holder> members, Addresses addresses) throws IOException {
     MailedAddresses mailed = register.mailed();
     Likeness like = likenessFor(members, mailed);
+    Map<String, Holder> replaced =
+        register.before(withNewCodes(members).stream().map(Holder::id).collect(Collectors.toSet()));
     NavigableSet<Integer> spares =
         new TreeSet<>(
             register.freeSpares().filter(index -> !states.activated().get(index)).toList());
@@ -75,7 +79,10 @@ final class ChangePlan {
     List<Change> changes = new ArrayList<>();
     for (Holder asked : members) {
       try {
-        Optional<Holder> holder = toChange(asked.checked(), like);
+        Holder last = replaced.getOrDefault(asked.id(), register.find(asked.id()).orElse(asked));
+        UnaryOperator<Holder> upToDate =
+            one -> withoutOutdatedAddress(one, last, asked, mailed, addresses);
+        Optional<Holder> holder = toChange(asked.checked(), like, upToDate);
         if (holder.isEmpty()) {
           continue;
         }
@@ -86,7 +93,7 @@ final class ChangePlan {
           throw new IllegalStateException(
               "the election has closed, so its roll cannot be amended.");
         } else {
-          Holder now = withoutOutdatedAddress(holder.get(), asked, mailed, addresses);
+          Holder now = upToDate.apply(holder.get());
           changes.add(new Change(now, takeSpare(now, spares)));
           register.find(asked.id()).ifPresent(earlier -> notes.addAll(now.changesFrom(earlier)));
         }
@@ -115,12 +122,14 @@ final class ChangePlan {
     return refusals;
   }
 
-  /** An address that a file of codes has corrected does not pass on to her next code. */
+  /**
+   * An address that a file of codes has corrected does not pass on to her next code.
+   *
+   * @param earlier her record under the code that gives way
+   */
   private Holder withoutOutdatedAddress(
-      Holder holder, Holder asked, MailedAddresses mailed, Addresses addresses) {
-    Holder earlier = register.find(holder.id()).orElse(null);
-    if (earlier == null
-        || !mailed.outdates(earlier)
+      Holder holder, Holder earlier, Holder asked, MailedAddresses mailed, Addresses addresses) {
+    if (!mailed.outdates(earlier)
         || !holder.email().equalsIgnoreCase(earlier.email())
         || (addresses.typed() && !asked.email().isEmpty())) {
       return holder;
@@ -194,7 +203,7 @@ final class ChangePlan {
   }
 
   /** The member as she is to stand, or empty if an earlier run has begun or done this for her. */
-  private Optional<Holder> toChange(Holder asked, Likeness like) {
+  private Optional<Holder> toChange(Holder asked, Likeness like, UnaryOperator<Holder> upToDate) {
     String who = DisplayText.quoted(asked.id());
     Holder earlier = standing(asked);
     Holder holder = action == Action.REVOKE ? earlier : asked.over(earlier);
@@ -205,14 +214,15 @@ final class ChangePlan {
             "%s for %s was interrupted. Run that again first."
                 .formatted(Action.of(begun).command(), who));
       }
-      correct(holder, earlier, like);
+      correct(upToDate.apply(holder), earlier, like);
       return Optional.empty();
     }
     if (hasNewCode(earlier)) {
-      if (!register.journal().isHeld(earlier.index())) {
+      boolean held = register.journal().isHeld(earlier.index());
+      if (!held) {
         requireSameDetails(holder, earlier);
       }
-      correct(holder, earlier, like);
+      correct(held ? upToDate.apply(holder) : holder, earlier, like);
       notes.add("this finishes an earlier command for " + who + ", with the same code.");
       return Optional.empty();
     }

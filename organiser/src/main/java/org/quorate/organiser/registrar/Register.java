@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -302,12 +304,32 @@ final class Register implements AutoCloseable {
     file.sync(journal.hasChangeUnderWay());
   }
 
+  /** By id, how these members stood before their latest logged change. A newcomer has no entry. */
+  Map<String, Holder> before(Set<String> ids) throws IOException {
+    Map<String, Holder> records = new HashMap<>();
+    if (!ids.isEmpty()) {
+      file.readAgain(
+          (_, line) -> {
+            if (isMembers(line) && ids.contains(line.get(2))) {
+              records.put(
+                  line.get(2), Holder.read(line.subList(1, line.size()), columns().others()));
+            }
+          });
+    }
+    ids.forEach(id -> journal.before(id).ifPresent(holder -> records.put(id, holder)));
+    return records;
+  }
+
+  private static boolean isMembers(List<String> line) {
+    return !line.isEmpty() && line.getFirst().equals("member");
+  }
+
   /** Visits everyone as she stands now: the list's members in its order, then those added. */
   void forEachMember(Visitor visitor) throws IOException {
     Map<String, Holder> left = new LinkedHashMap<>(known);
     file.readAgain(
         (_, line) -> {
-          if (!line.isEmpty() && line.getFirst().equals("member")) {
+          if (isMembers(line)) {
             Holder changed = left.remove(line.get(2));
             visitor.visit(
                 changed != null
