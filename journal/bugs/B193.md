@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** With the copy's host paused, a vote took 28 s for 6. Begun 15 s before the deadline, it was refused.
 - **Cause:** The fix of B163 searched the copy before anything else.
 - **Fix:** The copy is searched beside her requests to the nodes, and nothing waits for it. It counts only if its log has closed.
-- **Test:** `TerminalTest.aSiteWhoseCopyHangsDoesNotHoldUpHerVote`, which was not run before the fix. The first reproduction passes.
+- **Test:** `TerminalTest.aSiteWhoseCopyHangsDoesNotHoldUpHerVote`, which times out with the search put first again. The first reproduction passes.
 - **Cost:** None known.

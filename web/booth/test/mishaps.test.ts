@@ -224,6 +224,16 @@ test("a saved ballot reaches a board that has moved", async () => {
   await eventually("the authorities' word that they serve", () =>
     quorate("status", "--election", cluster.election),
   );
+  // The authorities answer only once the old address and the site have both had nothing for it.
+  const inVain = Promise.all([
+    watcher.waitForEvent("requestfailed", (call) => call.url() === `https://${from}/status`),
+    watcher.waitForResponse(`${cluster.site}notices`),
+  ]);
+  for (const j of [1, 2]) {
+    await watcher.route(`https://${cluster.addresses.get(`authority-${j}`)}/**`, (route) =>
+      inVain.then(() => route.continue()),
+    );
+  }
   await watcher.goto(`${cluster.site}status.html`);
   await watcher.getByText("Voting is open.").waitFor();
 
