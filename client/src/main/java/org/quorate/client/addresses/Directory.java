@@ -170,6 +170,11 @@ public final class Directory extends ForwardingNetwork {
     }
   }
 
+  /** For messages: where the process is now, if the network follows notices. */
+  public static String addressOf(Network network, Endpoint first) {
+    return (network instanceof Directory known ? known.book().place(first) : first).address();
+  }
+
   /** Gives the network's book at any time, or the definition's if it follows no notices. */
   public static Supplier<AddressBook> books(Network network, Definition definition) {
     if (network instanceof Directory directory) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import org.quorate.base.Futures;
+import org.quorate.client.addresses.Directory;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
@@ -180,7 +181,7 @@ public final class NodeSource implements RecordSource {
 
   @Override
   public String toString() {
-    return name + " at " + endpoint.address();
+    return name + " at " + Directory.addressOf(network, endpoint);
   }
 
   /**

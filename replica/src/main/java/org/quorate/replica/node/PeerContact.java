@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.UnaryOperator;
 import org.quorate.base.Futures;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -30,6 +31,7 @@ final class PeerContact implements AutoCloseable {
 
   private final PeerPorts peers;
   private final int quorum;
+  private final UnaryOperator<String> place;
 
   /** For each port, when each replica last called. */
   private final Map<String, AtomicLongArray> calls = new ConcurrentHashMap<>();
@@ -40,12 +42,14 @@ final class PeerContact implements AutoCloseable {
   private volatile long sequencerHeardAt = System.nanoTime();
   private volatile boolean closed;
 
-  PeerContact(PeerPorts peers, int quorum) {
+  /** {@code place} tells where one of this replica's addresses has moved to by now. */
+  PeerContact(PeerPorts peers, int quorum, UnaryOperator<String> place) {
+    this.place = place;
     this.peers = peers;
     this.quorum = quorum;
   }
 
-  /** Notes who calls the peer port that is published at this address. */
+  /** Notes who calls the peer port that was first published at this address. */
   Handler watching(String address, Handler routes) {
     AtomicLongArray last = new AtomicLongArray(peers.count());
     for (int i = 0; i < last.length(); i++) {
@@ -92,13 +96,14 @@ final class PeerContact implements AutoCloseable {
   private Health unanswered(Endpoint own) {
     return System.nanoTime() - sequencerHeardAt < SILENCE.toNanos()
         ? Health.READY
-        : Health.cutOff("its sequencer at " + own.address() + " does not answer");
+        : Health.cutOff("its sequencer at " + place.apply(own.address()) + " does not answer");
   }
 
   private Health answered(Endpoint own, Health said) {
     sequencerHeardAt = System.nanoTime();
     return said.state() == Health.State.DAMAGED
-        ? Health.damaged("its sequencer at " + own.address() + " says: " + said.cause())
+        ? Health.damaged(
+            "its sequencer at " + place.apply(own.address()) + " says: " + said.cause())
         : said;
   }
 
@@ -112,7 +117,7 @@ final class PeerContact implements AutoCloseable {
       if (others < quorum - 1) {
         return Health.cutOff(
             "%d other replicas reach the peer port %s, and a quorum needs %d"
-                .formatted(others, port.getKey(), quorum - 1));
+                .formatted(others, place.apply(port.getKey()), quorum - 1));
       }
     }
     return sequencer;

@@ -127,7 +127,12 @@ public final class ReplicaNode implements AutoCloseable {
     Supplier<Health> storage = files::health;
     boolean hasSequencer = ReplicaPart.hasSequencerOf(config.part(), own);
     BoardWatch board = own(BoardWatch.ofSequencers(manifest, network, hasSequencer ? self : 0));
-    PeerContact contact = own(new PeerContact(replica.peers(), manifest.definition().quorum()));
+    PeerContact contact =
+        own(
+            new PeerContact(
+                replica.peers(),
+                manifest.definition().quorum(),
+                first -> network.place(first, config.keys().tls())));
     if (workers.isEmpty()) {
       Group.warmUpInBackground();
     } else {
@@ -206,7 +211,7 @@ public final class ReplicaNode implements AutoCloseable {
                         config.keys().tls(),
                         Sequencer.MAX_MESSAGE_BYTES,
                         replica.peers().pins()),
-                    contact.watching(network.place(address, config.keys().tls()), routes))));
+                    contact.watching(address, routes))));
     if (witnesses != null) {
       witnesses.start();
     }

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
+import org.quorate.client.addresses.Directory;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
@@ -76,7 +77,9 @@ public final class LateStart {
         Response response = Futures.join(network.send(sequencer, request, TIMEOUT), TIMEOUT);
         if (response.status() == 404) {
           throw new IOException(
-              "the replica at " + sequencer.address() + " serves another election");
+              "the replica at "
+                  + Directory.addressOf(network, sequencer)
+                  + " serves another election");
         }
         if (response.status() != 200) {
           throw new IOException("the replica refused: " + response.text());

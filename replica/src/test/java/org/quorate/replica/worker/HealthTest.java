@@ -94,6 +94,20 @@ class HealthTest {
   }
 
   @Test
+  void aWorkerNamesASequencerThatHasMovedByItsNewAddress() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      String address = board.moveSequencer(1);
+      board.start(1, 1, Clock.systemUTC());
+      for (int replica = 2; replica <= 4; replica++) {
+        board.start(replica, Clock.systemUTC());
+      }
+      TestBoard.eventually(
+          "it names the new address",
+          () -> board.send(1, 1, Request.get("/health")).join().text().contains(address));
+    }
+  }
+
+  @Test
   void aReplicaWithoutAQuorumIsNotReadyUntilItHasOneAgain() throws Exception {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       board.stop(3);

@@ -157,6 +157,20 @@ final class TestBoard implements AutoCloseable {
     return this;
   }
 
+  /** Before the start, moves a replica's sequencer by a notice. Returns its new address. */
+  String moveSequencer(int replica) throws IOException {
+    String to = ports.nextAddress();
+    book =
+        book.with(
+            Notice.sign(
+                manifest,
+                new Notice.Party(false, replica),
+                List.of(new Notice.Move(manifest.definition().replica(replica).sequencer(), to)),
+                election.replicaKeys(replica).signing()));
+    Files.write(election.electionDir().resolve(Directory.FILE), book.encode());
+    return to;
+  }
+
   /** Sends a batch to a replica's first worker, with the key of the batch's origin. */
   Response spread(String route, Batch batch, int replica) {
     try (Network origin =
