@@ -27,4 +27,5 @@ State: partly fixed
 - **Cost:** Such a counter opens up to 30 s later if a node is down that it has not heard since. The copy needs a folder beside the
   key file that the node may write in. One election cannot be rehearsed twice with the same key files.
 - **Tried and failed:** On paper: having other nodes store an opening before it leaves. Those that come back were down then, and
-  to wait for them would break P14.
+  to wait for them would break P14. Having a counter with keys alone wait for its operator: in the first run above that is the fourth authority, so it would
+  break P45. The argument uses nothing of the formats, so no new one would help. Once the cut ends, counters prove the fork and halt, even with no board ([B211](B211.md)).

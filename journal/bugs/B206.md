@@ -8,4 +8,5 @@ State: fixed
 - **Cause:** The fix of B173 kept the hold beside the keys. The signature was only in the data folder.
 - **Fix:** A counter signs the time that its hold names, if it lacks that signature. Only its own keys can make a hold, and `extend` makes one only for a time that it signs or that the log has.
 - **Test:** `LaterDeadlinesTest.afterALostDataFolderItStillHasItsSignatureOnTheTimeThatItHoldsFor`, in which the board got no extension before.
+  The tester's script now exits with 0.
 - **Cost:** None.

@@ -7,4 +7,5 @@ State: fixed
 - **Cause:** The fix of B173 wrote a hold beside the keys only when it arrived.
 - **Fix:** A counter also writes its latest hold there at each start, as it does its opening.
 - **Test:** `LaterDeadlinesTest.aWordFromBeforeItWroteBesideItsKeysOutlastsTheDataFolderToo`, which had the withdrawn time before.
+  The tester's script now exits with 0.
 - **Cost:** One small write at each start.

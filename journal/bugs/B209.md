@@ -7,4 +7,5 @@ State: fixed
 - **Cause:** The fix of B190 took every regular file to have a path.
 - **Fix:** If the key file's path cannot be found, for any cause, it says so and keeps no copies.
 - **Test:** `WitnessesTest.itOpensThoughItsKeysAreInAFileThatHasLostItsName` got `NoSuchFileException` before.
+  The tester's script now exits with 0.
 - **Cost:** As for [B190](B190.md).

@@ -9,4 +9,5 @@ State: fixed
 - **Fix:** While it cannot read the board, it asks every counter and worker all the same. With no ready quorum it compares their heads with its own leaf hashes.
   The counter with the longer log proves the fork, and the others fetch its evidence.
 - **Test:** `GoneBackTest.countersProveAForkWithNoBoard`, for a shorter log and one of the same size. Neither gave evidence in 90 s before.
+  The tester's script now exits with 0.
 - **Cost:** In an outage, a question to each node every 10 s, and a pass over the leaf hashes when one shows a shorter head that is new. Not measured.

@@ -8,7 +8,9 @@ State: partly fixed
 - **Cause:** A close and an extension each need t signers, and the two sets need not meet if 2t is at most n.
 - **Fix:** Once the close is due, a counter asks the others for their signatures, and gives silent ones 30 s.
   `extend` says how many must sign before the others can no longer close.
-- **What is left:** Signers whose counters stay away for longer, and whose commands reached no counter.
+  Counters also list every signature that they hold. Before, they left out those on a time that was neither agreed nor their own, so signatures that
+  had reached different counters never met. `LaterDeadlinesTest.signaturesThatReachedDifferentCountersMeet` signed the close then.
+- **What is left:** Signers whose counters stay away for longer, and whose commands reached no counter that answers in time.
 - **Why no fix is possible:** Take two runs with 2 of 4. In the first, authorities 1 and 2 crash for good before the deadline. In the
   second they sign a later time while no node is in their reach, and stay away. No message of theirs arrives in either, so
   authorities 3 and 4 and the board do the same in both. In the first, P14 and P55 demand that they close. So they close in the second.

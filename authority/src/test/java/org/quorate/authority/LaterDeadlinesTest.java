@@ -145,6 +145,23 @@ class LaterDeadlinesTest extends OneAuthority {
     eventually("health", () -> status().ready());
   }
 
+  /** Two signers reached one counter and two another, and no other counter has their signatures. */
+  @Test
+  void signaturesThatReachedDifferentCountersMeet() throws IOException {
+    connect(0);
+    List.of(2, 3).forEach(j -> assertEquals(200, post(j, LATER)));
+    startOtherCounters();
+    network.handlers.put(counterAddress(6), serving(ask(Request.get("/extension/signatures"))));
+    node.close();
+    Files.move(folder.resolve("data"), folder.resolve("other"));
+    patience = Duration.ofDays(1);
+    start();
+    List.of(4, 5).forEach(j -> assertEquals(200, post(j, LATER)));
+    passTheDeadline();
+    eventually("a decision", () -> board.wholeExtensions.size() + board.closeSignatures.size() > 0);
+    assertEquals(0, board.closeSignatures.size(), "signatures on the close");
+  }
+
   private static Handler serving(Response list) {
     return request ->
         (request.path().equals("/extension/signatures") ? list : Response.text(404, "")).now();

@@ -77,8 +77,12 @@ final class LaterDeadlines {
                                 .orElse("this counter holds a word that is dated later"))));
   }
 
+  /** All, since it may be the only counter that a signer reached. A long list loses its start. */
   private Response list() {
-    return SignatureList.encode(held().backedAfter(logsDeadline));
+    List<ExtensionSignature> backed = held().backedAfter(logsDeadline);
+    Stream<ExtensionSignature> others =
+        held().after(logsDeadline).stream().filter(one -> !backed.contains(one));
+    return SignatureList.encode(Stream.concat(others, backed.stream()).toList());
   }
 
   /**
