@@ -19,7 +19,7 @@ record Comparison(LiveElection e) {
   private static final Duration CATCH_UP = Duration.ofSeconds(30);
 
   /** Counters wait 30 s for silent nodes before the close, and may again before they open. */
-  private static final Duration COUNT = Duration.ofSeconds(120);
+  private static final Duration COUNT = Duration.ofMinutes(2);
 
   /** No result may come for so long while status exits with 1. It outlasts one such wait. */
   private static final Duration NO_COUNT = Duration.ofSeconds(35);
