@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.MockBoard;
 import org.quorate.authority.identity.Authority;
+import org.quorate.base.testing.LeastHeap;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
@@ -91,18 +92,7 @@ class LargeBallotsTest {
           new MockBoard(election).append(Collections.nCopies(BALLOTS, ballot)));
       Path output = dir.resolve("output");
       Process counter =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "--add-modules=jdk.incubator.vector",
-                  "-Xmx384m",
-                  "-Xmn128m",
-                  "-XX:+UseParallelGC",
-                  "-XX:+ExitOnOutOfMemoryError",
-                  "--enable-native-access=ALL-UNNAMED",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  Counting.class.getName(),
-                  dir.toString())
+          LeastHeap.java(Counting.class, dir.toString())
               .redirectErrorStream(true)
               .redirectOutput(output.toFile())
               .start();

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.LeastHeap;
 import org.quorate.cli.Main;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Request;
@@ -25,16 +26,8 @@ class LargestBallotsTest {
   @TempDir Path folder;
 
   private Process start(StoredBoard board, int replica) throws IOException {
-    return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx384m",
-            "-Xmn128m",
-            "-XX:+UseParallelGC",
-            "-XX:+ExitOnOutOfMemoryError",
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
+    return LeastHeap.java(
+            Main.class,
             "replica",
             "run",
             "--election=" + board.election.electionDir(),
