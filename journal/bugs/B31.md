@@ -14,5 +14,6 @@ State: fixed
   problem before. `countersThatAreCatchingUpStopNoBallot` failed when its fix was taken out, with "The count needs 2 authorities and has 0". The independent check has a new scenario, `outages-SEED`.
   `outages-1` passed on the new code, and was not run on the old. Its first draft used up the roll, so members now come only while they are watched.
   A longer draft added a mirror in each round, two rounds with empty disks and one at the close. It used up the roll in its eighth round, and was not kept.
+  It now has rounds with cut links and empty disks, and faults at the close and during the count. They found [B228](B228.md) and [B229](B229.md).
   The count's tester's reproduction now exits with 0. The first check's scenario `blind-status` was not rerun.
 - **Cost:** `status` asks each counter one more question. Not measured.
