@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -115,7 +116,7 @@ class WalkThroughTest {
     Path installed = given == null ? releaseWithoutTheLab() : Path.of(given);
     bash.environment().put("PATH", installed + ":" + System.getenv("PATH"));
     bash.environment().put("JAVA_OPTS", "-Xmx512m");
-    bash.environment().putAll(new FalseClock(dir.resolve("clock")).start());
+    Process keeper = shareAClock(bash.environment());
     Process process = bash.start();
     try {
       boolean ended = process.waitFor(LIMIT_MINUTES, TimeUnit.MINUTES);
@@ -125,8 +126,24 @@ class WalkThroughTest {
     } finally {
       process.descendants().forEach(ProcessHandle::destroyForcibly);
       process.destroyForcibly();
-      FalseClock.tidyAfter(process);
+      keeper.outputWriter().close();
     }
+  }
+
+  /**
+   * libfaketime's first process makes shared memory for the rest. If that were bash, its first
+   * subshell would remove it. So the returned process holds it, until its input ends.
+   */
+  private Process shareAClock(Map<String, String> environment) throws IOException {
+    environment.putAll(new FalseClock(dir.resolve("clock")).start());
+    ProcessBuilder cat = new ProcessBuilder("cat");
+    cat.environment().putAll(environment);
+    Process keeper = cat.start();
+    keeper.outputWriter().append("ready\n").flush();
+    assertEquals("ready", keeper.inputReader().readLine());
+    environment.put(
+        "FAKETIME_SHARED", "/faketime_sem_%1$d /faketime_shm_%1$d".formatted(keeper.pid()));
+    return keeper;
   }
 
   /** Builds a release, unpacks it and deletes its lab, as an operator may. Returns its folder. */
