@@ -62,6 +62,12 @@ public final class PublicRecord implements AutoCloseable {
   /** How long a slow source is first used before the others are tried again. */
   private static final Duration FIRST_TURN = Duration.ofSeconds(20);
 
+  /** The last turn has 11 hours. */
+  private static final int MAX_ROUNDS = 12;
+
+  /** In bytes: more than any refusal, and less than the thinnest link carries in a turn. */
+  private static final int LEAST_DELIVERY = 16 << 10;
+
   /** So few entries come as quickly as a head does. */
   private static final int FEW_ENTRIES = 16;
 
@@ -317,6 +323,7 @@ public final class PublicRecord implements AutoCloseable {
    * As {@link #ask}, but one source at a time on this thread: for long downloads that go on where
    * they stopped. In each round every source may show that it is quick, and then each slow one has
    * a turn. Turns double, so a liar's wrong bytes cannot make an honest source start over for ever.
+   * It fails after a round in which no source has delivered anything.
    */
   public <T> T askInTurn(Question<T> question) throws IOException {
     List<SourceHealth> usable = inTurn();
@@ -324,9 +331,10 @@ public final class PublicRecord implements AutoCloseable {
       return judged(usable.getFirst(), question);
     }
     IOException failure = null;
-    boolean cutShort = true;
-    for (Duration time = FIRST_TURN; cutShort; time = time.multipliedBy(2)) {
-      cutShort = false;
+    boolean delivered = true;
+    for (int round = 0; delivered && round < MAX_ROUNDS; round++) {
+      delivered = false;
+      Duration time = FIRST_TURN.multipliedBy(1L << round);
       List<SourceHealth> untried = new ArrayList<>(usable);
       List<SourceHealth> slow = new ArrayList<>();
       while (!untried.isEmpty() || !slow.isEmpty()) {
@@ -338,13 +346,11 @@ public final class PublicRecord implements AutoCloseable {
           return judged(next, _ -> question.ask(limited));
         } catch (IOException e) {
           failure = worse(failure, e);
-          long took = System.nanoTime() - began;
+          delivered |= limited.bytesReceived() >= LEAST_DELIVERY;
           if (e instanceof BadRecordException) {
             usable.remove(next);
-          } else if (hurried && took >= HURRIED.toNanos()) {
+          } else if (hurried && System.nanoTime() - began >= HURRIED.toNanos()) {
             slow.add(next);
-          } else {
-            cutShort |= !hurried && took >= time.toNanos();
           }
         }
       }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.SimpleFileServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -235,7 +237,7 @@ class SourcesTest {
             new ForwardingNetwork(HttpNetwork.client(1)) {
               @Override
               public CompletableFuture<Response> send(Endpoint to, Request ask, Duration timeout) {
-                Response reply = serve(ask);
+                Response reply = arriving(ask);
                 return new CompletableFuture<Response>()
                     .completeOnTimeout(reply, reply.body().length / 8, TimeUnit.MILLISECONDS);
               }
@@ -243,6 +245,28 @@ class SourcesTest {
         PublicRecord record = PublicRecord.of(List.of(nodeOn(quick), nodeOn(slow)))) {
       assertArrayEquals(roll, record.askInTurn(source -> source.open("roll", 0).readAllBytes()));
     }
+  }
+
+  /** Every fourth request finds its node down, so neither sends the whole file. */
+  @Test
+  void aLongDownloadGoesOnWhileAnyNodeDeliversThoughEachHasFailed() throws IOException {
+    AtomicInteger asked = new AtomicInteger();
+    ByteArrayOutputStream copy = new ByteArrayOutputStream();
+    try (Network network =
+            answering(
+                ask ->
+                    asked.getAndIncrement() % 4 == 0 ? Response.text(502, "down") : arriving(ask));
+        PublicRecord record = PublicRecord.of(List.of(nodeOn(network), nodeOn(network)))) {
+      record.askInTurn(source -> source.open("roll", copy.size()).transferTo(copy));
+    }
+    assertArrayEquals(roll, copy.toByteArray());
+  }
+
+  /** As a real network does, it tells the asker of the bytes. */
+  private Response arriving(Request request) {
+    Response reply = serve(request);
+    Objects.requireNonNull(request.progress()).listener().accept(reply.body().length);
+    return reply;
   }
 
   @Test

@@ -181,7 +181,8 @@ final class BoardDecoders extends Samples {
     canonical("tail", new Tail(7, List.of(noise(40), noise(3))), Tail::encode, Tail::decode);
     canonical(
         "standing",
-        new SequencerStanding(new TreeHead(9, Hash.of(noise(32))), 5, 0, true),
+        new SequencerStanding(
+            new TreeHead(9, Hash.of(noise(32))), new TreeHead(11, Merkle.EMPTY), 5, 0, true),
         SequencerStanding::encode,
         SequencerStanding::decode);
     add(

@@ -105,6 +105,14 @@ final class OldBoard {
         throw lacks(one.getKey(), one.getValue());
       }
     }
+    for (var one : standings.entrySet()) {
+      TreeHead shown = one.getValue().witnessed();
+      if (survey.believes(one.getKey()) && !copy.holds(shown)) {
+        throw new IllegalArgumentException(
+            "%s says that it has been shown a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from a mirror or from a replica that is down. If the nodes that are down saved no such log, it lies: name it in --disbelieve."
+                .formatted(one.getKey(), shown.size(), copy.size()));
+      }
+    }
     requireNewRounds(standings);
     return standings;
   }

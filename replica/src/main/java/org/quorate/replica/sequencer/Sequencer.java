@@ -211,7 +211,7 @@ public final class Sequencer implements AutoCloseable {
   public SequencerStanding standing() {
     SequencerCore.View view = feeds.view();
     return new SequencerStanding(
-        core.committed(), view.round(), core.restoredRound(), view.ready());
+        core.committed(), core.witnessed(), view.round(), core.restoredRound(), view.ready());
   }
 
   /** The round of the latest restore that its log has been through, or 0. */

@@ -105,11 +105,11 @@ final class SequencerCore implements AutoCloseable {
     ledger = new Ledger(setup.manifestLeaf(), setup.limits());
     permit = setup.permit();
     witnesses = setup.witnesses();
+    witnessed = new WitnessedHead(disk, owner, witnesses);
     joining = new Joining(disk, permit);
     retirement = new Retirement(disk);
     onRestore = setup.onRestore();
     this.disk = disk;
-    witnessed = new WitnessedHead(disk, owner, witnesses);
     mark = new HighWaterMark(disk, owner);
     chain = new ChainStore(disk, owner, setup.journalBytes(), setup.stretches(), ledger);
     List<Message> journalled = new ArrayList<>();
@@ -193,9 +193,13 @@ final class SequencerCore implements AutoCloseable {
     heardPeers = simplex.heardPeers(now);
     peerIsAhead = simplex.hearsOfLaterCommit();
     updateJoining();
-    if (simplex.isReady() && (lacking != null || !isUnderWay())) {
+    witnessed.dropIfHeld(chain::holds);
+    if (lacking != null || !isUnderWay()) {
       // A witness may come up after the board. Once that has forked, it must serve the proof.
-      lookAtWitnesses();
+      Witnesses.Saved beyond = beyondTheLog();
+      if (simplex.isReady()) {
+        lacking = beyond;
+      }
     }
 
     EnvelopeBuilder mail = new EnvelopeBuilder();
@@ -221,12 +225,12 @@ final class SequencerCore implements AutoCloseable {
     proposals.sendAll(outbox);
   }
 
-  private void lookAtWitnesses() {
+  private Witnesses.@Nullable Saved beyondTheLog() {
     Witnesses.Saved beyond = witnesses.beyond(chain::holds);
     if (beyond != null) {
       witnessed.keep(beyond);
     }
-    lacking = beyond;
+    return beyond;
   }
 
   private void noteRestore() {
@@ -270,6 +274,11 @@ final class SequencerCore implements AutoCloseable {
   /** The witness's head for want of which this replica does not go on. Any thread may ask. */
   Witnesses.@Nullable Saved lacking() {
     return lacking;
+  }
+
+  /** The witness's head that this folder lacks, or else its own. Any thread may ask. */
+  TreeHead witnessed() {
+    return witnessed.head().orElse(committed);
   }
 
   View view() {
@@ -393,7 +402,7 @@ final class SequencerCore implements AutoCloseable {
     public boolean mayGoOn() {
       // Read first, since a witness is shown before the wait for it ends.
       boolean awaited = witnesses.areAwaited();
-      lookAtWitnesses();
+      lacking = beyondTheLog();
       return !awaited && lacking == null;
     }
 

@@ -9,14 +9,17 @@ import org.quorate.tlog.TreeHead;
  * How far a sequencer has come, in its own word, as a restore asks it.
  *
  * @param committed the head of its durable log
+ * @param witnessed a head that a witness has shown it, or else the same
  * @param restoredRound the round of the latest restore that this log has been through, or 0
  */
-public record SequencerStanding(TreeHead committed, long round, long restoredRound, boolean ready) {
-  private static final int VERSION = 1;
+public record SequencerStanding(
+    TreeHead committed, TreeHead witnessed, long round, long restoredRound, boolean ready) {
+  private static final int VERSION = 2;
 
   public byte[] encode() {
     ByteWriter out =
         new ByteWriter().u8(VERSION).u64(committed.size()).raw(committed.root().bytes());
+    out.u64(witnessed.size()).raw(witnessed.root().bytes());
     return out.u64(round).u64(restoredRound).flag(ready).bytes();
   }
 
@@ -26,8 +29,11 @@ public record SequencerStanding(TreeHead committed, long round, long restoredRou
         bytes,
         in -> {
           in.version(VERSION);
-          return new SequencerStanding(
-              new TreeHead(in.u64(), Hash.of(in.bytes32())), in.u64(), in.u64(), in.flag());
+          return new SequencerStanding(head(in), head(in), in.u64(), in.u64(), in.flag());
         });
+  }
+
+  private static TreeHead head(ByteReader in) {
+    return new TreeHead(in.u64(), Hash.of(in.bytes32()));
   }
 }

@@ -75,6 +75,18 @@ class AfterRestoreTest {
     }
   }
 
+  /** Damage to a file that no longer matters must not stop a board. */
+  @Test
+  void aWitnessedHeadIsDroppedOnceTheLogHoldsIt() {
+    SimDisk disk = new SimDisk();
+    WitnessedHead kept = new WitnessedHead(disk, "test", new Witnesses());
+    kept.keep(new Witnesses.Saved("authority-1", new TreeHead(9, Merkle.EMPTY)));
+    kept.dropIfHeld(_ -> false);
+    assertTrue(new WitnessedHead(disk, "test", new Witnesses()).head().isPresent());
+    kept.dropIfHeld(_ -> true);
+    assertEquals(0, disk.open("witnessed").size());
+  }
+
   @Test
   void aLogOfTheSameSizeIsNotTheOneThatAWitnessSaved() throws Exception {
     try (LocalBoard board = new LocalBoard(1, folder)) {

@@ -2,6 +2,8 @@ package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +12,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -79,14 +82,18 @@ class WitnessTest {
 
   private static void assertAllWaitToBeRestored(TestBoard board, String witness)
       throws IOException {
+    assertAllWait(board, health -> health.contains(witness) && health.contains("restor"));
+  }
+
+  private static void assertAllWait(TestBoard board, Predicate<String> saysWhy) throws IOException {
     for (int r = 1; r <= 4; r++) {
       int replica = r;
       TestBoard.eventually(
-          "it names the witness",
+          "it says why it waits",
           () -> {
             Response health = board.send(replica, 1, Request.get("/health")).join();
             assertEquals(503, health.status(), "replica " + replica + " went on");
-            return health.text().contains(witness) && health.text().contains("restor");
+            return saysWhy.test(health.text());
           });
     }
     assertEquals(503, board.send(1, 1, Request.post("/ballots", board.ballot(9))).join().status());
@@ -114,6 +121,65 @@ class WitnessTest {
       stopAll(board);
       startAll(board, Clock.systemUTC());
       assertAllWaitToBeRestored(board, "authority-1");
+    }
+  }
+
+  @Test
+  void aWitnessIsRememberedThoughItWasHeardBeforeAQuorumWasUp() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      try (Network _ = counter(board, head(board))) {
+        putBackSnapshots(board);
+        board.start(1, Clock.systemUTC());
+        TestBoard.eventually("it keeps the head", () -> witnessed(board, 1).toFile().length() > 0);
+      }
+      board.stop(1);
+      startAll(board, Clock.systemUTC());
+      TestBoard.eventually(
+          "it names the witness",
+          () -> board.send(1, 1, Request.get("/health")).join().text().contains("authority-1"));
+    }
+  }
+
+  @Test
+  void aDamagedRecordOfAWitnessIsNotTakenForNone() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      try (Network _ = counter(board, head(board))) {
+        goBackToSnapshots(board);
+        assertAllWaitToBeRestored(board, "authority-1");
+      }
+      stopAll(board);
+      for (int replica = 1; replica <= 4; replica++) {
+        byte[] bytes = Files.readAllBytes(witnessed(board, replica));
+        bytes[bytes.length - 5] ^= 1;
+        Files.write(witnessed(board, replica), bytes);
+      }
+      startAll(board, Clock.systemUTC());
+      assertAllWait(board, health -> health.contains("waits for the log"));
+    }
+  }
+
+  private static Path witnessed(TestBoard board, int replica) {
+    return board.data(replica, TestBoard.SEQUENCER).resolve("sequencer/witnessed");
+  }
+
+  @Test
+  void aRestoreHeedsAWitnessThatIsDownThroughTheReplicasThatHeardIt() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      RestoreSteps steps = new RestoreSteps(board, 1, folder);
+      takeSnapshots(board);
+      board.startAll();
+      Path older = steps.mirror("older", 4);
+      board.cast(board.ballots(3, 4), 1, 1);
+      try (Network _ = counter(board, head(board))) {
+        goBackToSnapshots(board);
+        assertAllWaitToBeRestored(board, "authority-1");
+      }
+      String why =
+          assertThrows(IllegalArgumentException.class, () -> steps.restore(1, older, 0))
+              .getMessage();
+      assertTrue(why.contains("has been shown a log of 5 entries"), why);
     }
   }
 
@@ -204,6 +270,11 @@ class WitnessTest {
   }
 
   private List<Long> castPastSnapshots(TestBoard board) throws IOException {
+    takeSnapshots(board);
+    return board.startAll().cast(board.ballots(3, 4), 1, 1);
+  }
+
+  private void takeSnapshots(TestBoard board) throws IOException {
     board.cast(board.ballots(0, 3), 1, 1);
     stopAll(board);
     for (int r = 1; r <= 4; r++) {
@@ -211,17 +282,20 @@ class WitnessTest {
         copyWithoutStamp(board.data(r, part), folder.resolve("snapshot-" + r + part));
       }
     }
-    return board.startAll().cast(board.ballots(3, 4), 1, 1);
   }
 
   private void goBackToSnapshots(TestBoard board) throws IOException {
+    putBackSnapshots(board);
+    startAll(board, Clock.systemUTC());
+  }
+
+  private void putBackSnapshots(TestBoard board) throws IOException {
     wipeAll(board);
     for (int r = 1; r <= 4; r++) {
       for (int part = 0; part <= 1; part++) {
         copyWithoutStamp(folder.resolve("snapshot-" + r + part), board.data(r, part));
       }
     }
-    startAll(board, Clock.systemUTC());
   }
 
   @ParameterizedTest
