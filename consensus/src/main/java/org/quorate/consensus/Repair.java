@@ -24,6 +24,7 @@ final class Repair {
   private long roundAtLastBeat;
   private boolean saidIdle;
   private boolean hasVoted;
+  private boolean awaitsHistory;
   private long saidSlow;
 
   Repair(
@@ -57,6 +58,14 @@ final class Repair {
   void voted() {
     saidIdle = false;
     hasVoted = true;
+  }
+
+  /**
+   * Every peer answers each beat of a replica that is behind with certificates. While it only waits
+   * for history, those would crowd that out of a thin link.
+   */
+  void setAwaitsHistory(boolean awaits) {
+    awaitsHistory = awaits;
   }
 
   void beatAtOnce() {
@@ -115,7 +124,7 @@ final class Repair {
   }
 
   private long nextBeatAt() {
-    return lastBeatAt + (saidIdle ? timing.idleBeatMs() : timing.beatMs());
+    return lastBeatAt + (saidIdle || awaitsHistory ? timing.idleBeatMs() : timing.beatMs());
   }
 
   /** Repeats what this replica said in a round that drags, and of the block that awaits commit. */

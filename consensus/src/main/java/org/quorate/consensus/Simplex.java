@@ -171,6 +171,8 @@ public final class Simplex {
     }
     fetcher.want(absent, now, effects);
     historyServer.answer(now, effects);
+    repair.setAwaitsHistory(
+        !isReady() && behindSince != Timing.NEVER && now - behindSince >= timing.idleBeatMs());
     repair.run(
         current,
         footing.missing(),

@@ -143,6 +143,25 @@ class ScenarioTest {
     assertTrue(world.runUntil(() -> wiped.view().size() == 6, 3000) >= 0, "it has not caught up");
   }
 
+  @Test
+  void whileAReplicaWaitsForStretchesItsPeersSendItLittleElse() {
+    start(10, 1, Map.of());
+    for (int batch = 0; batch < 20; batch++) {
+      cast(220, 10_000);
+    }
+    world.runFor(2000);
+    world.withholdsStretches = true;
+    world.filter = (_, _, message) -> message instanceof History;
+    SimNode wiped = world.replica(10);
+    wiped.loseDisk(new SimDisk());
+    wiped.start();
+    world.runFor(1000);
+    long before = wiped.bytesReceived;
+    world.runFor(10_000);
+    long kbitPerSecond = (wiped.bytesReceived - before) * 8 / 10_000;
+    assertTrue(kbitPerSecond < 100, "its peers fill the link, at " + kbitPerSecond + " kbit/s");
+  }
+
   private void kill(int replica) {
     world.replica(replica).dead = true;
     world.replica(replica).crash(true);

@@ -49,6 +49,7 @@ final class SimNode {
 
   long pausedUntil;
   long messagesSent;
+  long bytesReceived;
 
   private final Simulation world;
 
@@ -160,6 +161,7 @@ final class SimNode {
 
   void deliver(int from, Envelope envelope) {
     if (isUp()) {
+      bytesReceived += envelope.encode().length;
       letters.add(new Letter(from, envelope));
       if (earliestLetters.size() < 8 * world.members.size()) {
         earliestLetters.add(letters.getLast());
@@ -169,6 +171,7 @@ final class SimNode {
   }
 
   void deliver(int from, StretchMessage message) {
+    bytesReceived += message.encode().length;
     exchange(stretches, () -> stretches.receive(from, message, world.now));
   }
 

@@ -44,6 +44,9 @@ final class Simulation {
 
   Filter filter;
 
+  /** Whether stretches themselves are lost, as if they were still on their way. */
+  boolean withholdsStretches;
+
   /** A running hash of every delivery, by which two runs can be compared. */
   long trace;
 
@@ -195,6 +198,9 @@ final class Simulation {
   /** A question that cannot be answered is left out, so that short logs draw no randomness. */
   void transmit(SimNode from, int to, StretchMessage message) {
     if (checker.size() <= stretches.entries() && checker.highestRound < stretches.blocks()) {
+      return;
+    }
+    if (withholdsStretches && message.kind() == StretchMessage.Kind.STRETCHES) {
       return;
     }
     note(
