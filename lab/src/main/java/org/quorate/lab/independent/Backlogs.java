@@ -27,8 +27,9 @@ final class Backlogs {
     e.awaitMinimumTurnout();
     starve(e.authorities());
     e.voters.rush(CROWD, RUSH);
-    awaitLine(e);
-    Thread.sleep(RUSH);
+    Thread.sleep(RUSH.multipliedBy(4));
+    // They may wait for handshakes or at the gate, so only they can tell that they wait.
+    e.expect(e.voters.inside() >= CROWD / 2, "the crowd did not overload the authorities");
     e.awaitVoters(LAST_ANSWER);
     e.voters.arriving(true);
     e.close();

@@ -3,15 +3,18 @@ package org.quorate.replica.sequencer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.History;
 import org.quorate.consensus.QuorumCertificate;
@@ -143,19 +146,41 @@ class ScenarioTest {
     assertTrue(world.runUntil(() -> wiped.view().size() == 6, 3000) >= 0, "it has not caught up");
   }
 
-  @Test
-  void whileAReplicaWaitsForStretchesItsPeersSendItLittleElse() {
+  /** Returns replica 10, a second after its start. No stretch and no block reaches it. */
+  private SimNode wipeOneOfTen(Consumer<History> onItsWay) {
     start(10, 1, Map.of());
-    for (int batch = 0; batch < 20; batch++) {
-      cast(220, 10_000);
+    for (int batch = 0; batch < 200; batch++) {
+      cast(22, 10_000);
     }
     world.runFor(2000);
     world.withholdsStretches = true;
-    world.filter = (_, _, message) -> message instanceof History;
+    world.filter =
+        (_, _, message) -> {
+          if (message instanceof History answer) {
+            onItsWay.accept(answer);
+          }
+          return message instanceof History;
+        };
     SimNode wiped = world.replica(10);
     wiped.loseDisk(new SimDisk());
     wiped.start();
     world.runFor(1000);
+    return wiped;
+  }
+
+  @Test
+  @KnownBug(id = "B262", failsWith = "it asks for more than the link carries")
+  void aReplicaAsksForNoMoreBlocksThanALinkOfOneMegabitCarries() {
+    List<Block> sent = new ArrayList<>();
+    wipeOneOfTen(answer -> sent.addAll(answer.blocks()));
+    world.runFor(9000);
+    long kbitPerSecond = sent.stream().mapToLong(Block::encodedBytes).sum() * 8 / 10_000;
+    assertTrue(kbitPerSecond < 1000, "it asks for more than the link carries: " + kbitPerSecond);
+  }
+
+  @Test
+  void whileAReplicaWaitsForStretchesItsPeersSendItLittleElse() {
+    SimNode wiped = wipeOneOfTen(_ -> {});
     long before = wiped.bytesReceived;
     world.runFor(10_000);
     long kbitPerSecond = (wiped.bytesReceived - before) * 8 / 10_000;
