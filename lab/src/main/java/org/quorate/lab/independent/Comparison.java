@@ -44,6 +44,7 @@ record Comparison(LiveElection e) {
     Ran said = status();
     List<Machine> left = e.machines.stream().filter(one -> !struck.contains(one)).toList();
     List<Machine> well = healthyBeside(said, outage.leavesAnswering() ? e.machines : left);
+    expectLogs(well);
     if (said.status() == 0) {
       e.awaitReceipts("while status exits with 0");
       e.expect(
@@ -56,7 +57,6 @@ record Comparison(LiveElection e) {
       expectNoVoting(said, from, struck, outage, well);
     }
     e.voters.arriving(false);
-    expectLogs(well);
   }
 
   /** Members may still vote if it is the count that status gives up on. */

@@ -47,11 +47,12 @@ final class RandomOutages {
 
   private static void whileVoting(LiveElection e, List<Machine> struck, Outage outage)
       throws Exception {
-    e.voters.arriving(false);
     if (outage.cutsLinks()) {
+      e.voters.arriving(false);
       Outage.makeCuttable(e, struck);
     }
     outage.strike(e, struck);
+    e.voters.arriving(false);
     Comparison comparison = new Comparison(e);
     comparison.awaitNotice(outage == Outage.WIPED ? struck : List.of());
     comparison.whileVoting(struck, outage);
