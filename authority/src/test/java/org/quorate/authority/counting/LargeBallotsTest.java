@@ -1,9 +1,7 @@
 package org.quorate.authority.counting;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
@@ -90,20 +88,9 @@ class LargeBallotsTest {
               election.replicaKeys(1).tls(),
               0),
           new MockBoard(election).append(Collections.nCopies(BALLOTS, ballot)));
-      Path output = dir.resolve("output");
-      Process counter =
-          LeastHeap.java(Counting.class, dir.toString())
-              .redirectErrorStream(true)
-              .redirectOutput(output.toFile())
-              .start();
-      try {
-        int status = counter.waitFor();
-        String said = Files.readString(output);
-        assertEquals(0, status, said);
-        assertTrue(said.contains("counted " + BALLOTS), said);
-      } finally {
-        counter.destroyForcibly().waitFor();
-      }
+      String said =
+          LeastHeap.run(LeastHeap.java(dir.resolve("output"), Counting.class, dir.toString()));
+      assertTrue(said.contains("counted " + BALLOTS), said);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.base.testing;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -7,7 +9,23 @@ import java.util.List;
 public final class LeastHeap {
   private LeastHeap() {}
 
-  public static ProcessBuilder java(Class<?> main, String... arguments) {
+  /** Runs it to its end, which must be a success, and returns what it printed. */
+  public static String run(ProcessBuilder java) throws IOException, InterruptedException {
+    Process process = java.start();
+    try {
+      int status = process.waitFor();
+      String said = Files.readString(java.redirectOutput().file().toPath());
+      if (status != 0) {
+        throw new AssertionError("it exited with " + status + ": " + said);
+      }
+      return said;
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  /** All that it prints goes to {@code output}. */
+  public static ProcessBuilder java(Path output, Class<?> main, String... arguments) {
     ProcessBuilder process =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -21,6 +39,6 @@ public final class LeastHeap {
             System.getProperty("java.class.path"),
             main.getName());
     process.command().addAll(List.of(arguments));
-    return process;
+    return process.redirectErrorStream(true).redirectOutput(output.toFile());
   }
 }

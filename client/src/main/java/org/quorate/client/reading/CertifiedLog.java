@@ -28,11 +28,13 @@ public final class CertifiedLog {
   private final PublicRecord record;
   private final SignedHead head;
   private final TiledTree tree;
+  private final BundleRoom room;
 
-  CertifiedLog(PublicRecord record, SignedHead head, TiledTree tree) {
+  CertifiedLog(PublicRecord record, SignedHead head, TiledTree tree, BundleRoom room) {
     this.record = record;
     this.head = head;
     this.tree = tree;
+    this.room = room;
   }
 
   public SignedHead head() {
@@ -91,19 +93,20 @@ public final class CertifiedLog {
   /**
    * Runs {@code work} on the entries from {@code from} up to {@code to}, a bundle at a time on
    * {@code threads} threads, and hands the results to {@code inOrder} on this thread in log order.
-   * Memory is in proportion to the threads. The failure that comes first in the log is thrown, with
-   * an UncheckedIOException unwrapped.
+   * It holds no more bundles than its {@link BundleRoom}. The failure that comes first in the log
+   * is thrown, with an UncheckedIOException unwrapped.
    */
   public <T> void read(
       long from, long to, int threads, Function<Entries, T> work, Consumer<T> inOrder)
       throws IOException {
+    int most = room.atMost(2 * threads + PREFETCH_BUNDLES);
     Deque<Future<T>> pending = new ArrayDeque<>();
     try (ExecutorService workers =
         Executors.newFixedThreadPool(
             threads, Thread.ofPlatform().name("log-reader-", 0).daemon().factory())) {
       try {
         for (long next = from; next < to || !pending.isEmpty(); ) {
-          if (next < to && pending.size() < 2 * threads + PREFETCH_BUNDLES) {
+          if (next < to && pending.size() < most) {
             pending.add(fetch(next, to).thenApplyAsync(work, workers));
             next = endOfBundle(next);
           } else {

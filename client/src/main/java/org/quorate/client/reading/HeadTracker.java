@@ -63,6 +63,7 @@ public final class HeadTracker {
   private final PublicRecord record;
   private final Policy policy;
   private final byte[] context;
+  private final BundleRoom room;
   private final Consumer<ForkEvidence> onEvidence;
   private final AtomicReference<CertifiedLog> latest = new AtomicReference<>();
   private final AtomicReference<ForkEvidence> fork = new AtomicReference<>();
@@ -76,14 +77,19 @@ public final class HeadTracker {
 
   /** A tracker whose evidence carries the manifest. {@code onEvidence} runs on any thread. */
   public HeadTracker(PublicRecord record, Manifest manifest, Consumer<ForkEvidence> onEvidence) {
-    this(record, manifest.policy(), manifest.encode(), onEvidence);
+    this(record, manifest.policy(), manifest.encode(), BundleRoom.of(manifest), onEvidence);
   }
 
   HeadTracker(
-      PublicRecord record, Policy policy, byte[] context, Consumer<ForkEvidence> onEvidence) {
+      PublicRecord record,
+      Policy policy,
+      byte[] context,
+      BundleRoom room,
+      Consumer<ForkEvidence> onEvidence) {
     this.record = record;
     this.policy = policy;
     this.context = context;
+    this.room = room;
     this.onEvidence = onEvidence;
   }
 
@@ -265,7 +271,8 @@ public final class HeadTracker {
       }
       if (!larger
           || !head.certified()
-          || (tree != null && latest.compareAndSet(known, new CertifiedLog(record, head, tree)))) {
+          || (tree != null
+              && latest.compareAndSet(known, new CertifiedLog(record, head, tree, room)))) {
         break;
       }
     }

@@ -32,6 +32,7 @@ final class FakeReplica implements RecordSource {
           IntStream.rangeClosed(1, 4)
               .mapToObj(r -> new ReplicaKeys(key(r).verifyingKey(), key(-r).verifyingKey()))
               .toList());
+  static final BundleRoom ROOM = new BundleRoom(Integer.MAX_VALUE);
 
   /** Stands between a file and its reader. */
   interface Fault {

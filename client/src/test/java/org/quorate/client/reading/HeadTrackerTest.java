@@ -26,6 +26,7 @@ class HeadTrackerTest {
         PublicRecord.of(List.of(replicas)),
         POLICY,
         new byte[0],
+        FakeReplica.ROOM,
         evidence -> found.add(ForkEvidence.verify(evidence.encode(), POLICY)));
   }
 
@@ -63,7 +64,8 @@ class HeadTrackerTest {
   void headsThatArriveTogetherAreStillCompared() throws IOException {
     for (int run = 0; run < 50; run++) {
       List<RecordSource> both = List.of(honest(40), forked(5, 41, 2, 3, 4));
-      HeadTracker tracker = new HeadTracker(PublicRecord.of(both), POLICY, new byte[0], _ -> {});
+      HeadTracker tracker =
+          new HeadTracker(PublicRecord.of(both), POLICY, new byte[0], FakeReplica.ROOM, _ -> {});
       tracker.compareAll(both, List.of(), Duration.ofMinutes(1));
       assertEquals(Set.of(2, 3), tracker.fork().orElseThrow().doubleSigners());
     }
@@ -101,6 +103,7 @@ class HeadTrackerTest {
             PublicRecord.of(List.of(honest(9))),
             POLICY,
             new byte[0],
+            FakeReplica.ROOM,
             evidence -> {
               found.add(evidence);
               if (found.size() == 1) {

@@ -46,7 +46,7 @@ class ReadingTest {
   }
 
   private static HeadTracker track(PublicRecord record) {
-    return new HeadTracker(record, POLICY, new byte[0], _ -> {});
+    return new HeadTracker(record, POLICY, new byte[0], FakeReplica.ROOM, _ -> {});
   }
 
   private static CertifiedLog logOf(FakeReplica replica) throws IOException {

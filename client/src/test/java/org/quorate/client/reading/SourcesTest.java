@@ -123,7 +123,8 @@ class SourcesTest {
     try (PublicRecord record = PublicRecord.at(host + "/moved");
         PublicRecord loop = PublicRecord.at(host + "/loop")) {
       CertifiedLog read =
-          new HeadTracker(record, FakeReplica.POLICY, new byte[0], _ -> {}).refresh();
+          new HeadTracker(record, FakeReplica.POLICY, new byte[0], FakeReplica.ROOM, _ -> {})
+              .refresh();
       assertArrayEquals(log.entry(299), read.entry(299));
       assertThrows(IOException.class, () -> loop.read("checkpoint", 1));
     } finally {

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
 import org.quorate.base.DiskWatch;
+import org.quorate.client.reading.BundleRoom;
 import org.quorate.client.reading.DownloadWindow;
 import org.quorate.tlog.Tile;
 import org.slf4j.LoggerFactory;

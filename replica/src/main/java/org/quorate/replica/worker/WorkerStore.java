@@ -18,6 +18,7 @@ import org.quorate.base.DiskWatch;
 import org.quorate.base.Overloaded;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.health.ReplicaStatus;
+import org.quorate.client.reading.BundleRoom;
 import org.quorate.client.reading.HeadFile;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Health;

@@ -27,14 +27,13 @@ class LargestBallotsTest {
 
   private Process start(StoredBoard board, int replica) throws IOException {
     return LeastHeap.java(
+            folder.resolve("log"),
             Main.class,
             "replica",
             "run",
             "--election=" + board.election.electionDir(),
             "--keys=" + board.election.replicaKeyFile(replica),
             "--data=" + board.data(replica))
-        .redirectErrorStream(true)
-        .redirectOutput(folder.resolve("log").toFile())
         .start();
   }
 
