@@ -13,5 +13,5 @@ State: fixed
   evidence it says that it cannot tell. So does a counter that loses its leaves while the board loses its log.
 - **Test:** `GoneBackBoardTest`, of which nine cases failed before, with no evidence or a round that passed. `GoneBackTest.aShorterLogThatWentAnotherWayLeavesEvidence`
   failed for lost and for damaged leaves with "never happened: evidence".
-  The review's reproduction now passes. The first check's scenario `fork` was not rerun.
+  The review's reproduction now passes. The first check's scenario `fork` was tried again on two busy cores, and shows nothing: it did not reach the minimum turnout in time, so it made no fork.
 - **Cost:** The monitor sends two requests to each node in a round, and its first round waits up to 12 s for silent ones. A counter hashes its leaves at each start. Not measured.
