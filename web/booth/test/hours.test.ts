@@ -71,3 +71,18 @@ test("a look-up after a reload finds a board that only the authorities know of",
   await new Client(real, network, 0).lookUp(0);
   assert.ok(answered > real.faults);
 });
+
+test("an authority that is only asked for the hours does not hear her index", async () => {
+  const hellos: string[] = [];
+  const network: Network = async ({ path }) => {
+    if (path.startsWith("/hello")) hellos.push(path);
+    return path === "/ballots" ? { ...NO_REPLY, status: 422 } : NO_REPLY;
+  };
+  const client = new Client(real, network, 0);
+  client.attend(2, undefined, { delayed() {}, deadlineMoved() {}, keep() {} });
+  const before = hellos.length;
+  const asked = client.anotherKnowsMore(real.closes);
+  const sent = hellos.slice(before);
+  await Promise.all([asked, client.post(2, u8(0))]);
+  assert.deepEqual(sent, ["/hello/0"]);
+});

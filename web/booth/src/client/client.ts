@@ -110,7 +110,7 @@ export class Client {
     const other = this.serverOf(1 + random(manifest.authorities.length));
     const peer = hers && hers === this.silent ? (this.connected ?? other) : (hers ?? other);
     this.connected = peer;
-    const { answer, reply } = await this.hello(peer);
+    const { answer, reply } = await this.hello(peer, visit?.member ?? 0);
     // With no sealer, each hello goes to another server, and costs a new connection.
     visit?.saidHello(hers ? answer : FAILED, reply);
     if (hers && answer.kind === "greeted") visit?.greeted(answer.ticket.time);
@@ -122,23 +122,25 @@ export class Client {
     return changed;
   }
 
-  /** The same question for each other authority in turn. Hers may be cut off from the board, or lie. */
+  /** The same question for each other authority in turn, without her index. Hers may be cut off from the board, or lie. */
   async anotherKnowsMore(deadline: number): Promise<boolean> {
     const { length } = this.board.manifest.authorities;
     if (this.visit?.isInLine) return false;
     const next = (number: number) => 1 + (number % length);
     this.another = next(this.another ?? random(length));
     if (this.another === this.connected?.number) this.another = next(this.another);
-    return this.isNews((await this.hello(this.serverOf(this.another))).answer, deadline) ?? false;
+    return (
+      this.isNews((await this.hello(this.serverOf(this.another), 0)).answer, deadline) ?? false
+    );
   }
 
   private serverOf(authority: number): Peer {
     return server(authority, random(authorityOf(this.board.manifest, authority).servers.length));
   }
 
-  private async hello(peer: Peer) {
+  private async hello(peer: Peer, member: number) {
     const { board } = this;
-    const [address, member] = [addressOf(board.manifest, peer), this.visit?.member ?? 0];
+    const address = addressOf(board.manifest, peer);
     const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
     return { reply, answer: new ReplyJudge(board, member).judge("hello", reply) };
   }

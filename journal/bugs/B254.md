@@ -1,0 +1,10 @@
+# B254: The page tells every authority her roll index
+
+State: fixed
+
+- **Found by:** a model, as the fourth tester of the clients.
+- **How it showed:** With no fault, an open ballot asked each authority in turn for the hours, with her index.
+- **Cause:** The second opinion of B239 used her own hello.
+- **Fix:** It asks with index 0, as a page with no code does.
+- **Test:** `hours.test.ts`, "an authority that is only asked for the hours...", failed before. RERUN
+- **Cost:** Those authorities still see her network address.
