@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
@@ -104,8 +103,7 @@ public final class VoteCommand implements Callable<Integer> {
     try (Network network = election.network(manifest);
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
-      var deadline = new FutureTask<>(() -> BoardNotice.deadline(manifest, network));
-      Thread.startVirtualThread(deadline);
+      Callable<String> deadline = () -> BoardNotice.deadline(manifest, network);
       VotingClient hers = client.atHome(network, ROUND_TRIP, new Standing());
       IntFunction<Optional<Proven>> inCopy =
           member -> MirroredBallots.find(VotingSite.recordOf(election.source), manifest, member);

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
@@ -21,9 +22,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -60,6 +63,7 @@ class TerminalTest extends ClientFixture {
   private String code;
   private IntFunction<Optional<Proven>> inCopy;
   private CompletableFuture<String> deadline;
+  private Callable<String> notice = () -> deadline.get();
 
   @BeforeEach
   void sitDown(@TempDir Path own) {
@@ -287,6 +291,46 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void theBoardIsAskedOnlyOnceSheHasGivenHerCode() {
+    AtomicInteger asked = new AtomicInteger();
+    CompletableFuture<Void> first = new CompletableFuture<>();
+    notice =
+        () -> {
+          asked.incrementAndGet();
+          first.complete(null);
+          return "";
+        };
+    Reader leaves =
+        new StringReader("") {
+          @Override
+          public int read(char[] into, int from, int length) {
+            first.completeOnTimeout(null, 500, TimeUnit.MILLISECONDS).join();
+            return -1;
+          }
+        };
+    assertThrows(IOException.class, () -> session(client, leaves).run(null, null, folder));
+    assertEquals(0, asked.get());
+  }
+
+  @Test
+  void theCopyIsAskedAgainWhileSheWaits() throws Exception {
+    cast(7);
+    cluster.board.close();
+    cluster.conduct = (_, _) -> Cluster.dead();
+    AtomicInteger asked = new AtomicInteger();
+    inCopy =
+        _ ->
+            asked.incrementAndGet() == 1
+                ? Optional.empty()
+                : Optional.of(cluster.board.proven(1, 5));
+    TerminalVote vote = session(client, "");
+    assertInstanceOf(
+        Verdict.AlreadyVoted.class,
+        assertTimeoutPreemptively(
+            Duration.ofSeconds(45), () -> vote.run(code, Parties.answers(), folder).verdict()));
+  }
+
+  @Test
   void withTheReplicasOffASlowCopyStillGivesHerReceipt() throws Exception {
     cast(7);
     cluster.board.close();
@@ -502,7 +546,7 @@ class TerminalTest extends ClientFixture {
         parties.manifest,
         through,
         inCopy,
-        deadline,
+        notice,
         new Dialogue(in, new PrintWriter(screen), null),
         parties.manifest.definition().wordings().getFirst());
   }

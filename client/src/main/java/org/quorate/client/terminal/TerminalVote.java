@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -64,6 +66,9 @@ public final class TerminalVote {
   /** How long one who holds a receipt waits for the board to confirm it. */
   private static final Duration SECOND_LOOK = Duration.ofMillis(CastingLimits.GIVE_UP);
 
+  /** Between searches of the site's copy, whose host may fail or be given the result later. */
+  private static final Duration COPY_GAP = Duration.ofSeconds(10);
+
   private static final DateTimeFormatter WHEN =
       DateTimeFormatter.ofPattern("d MMMM uuuu 'at' HH:mm", Locale.ENGLISH);
 
@@ -71,26 +76,27 @@ public final class TerminalVote {
   private final Definition definition;
   private final VotingClient client;
   private final IntFunction<Optional<Proven>> inCopy;
-  private final Future<String> deadline;
+  private final FutureTask<String> deadline;
   private final Dialogue dialogue;
   private final Wording wording;
   private final Set<Delay> told = ConcurrentHashMap.newKeySet();
+  private final CountDownLatch over = new CountDownLatch(1);
   private boolean toldDeadline;
 
   /**
    * @param inCopy finds a member's ballot in the site's finished copy of the record. It may block
-   * @param deadline from {@link BoardNotice}, which can take seconds. Her hello or her post goes
-   *     first
+   * @param deadline from {@link BoardNotice}, which can take seconds. It is asked once she has
+   *     given her code, and her hello or her post does not wait for it
    */
   public TerminalVote(
       Manifest manifest,
       VotingClient client,
       IntFunction<Optional<Proven>> inCopy,
-      Future<String> deadline,
+      Callable<String> deadline,
       Dialogue dialogue,
       Wording wording) {
     this.inCopy = inCopy;
-    this.deadline = deadline;
+    this.deadline = new FutureTask<>(deadline);
     this.wording = wording;
     this.manifest = manifest;
     this.definition = manifest.definition();
@@ -110,6 +116,7 @@ public final class TerminalVote {
       throws IOException, InterruptedException {
     dialogue.say(SafeText.blanked(wording.title()));
     Credential credential = code == null ? dialogue.askCode(manifest) : read(code);
+    Thread.startVirtualThread(deadline);
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
       Verdict verdict = decide(credential, answers, folder);
@@ -129,6 +136,8 @@ public final class TerminalVote {
       folder.write(RECEIPT, logged.proof());
       warnOfFork(folder);
       return new Ending(verdict, folder.resolve(RECEIPT));
+    } finally {
+      over.countDown();
     }
   }
 
@@ -216,12 +225,18 @@ public final class TerminalVote {
   private CompletableFuture<Verdict> searchCopy(int member, byte @Nullable [] saved) {
     CompletableFuture<Verdict> found = new CompletableFuture<>();
     Thread.startVirtualThread(
-        () ->
-            inCopy
-                .apply(member)
-                .ifPresent(
-                    logged ->
-                        found.complete(verdict(logged, Arrays.equals(logged.entry(), saved)))));
+        () -> {
+          try {
+            do {
+              inCopy
+                  .apply(member)
+                  .map(logged -> verdict(logged, Arrays.equals(logged.entry(), saved)))
+                  .ifPresent(found::complete);
+            } while (!found.isDone() && !over.await(COPY_GAP.toMillis(), TimeUnit.MILLISECONDS));
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
     return found;
   }
 
