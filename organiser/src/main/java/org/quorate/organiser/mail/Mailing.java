@@ -314,6 +314,7 @@ public final class Mailing {
         if (!attempt.isAboutRecipient()) {
           if (job.before == State.FAILED || job.deferral != null) {
             deferralInRound = attempt;
+            pace.noteDeferral();
           } else {
             waitForServer(attempt.reason());
           }

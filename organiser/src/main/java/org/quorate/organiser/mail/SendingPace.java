@@ -20,6 +20,7 @@ final class SendingPace {
   private long nextTurn = System.nanoTime();
   private long pausedUntil = nextTurn;
   private long firstDeferral;
+  private boolean deferring;
   private int pauses;
   private @Nullable String whyStopped;
 
@@ -55,14 +56,21 @@ final class SendingPace {
 
   synchronized void taken() {
     pauses = 0;
+    deferring = false;
+  }
+
+  /** Starts the clock of {@link #deferred}, and holds nothing up. */
+  synchronized void noteDeferral() {
+    if (!deferring) {
+      deferring = true;
+      firstDeferral = System.nanoTime();
+    }
   }
 
   /** Returns for how long the server has only been deferring. */
   synchronized Duration deferred() {
+    noteDeferral();
     long now = System.nanoTime();
-    if (pauses == 0) {
-      firstDeferral = now;
-    }
     if (now - pausedUntil >= 0) {
       pausedUntil = now + (firstPause << Math.min(pauses++, DOUBLINGS));
     }

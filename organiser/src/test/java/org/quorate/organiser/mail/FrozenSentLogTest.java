@@ -20,25 +20,40 @@ import org.quorate.protocol.definition.Manifest;
 class FrozenSentLogTest {
   private static final Path FROZEN = Path.of("../testdata/vectors/registrars");
 
+  private final MemberList codes = MemberList.of(FROZEN.resolve("codes.csv"));
+
   @Test
   void eachKindOfMessageAndEachState(@TempDir Path folder) throws IOException {
-    Manifest manifest = ElectionFolder.readManifest(FROZEN.resolve("election"));
-    MemberList codes = MemberList.of(FROZEN.resolve("codes.csv"));
-    List<Member> members = new ArrayList<>();
-    codes.forEach("Reading", Progress.NONE, members::add);
     try (SentLog log = SentLog.open(folder.resolve("sent"))) {
       log.noteSite("https://vote.example.org/");
       for (Messages.Kind kind : Messages.Kind.values()) {
-        Messages messages = new Messages(manifest.definition(), List.of(), kind, List.of(), "");
-        MailMerge merge =
-            new MailMerge(
-                codes, manifest, messages, () -> VotingState.atStart(manifest.definition()));
         for (State state : State.values()) {
-          log.note(new MessageKeys(merge, 1, log).of(members.getFirst()), state);
+          log.note(keys(kind, log).of(firstMember()), state);
         }
       }
     }
     assertEquals(
         Files.readString(FROZEN.resolve("sent")), Files.readString(folder.resolve("sent")));
+  }
+
+  @Test
+  void aLogOfVersion1StillKnowsHerMessage(@TempDir Path folder) throws IOException {
+    try (SentLog log = SentLog.open(Files.copy(FROZEN.resolve("sent-1"), folder.resolve("sent")))) {
+      assertEquals(State.SENT, keys(Messages.Kind.CODE, log).before(firstMember()));
+    }
+  }
+
+  private MessageKeys keys(Messages.Kind kind, SentLog log) throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(FROZEN.resolve("election"));
+    Messages messages = new Messages(manifest.definition(), List.of(), kind, List.of(), "");
+    MailMerge merge =
+        new MailMerge(codes, manifest, messages, () -> VotingState.atStart(manifest.definition()));
+    return new MessageKeys(merge, 1, log);
+  }
+
+  private Member firstMember() throws IOException {
+    List<Member> members = new ArrayList<>();
+    codes.forEach("Reading", Progress.NONE, members::add);
+    return members.getFirst();
   }
 }

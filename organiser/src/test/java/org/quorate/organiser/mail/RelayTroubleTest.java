@@ -162,6 +162,22 @@ class RelayTroubleTest extends MailFixture {
   }
 
   @Test
+  void aRoundOfRetriesCountsTowardsTheWait() throws IOException {
+    relay.onRecipient = _ -> "550 no";
+    send();
+    send();
+    patience = Duration.ofNanos(1);
+    AtomicInteger offered = new AtomicInteger();
+    relay.onRecipient =
+        _ -> {
+          offered.incrementAndGet();
+          return "451 try later";
+        };
+    assertHolds("Stopped with 30 to go", send());
+    assertEquals(30, offered.get());
+  }
+
+  @Test
   void aRefusalThatQuotesHerCodeIsListedWithoutIt() throws IOException {
     relay.onDot = to -> to.startsWith("m3@") ? "554 spam: #" + codes.get(3) : "250 ok";
     assertFalse(send().contains(codes.get(3)));
