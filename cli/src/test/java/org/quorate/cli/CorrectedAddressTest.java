@@ -13,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.base.testing.KnownBug;
 import org.subethamail.smtp.server.SMTPServer;
 
 /** The help desk does not go back to an address that was corrected in a file of codes. */
@@ -85,6 +86,32 @@ class CorrectedAddressTest extends DeskFixture {
     roll(0, 1, "replace", "01", SITE);
     refused("the member \"01\"", again);
     roll(0, 1, "add", "250", "--name=Her sister", "--email=ada@example.net", SITE);
+  }
+
+  @Test
+  void oneWhoComesBackIsKnownByTheAddressThatHerCodeWentTo() throws Exception {
+    open(1, 10, "");
+    correctAndMail(dir.resolve("codes-1"), "ada@example.org", "ada@example.net");
+    roll(0, 1, "revoke", "01");
+    for (String rows :
+        List.of("01,,\n250,Ada,ada@example.net\n", "250,Ada,ada@example.net\n01,,\n")) {
+      Path list = file("member_id,name,email\n" + rows);
+      refused("has the name and address", "add", "--list", list, SITE, "--out", dir.resolve("new"));
+    }
+    roll(0, 1, "add", "250", "--name=Ada", "--email=ada@example.net", SITE);
+    refused("the member \"250\"", "add", "01", SITE);
+    roll(0, 1, "revoke", "250");
+    roll(0, 1, "add", "01", SITE);
+  }
+
+  @Test
+  @KnownBug(id = "B250", failsWith = "ada@example.org")
+  void aCorrectionCountsOnceHerCodeHasGivenWay() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "replace", "01", SITE);
+    correctAndMail(dir.resolve("codes-1"), "ada@example.org", "ada@example.net");
+    String waiting = roll(0, 1, "waiting");
+    assertFalse(waiting.contains("ada@example.org"), waiting);
   }
 
   @Test

@@ -103,6 +103,34 @@ class WhoIsMeantTest extends DeskFixture {
   }
 
   @Test
+  void aNameWithNoWordsBearsOutNoId() throws Exception {
+    open(1, 10, "ID,Name,Address\n1,Al,1 Ash Rd\n2,-,\n3,Cy,\n4,Di,4 Elm Rd\n5,Ed,\n");
+    refused("line 2", replace("ID,Name,Address\n1,-,4 Elm Rd\n"));
+    refused("line 2", replace("ID,Name,Address\n2,Di,4 Elm Rd\n"));
+  }
+
+  @Test
+  void twoAddressesUnderTheSameHeadingsAreNotMixed() throws Exception {
+    open(1, 10, "id,name,Address,Town\n1,Al,1 Ash Rd,Leeds\n2,Bo,,\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
+    String headings = "Member No,Address,Town,Address,Town\n";
+    refused("\"Address\" heads two", replace(headings + "1,1 Ash Rd,Leeds,9 Low St,York\n"));
+    refused("\"Address\" heads two", replace(headings + "1,,,9 Low St,York\n"));
+    roll(0, 1, "revoke", "--list", file(headings + "1,1 Ash Rd,Leeds,9 Low St,York\n"));
+  }
+
+  @Test
+  void theOldEmailColumnMayStayBesideTheOneThatIsNamed() throws Exception {
+    open(1, 10, "id,name,Email,Address\n1,Al,a@x.org,1 Ash Rd\n2,Bo,,\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
+    roll(
+        0,
+        1,
+        replace("Member No,Email,New email\n1,a@x.org,a@y.org\n", "--email-column=New email"));
+    String codes = newCodes();
+    assertHolds("\"1\",\"Al\",\"a@y.org\"", codes);
+    assertFalse(codes.contains("a@x.org"), codes);
+  }
+
+  @Test
   void aListOfSurnamesDoesNotShortenHerName() throws Exception {
     open(1, 10, "id,name\n1,Ada Ng\n2,Bo\n3,Cy\n4,Di\n5,Ed\n");
     roll(0, 1, replace("Member No,Surname\n1,Ng\n"));

@@ -62,6 +62,7 @@ public final class LaterList {
 
   /** For a list whose addresses will get codes. */
   public void requireSureAddresses() throws IOException {
+    requireNoRepeatedPostalHeading();
     if (!list.emailHeading().isEmpty()) {
       return;
     }
@@ -89,6 +90,27 @@ public final class LaterList {
           "line %d: %s holds e-mail addresses, which may or may not be the members' own. Name the column of theirs with --email-column, or delete this one."
               .formatted(line, DisplayText.quoted(unsure)));
     }
+  }
+
+  /** The second may be a further line of her address, or begin her new one. */
+  private void requireNoRepeatedPostalHeading() {
+    Set<String> seen = new HashSet<>();
+    for (int column : header.otherColumns().toArray()) {
+      String heading = header.row.get(column);
+      if (!seen.add(Headings.key(heading))
+          && checked.filledColumns().get(column)
+          && !PostalColumns.all(List.of(heading)).isEmpty()) {
+        throw doubt(
+            "line %d: %s heads two columns. Delete those of an old address, and number the lines of one address."
+                .formatted(header.row.line(), DisplayText.quoted(heading)));
+      }
+    }
+  }
+
+  /** The roll's heading for e-mail addresses, if a column was named to be read in its place. */
+  public Optional<String> supersededEmailHeading() {
+    return Optional.of(roll.email())
+        .filter(heading -> !heading.isEmpty() && !list.emailHeading().isEmpty());
   }
 
   /**
@@ -121,7 +143,7 @@ public final class LaterList {
                     "is %s on the roll, and not %s"
                         .formatted(DisplayText.quoted(hers), DisplayText.quoted(row.name()))));
           }
-          confirmed[0] |= !hers.isEmpty() && !row.name().isEmpty();
+          confirmed[0] |= TypedWords.hasAny(hers) && TypedWords.hasAny(row.name());
           if (!confirmed[0]) {
             firstDifference(row, known)
                 .ifPresent(
@@ -179,7 +201,7 @@ public final class LaterList {
         Progress.NONE,
         row -> {
           rivals.forEach(column -> cells.add(MemberIds.likeness(row.cell(column))));
-          named[0] |= !row.name().isEmpty();
+          named[0] |= TypedWords.hasAny(row.name());
         });
     if (!named[0] || onRoll.hasAny(cells)) {
       throw vagueIds("");

@@ -21,6 +21,7 @@ final class LostRows {
   private final Optional<Character> separator;
   private final List<Cells> members;
   private final int fewestCells;
+  private final int mostCells;
   private final int fewestFilled;
 
   LostRows(Header header, Findings findings) {
@@ -29,6 +30,7 @@ final class LostRows {
     separator = header.source.separator();
     members = header.rowsNearTop();
     fewestCells = members.stream().mapToInt(row -> row.texts().size()).min().orElse(0);
+    mostCells = members.stream().mapToInt(row -> row.texts().size()).max().orElse(0);
     fewestFilled = members.stream().mapToInt(row -> row.filledFrom(0)).min().orElse(0);
   }
 
@@ -107,7 +109,7 @@ final class LostRows {
 
   /** Two marks on one line would have left it short, and others would have joined two lines. */
   private boolean isWhole(Member row) {
-    return row.cells.texts().size() >= header.width()
+    return row.cells.texts().size() >= Math.max(header.width(), mostCells)
         && row.cells.untrimmed().stream().noneMatch(LostRows::hasLines);
   }
 

@@ -19,6 +19,11 @@ public final class TypedWords {
     return of(one).containsAll(of(other)) || of(other).containsAll(of(one));
   }
 
+  /** Whether it is more than a placeholder, such as a dash. */
+  static boolean hasAny(String text) {
+    return !of(text).isEmpty();
+  }
+
   /** Without case, accents or apostrophes. Any other punctuation parts words. */
   public static List<String> of(String text) {
     String plain = Normalizer.normalize(text, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT) + " ";

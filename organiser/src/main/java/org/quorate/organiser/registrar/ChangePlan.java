@@ -3,11 +3,13 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +46,9 @@ final class ChangePlan {
   private final Map<String, Change> pending;
   private final List<Holder> corrected = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
+
+  /** By id, a revoked member under each address that an earlier code of hers was mailed to. */
+  private final Map<String, List<Holder>> aliases = new HashMap<>();
 
   /** Those whose new codes count as handed out, once this run has said that they may have been. */
   private final List<Holder> warned = new ArrayList<>();
@@ -163,16 +168,38 @@ final class ChangePlan {
       register.remember(new Likeness(met.stream())::resembles);
     }
     Likeness like = register.likeness();
-    List<String> given =
+    Map<String, List<Holder>> given =
         Stream.concat(members.stream(), met.stream())
-            .map(Holder::email)
-            .filter(email -> MailAddress.in(email).isPresent())
-            .toList();
+            .filter(asked -> MailAddress.in(asked.email()).isPresent())
+            .collect(Collectors.groupingBy(Likeness::nameOf));
+    Map<String, List<Holder>> returning =
+        met.stream().filter(one -> !one.hasCode()).collect(Collectors.groupingBy(Likeness::nameOf));
+    Consumer<Holder> compareWithReturning =
+        other -> {
+          for (Holder back : returning.getOrDefault(Likeness.nameOf(other), List.of())) {
+            if (wasMailedAt(back, other.email(), mailed)) {
+              aliases
+                  .computeIfAbsent(back.id(), _ -> new ArrayList<>())
+                  .add(back.withEmail(other.email()));
+              if (other.hasCode()) {
+                like.add(other);
+              }
+            }
+          }
+        };
+    given.values().forEach(namesakes -> namesakes.forEach(compareWithReturning));
     register.forEachMember(
         one -> {
+          if (!one.hasCode()) {
+            return;
+          }
+          if (!returning.isEmpty()) {
+            compareWithReturning.accept(one);
+          }
           for (int code : register.journal().codesOf(one)) {
-            if (one.hasCode() && mailed.wentElsewhere(code, one.email())) {
-              given.stream()
+            if (mailed.wentElsewhere(code, one.email())) {
+              given.getOrDefault(Likeness.nameOf(one), List.of()).stream()
+                  .map(Holder::email)
                   .filter(email -> mailed.wentTo(code, email))
                   .map(one::withEmail)
                   .forEach(like::add);
@@ -180,6 +207,11 @@ final class ChangePlan {
           }
         });
     return like;
+  }
+
+  private boolean wasMailedAt(Holder member, String email, MailedAddresses mailed) {
+    return MailAddress.in(email).isPresent()
+        && register.journal().codesOf(member).stream().anyMatch(code -> mailed.wentTo(code, email));
   }
 
   /** Her record, before what was typed. A new person under a revoked id inherits nothing. */
@@ -252,10 +284,12 @@ final class ChangePlan {
   }
 
   private void admit(Holder newcomer, Likeness like) {
+    List<Holder> forms = new ArrayList<>(aliases.getOrDefault(newcomer.id(), List.of()));
+    forms.add(newcomer);
     if (!anotherPerson) {
-      like.requireNobodyLike(newcomer);
+      forms.forEach(like::requireNobodyLike);
     }
-    like.add(newcomer);
+    forms.forEach(like::add);
   }
 
   private void correct(Holder holder, Holder earlier, Likeness like) {

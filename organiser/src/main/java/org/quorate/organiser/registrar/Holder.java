@@ -58,7 +58,9 @@ public record Holder(
         list.headings().stream().map(Headings::key).toList().containsAll(List.of("code", "link"));
     Header header = list.header();
     List<String> dropped =
-        codes ? CodesFile.OWN_KEYS : header.isOwnFile() ? List.of("reason") : List.of();
+        new ArrayList<>(
+            codes ? CodesFile.OWN_KEYS : header.isOwnFile() ? List.of("reason") : List.of());
+    later.supersededEmailHeading().map(Headings::key).ifPresent(dropped::add);
     Details.Columns columns = Details.Columns.of(header, later.checked.filledColumns(), dropped);
     List<Holder> members = new ArrayList<>();
     list.forEach("Reading the list", Progress.NONE, row -> members.add(of(row, columns)));

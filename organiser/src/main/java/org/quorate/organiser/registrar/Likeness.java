@@ -74,10 +74,14 @@ final class Likeness {
     return Stream.of(email, street).filter(address -> !address.isEmpty()).toList();
   }
 
-  /** A name's words may come in any order. */
   private static String person(Holder member, String address) {
+    return address + "\n" + nameOf(member);
+  }
+
+  /** A name's words may come in any order. */
+  static String nameOf(Holder member) {
     String[] words = TypedWords.of(member.name()).toArray(String[]::new);
     Arrays.sort(words);
-    return address + "\n" + String.join(" ", words);
+    return String.join(" ", words);
   }
 }

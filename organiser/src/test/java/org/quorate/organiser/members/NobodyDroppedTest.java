@@ -188,6 +188,18 @@ class NobodyDroppedTest {
   }
 
   @Test
+  void dittoMarksShowInRowsThatEndWithASeparator() {
+    String text =
+        """
+        Member No,Name,Address,Town,Postcode,Email
+        1,Ann A,1 High St,Leeds,LS1 4AB,a@example.org,
+        2,Bob B,2 High St,",",b@example.org,
+        """;
+    String refusal = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
+    assertTrue(refusal.contains("line 3: ditto marks"), refusal);
+  }
+
+  @Test
   void dittoMarksShowWhateverSpaceIsAroundThem() {
     for (int seed = 0; seed < SEEDS; seed++) {
       Sample sample = new Sample(seed);
