@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** Each of the terminal's look-ups and posts takes the copy's answer if that comes first. The page's look-up turns to the copy when the board is silent, and heeds it only if its log has closed.
 - **Test:** `TerminalTest.withTheReplicasOffASlowCopyStillGivesHerReceipt`, and `mishaps.test.ts`, "with the nodes off...". Both timed out before. The first reproduction now exits with 0.
 - **Cost:** None known. A copy cannot show that she has no ballot, so one who did not vote still waits for the board.
-- **Later:** The terminal searched the copy only once, so one failed request left her waiting for ever. It now searches every 10 s until her vote has ended. `TerminalTest.theCopyIsAskedAgainWhileSheWaits` timed out before.
+- **Later:** The terminal searched the copy only once, so one failed request left her waiting for ever. It now searches every 10 s until her vote has ended. `TerminalTest.theCopyIsAskedAgainWhileSheWaits` timed out before. Its reproduction now exits with 0.

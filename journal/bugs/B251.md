@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** Her town was read as `,` and her postcode as her e-mail address.
 - **Cause:** The empty last cell made up for the one that the marks had joined, so the row was as wide as the header.
 - **Fix:** Such a row must also be as wide as the widest near the top.
-- **Test:** `NobodyDroppedTest.dittoMarksShowInRowsThatEndWithASeparator` was not refused before. RERUN
+- **Test:** `NobodyDroppedTest.dittoMarksShowInRowsThatEndWithASeparator` was not refused before. The first reproduction now exits with 0.
 - **Cost:** If no row near the top has such a comma, the row cannot be told from one with an empty last cell.
