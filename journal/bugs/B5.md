@@ -22,3 +22,6 @@ State: partly fixed
   | The clock, in slots, at the first start | A quorum that forms at the end of a slot splits. If replicas may move to a later era, one liar keeps the board from starting, at a first restore too. |
   | A number that each replica draws and signs into its votes | A checker must know each signer's current one. An old certificate may have only one honest signer whom it has heard, so one denial must void it. A liar can then void any certificate that it signed. |
   | A first block that carries fresh numbers, to which later votes are bound | This looks safe, since a replica would adopt one such block only. But the same liar could replay the old one and stall the board, so `--era` would stay. It would put a second phase of consensus into every restore. This is the one to build, if any. |
+
+  Even that would not make such a loss safe. Let the first restored board give one receipt, and then lose the same folders and notes, with no witness in reach. The second restore gives that position again, by the argument of [B7](B7.md).
+  The design would help only if the first board ran rounds and logged nothing that is lost.
