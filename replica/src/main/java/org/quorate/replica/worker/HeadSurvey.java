@@ -2,12 +2,12 @@ package org.quorate.replica.worker;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +34,7 @@ import org.quorate.tlog.SignedHead;
  * the survey fails unless the operator has named it.
  */
 public final class HeadSurvey {
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(3);
   private static final Duration RETRY = Duration.ofMillis(200);
 
   /** Throws to refuse what the operator is about to do. */
@@ -49,6 +49,8 @@ public final class HeadSurvey {
   public interface Reader {
     boolean isAnswer(String node, Response reply) throws IOException;
   }
+
+  private record Try(Endpoint process, String node, CompletableFuture<Response> reply) {}
 
   private final Manifest manifest;
   private final Network network;
@@ -130,17 +132,26 @@ public final class HeadSurvey {
     long giveUpAt = System.nanoTime() + patience.toNanos();
     Set<Endpoint> heard = new HashSet<>();
     Map<Endpoint, String> silent = new LinkedHashMap<>(processes.get());
+    // Tries overlap, and each has the whole wait, since every answer of a far node may be late.
+    Duration limit = patience.plus(BETWEEN_TRIES);
+    List<Try> open = new ArrayList<>();
     while (true) {
       Map<Endpoint, CompletableFuture<Response>> replies = new LinkedHashMap<>();
-      silent.keySet().forEach(one -> replies.put(one, network.send(one, question.get(), TIMEOUT)));
-      Futures.awaitAll(replies.values(), TIMEOUT);
-      for (var process : silent.entrySet()) {
-        Optional<Response> reply =
-            Futures.answer(Objects.requireNonNull(replies.get(process.getKey())));
+      silent.forEach(
+          (process, node) -> {
+            open.add(new Try(process, node, network.send(process, question.get(), limit)));
+            replies.put(process, open.getLast().reply());
+          });
+      // Copies, since the wait cancels what is still open.
+      Futures.awaitAll(
+          replies.values().stream().map(CompletableFuture::copy).toList(), BETWEEN_TRIES);
+      for (Try ended : open.stream().filter(one -> one.reply().isDone()).toList()) {
+        open.remove(ended);
+        Optional<Response> reply = Futures.answer(ended.reply());
         if (reply.isPresent()
-            && reader.isAnswer(process.getValue(), reply.get())
-            && !Directory.lacksNotices(network, process.getKey(), reply.get())) {
-          heard.add(process.getKey());
+            && reader.isAnswer(ended.node(), reply.get())
+            && !Directory.lacksNotices(network, ended.process(), reply.get())) {
+          heard.add(ended.process());
         }
       }
       silent = new LinkedHashMap<>(processes.get());
