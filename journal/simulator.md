@@ -53,8 +53,9 @@ from healing were 2,940 ms with no liars, 2,409 with liars, and 9,038 with the l
 
 ### After the fixes to 0.4.0
 
-The 100,000 new seeds were not finished, for want of cores. With short stretches, 2 seeds of about 10,000 failed, and were [B152](bugs/B152.md) and [B153](bugs/B153.md). With usual ones, 35,000 passed before those fixes.
-At `65934b40`, 27,500 seeds from 3,000,000 on **all passed**, in turns of 2,500 with short and with usual stretches. So did 758 seeds of whole replicas, from 20,000 on, of the 1,000 that were planned.
+Half of these seeds had short stretches, in turns of 2,500. Those found [B152](bugs/B152.md), [B153](bugs/B153.md) and [B256](bugs/B256.md).
+Seeds 5,000,000 to 5,099,999 then had one failure, which was [B258](bugs/B258.md). With that fixed, 100,000 from 6,000,000 on **all passed** at `42313e21`.
+So did 100,000 from 7,000,000 on, with the first fix of [B262](bugs/B262.md). 1,000 seeds of whole replicas, from 30,000 on, passed with the fix of B256.
 That simulator now also empties files and puts back snapshots, and finds its 16 planted bugs.
 
 ## Faults found
