@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.quorate.election.AuthorityKeyring;
 import org.quorate.net.Network;
 import org.quorate.organiser.operators.LaterClose;
 import picocli.CommandLine.ArgGroup;
@@ -51,7 +50,7 @@ final class ExtendCommand implements Callable<Integer> {
       LaterClose later =
           new LaterClose(
               operator.folder.dir,
-              AuthorityKeyring.read(operator.keys),
+              operator.keys,
               network,
               InstantSource.system(),
               LaterClose.PATIENCE);

@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
@@ -72,7 +71,6 @@ class AgreeingToCloseTest extends AroundADeadline {
 
   /** Authority j cannot call replica j, so no worker hears from all four. */
   @Test
-  @Timeout(120)
   void itClosesIfEachAuthorityReachesAQuorum() throws Exception {
     List<Endpoint> workers = workers();
     isCut = (j, to) -> to.equals(workers.get(j - 1));

@@ -153,6 +153,7 @@ abstract class AroundADeadline {
                   election.authorityKeys(j),
                   dir.resolve("a" + j))
               .withClock(its.withZone(ZoneOffset.UTC))
+              .withKeyFile(election.authorityKeyFile(j))
               .withThreads(1)
               .withPatience(Duration.ofSeconds(1));
       running.put("a" + j, List.of(AuthorityNode.start(config, own), own));
@@ -251,7 +252,7 @@ abstract class AroundADeadline {
 
   LaterClose command(int j) throws IOException {
     return new LaterClose(
-        dir.resolve("election-" + j), election.authorityKeys(j), client, clock, PATIENCE);
+        dir.resolve("election-" + j), election.authorityKeyFile(j), client, clock, PATIENCE);
   }
 
   String extend(int j, Instant time) throws Exception {

@@ -1,21 +1,33 @@
 package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.cli.SmallElection.assertHolds;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.Json;
 import org.quorate.base.testing.KnownBug;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.health.ClosingState;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.organiser.operators.LaterClose;
+import org.quorate.protocol.entries.CloseHold;
 
 /**
  * Four honest authorities extend and withdraw around a deadline, while nodes go down and return.
@@ -74,9 +86,77 @@ class ExtendingTest extends AroundADeadline {
   void aWordThatAFastClockDatedCanBeWithdrawnFromAnotherFolder() throws Exception {
     start();
     Clock fast = Clock.offset(clock, Duration.ofDays(2));
-    new LaterClose(election.electionDir(), election.authorityKeys(1), client, fast, PATIENCE)
+    new LaterClose(election.electionDir(), election.authorityKeyFile(1), client, fast, PATIENCE)
         .replaceHold(times.get(1));
     assertHolds("no longer holds", command(1).withdraw().getFirst());
+  }
+
+  @Test
+  void aWordThatAFastClockDatedCanBeWithdrawnOnceOnlyTheKeysAreLeft() throws Exception {
+    start();
+    Duration right = ahead;
+    List.of(1, 2, 3, 4).forEach(j -> aheadAt.put(j, right));
+    toggleBoard();
+    ahead = right.plusDays(1);
+    assertEquals(Optional.empty(), command(1).replaceHold(times.get(1)));
+    ahead = right;
+    toggleCounter(1);
+    Files.move(dir.resolve("a1"), dir.resolve("lost-data"));
+    Files.move(dir.resolve("election-1"), dir.resolve("lost-election"));
+    election.folder().copyTo(dir.resolve("election-1"));
+    command(1).withdraw();
+    toggleCounter(1);
+    // A post makes the counter read its election folder, and a word so old changes nothing.
+    var secrets = election.authorityKeys(1).secrets();
+    byte[] old = CloseHold.sign(manifest, 1, secrets, Instant.EPOCH, CloseHold.NONE).encode();
+    askCounter(1, Request.post(ClosingState.HOLD, old));
+    assertNull(closingState(1).holdsUntil());
+  }
+
+  /** Returns the logged deadline. */
+  private Instant extendAndLoseTheBoard() throws Exception {
+    start();
+    Instant logged = times.getFirst().plus(Duration.ofDays(20));
+    for (int j = 1; j <= 4; j++) {
+      command(j).sign(logged);
+    }
+    for (int j = 1; j <= 4; j++) {
+      while (closingState(j).holdsUntil() != null) {
+        Thread.sleep(50);
+      }
+    }
+    toggleBoard();
+    passTheGrace();
+    return logged;
+  }
+
+  @Test
+  @KnownBug(id = "B213", failsWith = "no \"can only be moved later\"")
+  void withItsCounterOffTooItGoesByTheDeadlineThatOtherAuthoritiesKnow() throws Exception {
+    extendAndLoseTheBoard();
+    toggleCounter(1);
+    assertHolds("can only be moved later", extend(1, times.getLast()));
+  }
+
+  @Test
+  void withTheBoardOffItGoesByTheDeadlineThatItsCounterHasCounted() throws Exception {
+    Instant logged = extendAndLoseTheBoard();
+    assertHolds("can only be moved later", extend(1, times.getLast()));
+    assertEquals("in effect already", extend(1, logged));
+    String said = extend(1, logged.plus(Duration.ofDays(15)));
+    assertHolds("So far: 1", said);
+    assertFalse(said.contains("grace ended"), said);
+  }
+
+  /** On a network of its own, since one that was just refused pauses before it connects again. */
+  private Response askCounter(int j, Request request) {
+    try (Network fresh = HttpNetwork.client(1)) {
+      return fresh.send(Endpoints.counter(manifest.definition(), j), request, PATIENCE).join();
+    }
+  }
+
+  private ClosingState closingState(int j) {
+    return Json.read(askCounter(j, Request.get(ClosingState.PATH)).body(), ClosingState.class);
   }
 
   /** Two of seven suffice. Two sign while every node is down, and their counters stay down. */

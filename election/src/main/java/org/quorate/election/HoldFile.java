@@ -30,10 +30,21 @@ public record HoldFile(Manifest manifest, Path parent, int authority) {
    * @throws IOException if it is damaged or cannot be read
    */
   public Optional<CloseHold> read() throws IOException {
-    if (Files.notExists(path(), LinkOption.NOFOLLOW_LINKS)) {
+    return read(path());
+  }
+
+  /** The same for the copy that a counter keeps beside this key file. */
+  public Optional<CloseHold> readBeside(Path keyFile) throws IOException {
+    return read(
+        SigningRecord.folder(keyFile)
+            .resolve(CounterFileNames.of(CounterFileNames.HOLD, manifest)));
+  }
+
+  private Optional<CloseHold> read(Path file) throws IOException {
+    if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
       return Optional.empty();
     }
-    byte[] bytes = SmallFile.read(path(), MAX_BYTES);
+    byte[] bytes = SmallFile.read(file, MAX_BYTES);
     try {
       CloseHold hold = CloseHold.decode(manifest, bytes);
       Require.that(hold.authority() == authority, "it is another authority's");
@@ -41,7 +52,7 @@ public record HoldFile(Manifest manifest, Path parent, int authority) {
     } catch (IllegalArgumentException e) {
       byte[] form =
           new CloseHold(1, CloseHold.NONE, CloseHold.NONE, new byte[Sizes.SIGNATURE]).encode();
-      throw NotSignedHere.orDamaged(path(), bytes, form, e);
+      throw NotSignedHere.orDamaged(file, bytes, form, e);
     }
   }
 }

@@ -24,6 +24,7 @@ import org.quorate.base.DiskWatch;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
+import org.quorate.election.CounterFileNames;
 import org.quorate.election.HoldFile;
 import org.quorate.protocol.entries.CloseHold;
 import org.quorate.protocol.masking.SumsCipher;
@@ -109,9 +110,8 @@ public final class CounterFiles {
     return folder.resolve(name(kind));
   }
 
-  /** Names hold the election id, so that a folder used twice keeps both elections' records. */
   private String name(String kind) {
-    return kind + "-" + self.manifest().idHex().substring(0, 16);
+    return CounterFileNames.of(kind, self.manifest());
   }
 
   LogMemory openMemory() {

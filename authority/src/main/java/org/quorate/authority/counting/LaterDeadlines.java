@@ -57,6 +57,7 @@ final class LaterDeadlines {
     routes.post(
         SignatureList.WHOLE,
         post -> answer(() -> keep(Extension.decode(self.manifest(), post.body()).signatures())));
+    routes.get(ClosingState.DEADLINE, _ -> Response.json(logsDeadline).now());
     routes.get(
         ClosingState.HOLD,
         _ ->

@@ -7,6 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Require;
+import org.quorate.election.CounterFileNames;
 import org.quorate.election.HoldFile;
 import org.quorate.election.NotSignedHere;
 import org.quorate.protocol.entries.CloseHold;
@@ -14,7 +15,7 @@ import org.quorate.protocol.entries.CloseHold;
 /** This authority's latest word on which of its signed deadlines still stands. Thread-safe. */
 final class OwnHold {
   // The names of the copies beside the keys.
-  private static final String HOLD = "hold";
+  private static final String HOLD = CounterFileNames.HOLD;
   private static final String ARRIVAL = "arrival";
 
   private final Authority self;

@@ -7,11 +7,13 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.quorate.base.Futures;
+import org.quorate.base.Json;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.orders.SignatureList;
@@ -52,6 +54,7 @@ public final class LaterClose {
   private final Path dir;
   private final Manifest manifest;
   private final Definition definition;
+  private final Path keyFile;
   private final AuthorityKeyring keys;
   private final int self;
   private final Network network;
@@ -64,14 +67,15 @@ public final class LaterClose {
 
   /** A node gets {@code replyTime} to answer one request. */
   public LaterClose(
-      Path dir, AuthorityKeyring keys, Network network, InstantSource clock, Duration replyTime)
+      Path dir, Path keyFile, Network network, InstantSource clock, Duration replyTime)
       throws IOException {
     this.dir = dir;
     this.clock = clock;
     this.replyTime = replyTime;
     this.manifest = ElectionFolder.readManifest(dir);
     this.definition = manifest.definition();
-    this.keys = keys;
+    this.keyFile = keyFile;
+    this.keys = AuthorityKeyring.read(keyFile);
     this.self = keys.numberIn(definition);
     this.network = network;
     this.board = new BoardQuery(manifest, network);
@@ -94,12 +98,17 @@ public final class LaterClose {
           "this election was defined by release 0.2.0, whose deadline cannot be moved.");
     }
     var own = toOwnCounter(Request.get(SignatureList.PATH), replyTime);
+    var counted = toOwnCounter(Request.get(ClosingState.DEADLINE), replyTime);
     Optional<Instant> proven = provenDeadline();
-    requireOpen(answer(own, replyTime).filter(reply -> reply.status() == 410).isEmpty());
-    if (proven.equals(Optional.of(deadline))) {
+    Futures.awaitAll(List.of(own, counted), replyTime);
+    requireOpen(Futures.answer(own).filter(reply -> reply.status() == 410).isEmpty());
+    Optional<Instant> logged =
+        Stream.concat(proven.stream(), extensionIn(Futures.answer(counted)).stream())
+            .max(Comparator.naturalOrder());
+    if (logged.equals(Optional.of(deadline))) {
       return false;
     }
-    current = proven.orElse(definition.closes());
+    current = logged.orElse(definition.closes());
     if (!deadline.isAfter(current)) {
       throw new IllegalArgumentException(
           "the deadline is %s, and can only be moved later.".formatted(text(current)));
@@ -115,6 +124,14 @@ public final class LaterClose {
               .formatted(text(deadline), LONGEST_STEP.toDays(), text(furthest)));
     }
     return true;
+  }
+
+  /** That of the latest extension which its own counter has counted. */
+  private Optional<Instant> extensionIn(Optional<Response> answer) {
+    return answer
+        .filter(reply -> reply.status() == 200)
+        .map(reply -> Json.read(reply.body(), Instant.class))
+        .filter(definition.closes()::isBefore);
   }
 
   /** That of the latest extension which a replica proves. Throws if one proves the close. */
@@ -226,7 +243,8 @@ public final class LaterClose {
     Optional<Response> counters = askOwnCounter(Request.get(ClosingState.HOLD), replyTime);
     // The last word may be dated by a clock that was fast, and in another copy of the folder.
     Instant givenAt =
-        Stream.concat(lastWord(file).stream(), wordIn(counters).stream())
+        Stream.of(lastWord(file), lastingWord(file), wordIn(counters))
+            .flatMap(Optional::stream)
             .map(last -> last.givenAt().plusMillis(1))
             .reduce(clock.instant(), (a, b) -> a.isAfter(b) ? a : b);
     CloseHold hold = CloseHold.sign(manifest, self, keys.secrets(), givenAt, until);
@@ -253,6 +271,14 @@ public final class LaterClose {
     }
   }
 
+  private Optional<CloseHold> lastingWord(HoldFile file) {
+    try {
+      return file.readBeside(keyFile);
+    } catch (IOException unreadable) {
+      return Optional.empty(); // It may be another user's, and the keys may come from a pipe.
+    }
+  }
+
   private Optional<CloseHold> wordIn(Optional<Response> answer) {
     return answer
         .filter(reply -> reply.status() == 200)
@@ -271,17 +297,13 @@ public final class LaterClose {
   }
 
   private Optional<Response> askOwnCounter(Request request, Duration limit) throws IOException {
-    return answer(toOwnCounter(request, limit), limit);
+    CompletableFuture<Response> reply = toOwnCounter(request, limit);
+    Futures.awaitAll(List.of(reply), limit);
+    return Futures.answer(reply);
   }
 
   private CompletableFuture<Response> toOwnCounter(Request request, Duration limit) {
     return network.send(Endpoints.counter(definition, self), request, limit);
-  }
-
-  private static Optional<Response> answer(CompletableFuture<Response> reply, Duration limit)
-      throws IOException {
-    Futures.awaitAll(List.of(reply), limit);
-    return Futures.answer(reply);
   }
 
   public String text(Instant time) {

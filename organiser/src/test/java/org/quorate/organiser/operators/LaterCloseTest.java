@@ -53,7 +53,7 @@ class LaterCloseTest {
           @Override
           public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
             if (!to.address().equals(up)) {
-              return request.path().equals(ClosingState.HOLD)
+              return request.path().startsWith(ClosingState.PATH)
                   ? Response.text(404, "").now()
                   : super.send(to, request, limit);
             }
@@ -78,7 +78,7 @@ class LaterCloseTest {
     command =
         new LaterClose(
             election.electionDir(),
-            election.authorityKeys(1),
+            election.authorityKeyFile(1),
             network,
             InstantSource.system(),
             Duration.ofSeconds(60));

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -18,13 +20,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.orders.Willingness;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.WorkerAddresses;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Caller;
 import org.quorate.net.Endpoint;
@@ -130,6 +137,50 @@ class WillingAuthoritiesTest {
   void itIsEnoughThatEachReachesAQuorum() {
     isCut = Integer::equals;
     assertAllLearnIt(IntStream.rangeClosed(1, 4).mapToObj(j -> begin(j, 0)).toList());
+  }
+
+  /** Two of three suffice. Both call replica 4's workers, and each its own one of the others'. */
+  @Test
+  @KnownBug(id = "B214", failsWith = "each reaches every replica")
+  void itIsEnoughThatEachReachesSomeWorkerOfEveryReplica(@TempDir Path dir) throws IOException {
+    Iterator<String> free = IntStream.range(100, 200).mapToObj(p -> "127.0.0.1:" + p).iterator();
+    Supplier<WorkerAddresses> worker = () -> new WorkerAddresses(free.next(), free.next());
+    Definition split =
+        LocalElection.builder(
+                Stream.generate(() -> AuthorityAddresses.single(free.next())).limit(3).toList(),
+                Stream.generate(
+                        () ->
+                            new ReplicaAddresses(List.of(worker.get(), worker.get()), free.next()))
+                    .limit(4)
+                    .toList())
+            .members(2)
+            .create(dir)
+            .folder()
+            .definition();
+    AddressBook book = new AddressBook(split);
+    Map<Endpoint, WillingAuthorities> all = new HashMap<>();
+    List<Willingness> two = new ArrayList<>();
+    for (int j = 1; j <= 2; j++) {
+      int lost = j - 1;
+      List<Endpoint> cut = Stream.of(1, 2, 3).map(r -> book.publicPort(r, lost)).toList();
+      Caller own = new Caller(0, Pin.of(split.authority(j).pin()));
+      Network network =
+          new ForwardingNetwork(null) {
+            @Override
+            public CompletableFuture<Response> send(Endpoint to, Request post, Duration timeout) {
+              return cut.contains(to)
+                  ? new CompletableFuture<>()
+                  : all.computeIfAbsent(to, _ -> new WillingAuthorities(split))
+                      .answer(new Request("POST", post.path(), post.body(), Map.of(), own))
+                      .now();
+            }
+          };
+      two.add(new Willingness(split, j, () -> book, network, EPOCH));
+    }
+    for (int round = 0; round < 20; round++) {
+      two.forEach(Willingness::tell);
+    }
+    assertTrue(two.stream().allMatch(Willingness::isShared), "each reaches every replica");
   }
 
   @Test
