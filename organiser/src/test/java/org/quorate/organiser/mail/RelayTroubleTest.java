@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.mail.Mailing.Resend;
 import org.quorate.organiser.mail.Messages.Kind;
 
@@ -163,6 +164,16 @@ class RelayTroubleTest extends MailFixture {
 
   @Test
   void aRoundOfRetriesCountsTowardsTheWait() throws IOException {
+    assertEquals(30, retriesOfferedPastTheWait());
+  }
+
+  @Test
+  @KnownBug(id = "B253", failsWith = "it went on past the wait")
+  void theWaitEndsARoundOfRetries() throws IOException {
+    assertTrue(retriesOfferedPastTheWait() < 30, "it went on past the wait");
+  }
+
+  private int retriesOfferedPastTheWait() throws IOException {
     relay.onRecipient = _ -> "550 no";
     send();
     send();
@@ -174,7 +185,7 @@ class RelayTroubleTest extends MailFixture {
           return "451 try later";
         };
     assertHolds("Stopped with 30 to go", send());
-    assertEquals(30, offered.get());
+    return offered.get();
   }
 
   @Test
