@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.quorate.base.DiskWatch;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
 
 /** What an authority says of itself while it cannot do its job. */
 class CutOffTest extends CounterHarness {
@@ -87,6 +89,24 @@ class CutOffTest extends CounterHarness {
       eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
       board.health = Health.READY;
     }
+  }
+
+  @Test
+  void workersThatAreCutOffCountWhileMoreThanMayLieAreReady() throws IOException {
+    startFour();
+    board.health = Health.cutOff("it reaches 2 replicas");
+    eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
+    Response ready =
+        Health.READY
+            .response()
+            .withHeader(
+                Routes.ELECTION_HEADER, get(1, "/health").headers().get(Routes.ELECTION_HEADER));
+    Handler well =
+        request -> request.path().equals("/health") ? ready.now() : board.handle(request);
+    network.handlers.put(workerAddress(4), well);
+    eventually("one replica", () -> get(1, "/health").text().contains("reaches 1 replicas"));
+    network.handlers.put(workerAddress(3), well);
+    eventually("health", () -> get(1, "/health").status() == 200);
   }
 
   @Test

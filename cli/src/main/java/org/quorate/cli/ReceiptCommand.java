@@ -90,7 +90,13 @@ final class ReceiptCommand {
           checkReplicas(receipt, manifest, network);
         }
       } catch (BadRecordException wrongAnswer) {
-        throw wrongAnswer;
+        // An unfinished copy could hide that the board has lost her ballot since.
+        ReceiptCheck counted =
+            countedInTheSitesCopy(receipt, manifest).orElseThrow(() -> wrongAnswer);
+        System.err.println(
+            "note: this reads the site's copy, since the replicas gave: "
+                + wrongAnswer.getMessage());
+        print(counted, COUNTED);
       } catch (IOException unanswered) {
         String copy = VotingSite.recordAt(election.source).orElseThrow(() -> unanswered);
         System.err.println("note: the replicas do not answer, so this reads " + copy);
@@ -117,7 +123,7 @@ final class ReceiptCommand {
       } else if (closes.stream().filter(Optional::isEmpty).count()
           > manifest.definition().faults()) {
         print(check, "not yet, since voting has not closed. Check again afterwards.");
-      } else if (isCountedInTheSitesCopy(receipt, manifest)) {
+      } else if (countedInTheSitesCopy(receipt, manifest).isPresent()) {
         print(check, COUNTED);
       } else {
         print(
@@ -126,14 +132,16 @@ final class ReceiptCommand {
       }
     }
 
-    private boolean isCountedInTheSitesCopy(byte[] receipt, Manifest manifest)
+    private Optional<ReceiptCheck> countedInTheSitesCopy(byte[] receipt, Manifest manifest)
         throws ReceiptCheck.Forked {
       try {
         Optional<String> copy = VotingSite.recordAt(election.source);
-        return copy.isPresent() && inCopy(receipt, manifest, copy.get()).inCount();
+        return copy.isEmpty()
+            ? Optional.empty()
+            : Optional.of(inCopy(receipt, manifest, copy.get())).filter(ReceiptCheck::inCount);
       } catch (IOException | IllegalArgumentException e) {
         System.err.println("note: the site's copy does not help: " + e.getMessage());
-        return false;
+        return Optional.empty();
       }
     }
 

@@ -3,6 +3,7 @@ package org.quorate.cli;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
+import static org.quorate.lab.fixture.Cli.run;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,9 +15,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Require;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 
 @Timeout(240)
@@ -32,6 +36,26 @@ class ReceiptCommandTest {
                 return reply;
               },
               Duration.ofMinutes(1));
+    }
+  }
+
+  /** The one replica that is left answers with something else than this election's record. */
+  private static void aWrongAnswerYieldsOnlyToAFinishedCopy(SmallElection small, Path receipt)
+      throws IOException {
+    Path site = small.dir.resolve("site");
+    small.command(0, "site", "--out", site);
+    Object[] check = {"receipt", "check", receipt, small.id(), "--election", site};
+    var keys = ReplicaKeyring.read(small.dir.resolve("r1.key"));
+    var worker =
+        ElectionFolder.readManifest(small.election).definition().replica(1).workers().getFirst();
+    try (Network network = HttpNetwork.node(keys.tls(), 1);
+        var _ =
+            network.listen(
+                ListenOptions.open(worker.address(), keys.tls(), 16),
+                _ -> Response.text(200, "another log").now())) {
+      run(1, check);
+      run(0, "mirror", small.dir.resolve("record"), small.id(), "--out", site.resolve("record"));
+      assertHolds("In the count: yes", run(0, check));
     }
   }
 
@@ -64,6 +88,16 @@ class ReceiptCommandTest {
 
       small.stop("r2", "r3");
       assertHolds("In the count: not known", small.command(0, check));
+
+      small.start("r2", "r3");
+      small.awaitStatus("Open");
+      for (String other : codesIn(Files.readString(codes)).subList(1, 3)) {
+        small.vote(0, other);
+      }
+      small.command(0, "close", small.keys("officer"), "--yes");
+      small.result();
+      small.stop("r1", "r2", "r3");
+      aWrongAnswerYieldsOnlyToAFinishedCopy(small, receipt);
     } finally {
       small.close();
     }

@@ -517,6 +517,15 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void anUnsignedRefusalDoesNotOutweighHerSavedReceipt() throws Exception {
+    var _ = session(client, "").run(code, Parties.answers(), folder);
+    cluster.conduct =
+        (call, honest) -> call.is("/ballots") ? Response.text(422, "no").now() : honest.get();
+    assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
+    assertTrue(screen.toString().contains("refuse the ballot"), screen.toString());
+  }
+
+  @Test
   void inputThatEndsEarlyCastsNothing() {
     assertThrows(IOException.class, () -> session(client, "y\nn\ny\n").run(code, null, folder));
     assertEquals(0, cluster.distinctBallots());

@@ -33,11 +33,11 @@ public final class BoardWatch implements AutoCloseable {
   /** A replica counts as reached for this long after an answer, and after this watch's start. */
   private static final Duration SILENCE = Duration.ofSeconds(3);
 
-  /** What a replica says when the board orders nothing through it. */
+  /** What a replica says when the board may order nothing through it. */
   private static final Set<Health.State> OUT =
       Set.of(Health.State.JOINING, Health.State.CUT_OFF, Health.State.HALTED);
 
-  private record Answer(long at, String election) {}
+  private record Answer(long at, String election, boolean ready) {}
 
   private final Network network;
   private final String election;
@@ -49,6 +49,10 @@ public final class BoardWatch implements AutoCloseable {
   private final Set<Health.State> uncounted;
 
   private final Map<Integer, Answer> answers = new ConcurrentHashMap<>();
+
+  /** When each replica last said that it is cut off, where that does not count as an answer. */
+  private final Map<Integer, Long> cutOffAt = new ConcurrentHashMap<>();
+
   private Health.State logged = Health.State.READY;
   private volatile boolean closed;
 
@@ -70,7 +74,7 @@ public final class BoardWatch implements AutoCloseable {
             .filter(r -> r != self)
             .boxed()
             .toList();
-    asked.forEach(replica -> answers.put(replica, new Answer(System.nanoTime(), election)));
+    asked.forEach(replica -> answers.put(replica, new Answer(System.nanoTime(), election, false)));
     asked.forEach(replica -> network.after(Duration.ZERO, () -> ask(replica, 0)));
   }
 
@@ -101,8 +105,11 @@ public final class BoardWatch implements AutoCloseable {
         network.send(place.of(replica, turn), Request.get("/health"), TIMEOUT),
         (response, _) -> {
           String named = response == null ? null : electionServed(response);
+          Health.State said = response == null ? null : Health.of(response).state();
           if (named != null) {
-            answers.put(replica, new Answer(System.nanoTime(), named));
+            answers.put(replica, new Answer(System.nanoTime(), named, said == Health.State.READY));
+          } else if (said == Health.State.CUT_OFF && uncounted.contains(said)) {
+            cutOffAt.put(replica, System.nanoTime());
           }
           logChange();
           network.after(
@@ -135,6 +142,11 @@ public final class BoardWatch implements AutoCloseable {
         answers.values().stream().filter(answer -> now - answer.at < SILENCE.toNanos()).toList();
     long astray = fresh.stream().filter(answer -> !answer.election.equals(election)).count();
     long reached = fresh.size() - astray + (self == 0 ? 0 : 1);
+    // A replica whose workers are cut off may still vote, and one that is ready hears a quorum.
+    if (fresh.stream().filter(a -> a.ready && a.election.equals(election)).count()
+        > definition.faults()) {
+      reached += cutOffAt.keySet().stream().filter(r -> isOnlyCutOff(r, now)).count();
+    }
     if (astray > definition.faults()) {
       return new Health(
           Health.State.WRONG_ELECTION,
@@ -150,6 +162,14 @@ public final class BoardWatch implements AutoCloseable {
                     self == 0 ? "" : ", its own included",
                     definition.quorum()))
         : Health.READY;
+  }
+
+  private boolean isOnlyCutOff(int replica, long now) {
+    Long said = cutOffAt.get(replica);
+    Answer other = answers.get(replica);
+    return said != null
+        && now - said < SILENCE.toNanos()
+        && (other == null || now - other.at >= SILENCE.toNanos());
   }
 
   @Override

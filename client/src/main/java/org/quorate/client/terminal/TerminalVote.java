@@ -285,8 +285,8 @@ public final class TerminalVote {
   }
 
   /**
-   * The board's answer, or what she holds if none comes soon. A receipt is no reason not to ask,
-   * since a board that was restored may lack her ballot.
+   * The board's answer, or what she holds if none comes soon or it is an unsigned refusal. A
+   * receipt is no reason not to ask, since a board that was restored may lack her ballot.
    */
   private <T> T confirm(Supplier<CompletableFuture<T>> ask, T held) throws InterruptedException {
     tellDeadline();
@@ -296,6 +296,11 @@ public final class TerminalVote {
             ask.get().completeOnTimeout(held, SECOND_LOOK.toMillis(), TimeUnit.MILLISECONDS));
     if (answer.equals(held)) {
       dialogue.say("The board does not answer, so this is the receipt that was saved before.");
+    } else if (answer instanceof Verdict.Invalid) {
+      dialogue.say(
+          "The replicas refuse the ballot with no proof, and may serve another election now. This is"
+              + " the receipt that was saved before. Check it with `quorate receipt check`.");
+      return held;
     }
     return answer;
   }

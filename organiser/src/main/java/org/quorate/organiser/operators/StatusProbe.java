@@ -22,6 +22,7 @@ import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.LineStatus;
 import org.quorate.client.health.ReplicaStatus;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
@@ -84,7 +85,8 @@ public final class StatusProbe {
     var asked = numbers(definition.authorities()).mapToObj(this::askAuthority).toList();
     ClosingStatus closing = new ClosingStatus(definition, network, knocking.timeout());
 
-    List<ReplicaStatus> board = workers.stream().flatMap(own -> furthest(own).stream()).toList();
+    List<ReplicaStatus> board =
+        withoutStale(workers.stream().flatMap(own -> furthest(own).stream()).toList());
     long size = vouched(board, ReplicaStatus::size);
     List<Node> replicas = new ArrayList<>();
     for (int r = 1; r <= workers.size(); r++) {
@@ -114,7 +116,7 @@ public final class StatusProbe {
             .toList();
     Shortfalls shortfalls = new Shortfalls(definition, authorities, replicas);
     List<String> problems =
-        shortfalls.in(phase, opened, closing.excluded(), this::anyWorkerServesItsHead);
+        shortfalls.in(phase, opened, closing.excluded(), () -> anyReplicaServes(size));
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened));
     List<String> claims = shortfalls.claims();
@@ -139,16 +141,42 @@ public final class StatusProbe {
         claims);
   }
 
-  /** One that has lost its quorum still does. One that has started without a quorum does not. */
-  private boolean anyWorkerServesItsHead() {
-    List<CompletableFuture<Boolean>> answers =
+  /** Where too few replicas say that voting has closed, a certified close settles it. */
+  private List<ReplicaStatus> withoutStale(List<ReplicaStatus> board) {
+    List<ReplicaStatus> closed = board.stream().filter(ReplicaStatus::closed).toList();
+    if (closed.isEmpty() || closed.size() > definition.faults() || closed.size() == board.size()) {
+      return board;
+    }
+    BoardQuery query = new BoardQuery(manifest, network);
+    List<CompletableFuture<Boolean>> proofs =
         numbers(definition.replicas())
             .boxed()
             .flatMap(replica -> network.book().publicPorts(replica).stream())
-            .map(worker -> knocking.get(worker, "/checkpoint"))
-            .map(head -> head.handle((reply, _) -> reply != null && reply.status() == 200))
+            .map(worker -> knocking.get(worker, "/close").thenApplyAsync(query::readClose))
+            .map(close -> close.handle((_, failure) -> failure == null))
             .toList();
-    return answers.stream().anyMatch(served -> Futures.join(served, LONGEST));
+    return proofs.stream().anyMatch(proven -> Futures.join(proven, LONGEST)) ? closed : board;
+  }
+
+  /**
+   * Whether all the workers that keep one replica's bundles serve a certified head of this size.
+   * One that has lost its quorum still does. One that has started without a quorum does not.
+   */
+  private boolean anyReplicaServes(long size) {
+    var replicas = numbers(definition.replicas()).mapToObj(r -> keepersServe(r, size)).toList();
+    return replicas.stream()
+        .anyMatch(keepers -> keepers.stream().allMatch(served -> Futures.join(served, LONGEST)));
+  }
+
+  private List<CompletableFuture<Boolean>> keepersServe(int replica, long size) {
+    return network.book().publicPorts(replica).stream()
+        .limit(network.book().keepers(replica))
+        .map(worker -> knocking.get(worker, "/checkpoint"))
+        .map(
+            head ->
+                head.thenApplyAsync(reply -> manifest.policy().verify(reply.body()).size() >= size)
+                    .exceptionally(_ -> false))
+        .toList();
   }
 
   private List<CompletableFuture<Reply<ReplicaStatus>>> askWorkers(int replica) {

@@ -7,10 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,17 +18,11 @@ import org.quorate.client.orders.ClosingOrder;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.reading.Proven;
 import org.quorate.election.OfficerKeyring;
-import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Close;
-import org.quorate.tlog.Hash;
-import org.quorate.tlog.HeadSignature;
-import org.quorate.tlog.HeadSigner;
 import org.quorate.tlog.Merkle;
-import org.quorate.tlog.Receipt;
-import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;
 
 class ClosingOrderTest {
@@ -50,35 +42,19 @@ class ClosingOrderTest {
     election = LocalElection.offline(2, 4).members(2).create(dir.resolve("officer"));
     manifest = election.folder().manifest();
     // The first check of a signature loads the curve, which no step's patience is to pay for.
-    manifest.policy().verify(signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note());
+    manifest
+        .policy()
+        .verify(
+            Certified.head(election, new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note());
     Close.decode(manifest, election.scheduledClose());
-  }
-
-  private static SignedHead signed(TreeHead head, int signers) {
-    List<HeadSignature> signatures =
-        IntStream.rangeClosed(1, signers)
-            .mapToObj(
-                r -> {
-                  ReplicaKeyring keys = election.replicaKeys(r);
-                  return new HeadSigner(manifest.policy(), r, keys.log(), keys.cosigner())
-                      .sign(head, 1);
-                })
-            .toList();
-    return manifest.policy().assemble(head, signatures);
-  }
-
-  /** A receipt for the entry at position 1, under a head that this many replicas signed. */
-  private static byte[] receipt(byte[] entry, int signers) {
-    Hash first = Merkle.leaf(manifest.encode());
-    TreeHead head = new TreeHead(2, Merkle.node(first, Merkle.leaf(entry)));
-    return new Receipt(1, List.of(first), signed(head, signers)).encode();
   }
 
   /**
    * Every replica shows a certified head, and claims that the order, or another close, is logged.
    */
   private void claimClosed(boolean byThisOrder, int signers) {
-    byte[] head = signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
+    byte[] head =
+        Certified.head(election, new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
     byte[] other = election.scheduledClose();
     network.script =
         request -> {
@@ -86,11 +62,13 @@ class ClosingOrderTest {
             return Optional.of(Response.ok(head));
           }
           if (request.body().length == 0) {
-            return Optional.of(Response.ok(new Proven(other, receipt(other, signers)).encode()));
+            return Optional.of(
+                Response.ok(
+                    new Proven(other, Certified.receipt(election, other, signers)).encode()));
           }
           return Optional.of(
               byThisOrder
-                  ? Response.ok(receipt(request.body(), signers))
+                  ? Response.ok(Certified.receipt(election, request.body(), signers))
                   : Response.busy(Duration.ZERO));
         };
   }
@@ -108,7 +86,8 @@ class ClosingOrderTest {
 
   @Test
   void replicasThatHaveYetToReachTheNamedHeadRefuseNothing() throws Exception {
-    byte[] head = signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
+    byte[] head =
+        Certified.head(election, new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
     Response behind =
         Response.text(409, "this replica's log is shorter than the head that the close names")
             .withHeader(BallotPoster.EARLY, "1");
@@ -122,7 +101,9 @@ class ClosingOrderTest {
             return Optional.of(Response.text(404, "the board is open"));
           }
           return Optional.of(
-              posts.incrementAndGet() <= 2 ? behind : Response.ok(receipt(request.body(), 3)));
+              posts.incrementAndGet() <= 2
+                  ? behind
+                  : Response.ok(Certified.receipt(election, request.body(), 3)));
         };
     ClosingOrder order = new ClosingOrder(manifest, election.officerKeys().signing(), network);
     assertEquals(1, order.post(AMPLE));
@@ -131,7 +112,8 @@ class ClosingOrderTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void votingIsSaidToGoOnOnlyIfAQuorumShowsTheLogOpen(boolean shown) {
-    byte[] head = signed(new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
+    byte[] head =
+        Certified.head(election, new TreeHead(1, Merkle.leaf(manifest.encode())), 3).note();
     Response open = shown ? Response.text(404, "the board is open") : Response.busy(Duration.ZERO);
     network.script =
         request ->

@@ -7,26 +7,37 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.Outcome;
+import org.quorate.client.reading.Proven;
+import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.WorkerAddresses;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Part;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
 
 class StatusProbeTest {
+  private static LocalElection local;
   private static Manifest manifest;
   private final ScriptedNetwork network = new ScriptedNetwork();
 
@@ -35,7 +46,8 @@ class StatusProbeTest {
 
   @BeforeAll
   static void create(@TempDir Path dir) throws IOException {
-    manifest = LocalElection.offline(3, 4).members(20).create(dir).folder().manifest();
+    local = LocalElection.offline(3, 4).members(20).create(dir);
+    manifest = local.folder().manifest();
   }
 
   private void replica(int r, Response reply) {
@@ -341,11 +353,86 @@ class StatusProbeTest {
     List.of(1, 2).forEach(r -> replica(r, 10, true, 1));
     assertEquals(1, ask().problems().size());
     List.of(1, 2).forEach(r -> replica(r, 10, true, 1, 2));
+    serve(Map.of("/checkpoint", head(11)));
     assertEquals(List.of(), ask().problems());
     network.script =
         request ->
             Optional.of(Response.text(503, "")).filter(_ -> request.path().equals("/checkpoint"));
     assertEquals(1, ask().problems().size());
+  }
+
+  @Test
+  @KnownBug(id = "B285", failsWith = "The board needs 3 replicas and has 2 ready")
+  void replicasWhoseWorkersCannotDialOutStillMakeAQuorum() {
+    askAll();
+    health = Health.cutOff("it reaches 2 replicas, and a quorum is 3");
+    List.of(1, 2).forEach(r -> replica(r, 10, false));
+    assertEquals(List.of(), ask().problems());
+  }
+
+  private void serve(Map<String, byte[]> files) {
+    network.script = request -> Optional.ofNullable(files.get(request.path())).map(Response::ok);
+  }
+
+  private static byte[] head(long size) {
+    return Certified.head(local, new TreeHead(size, Merkle.leaf(new byte[1])), 3).note();
+  }
+
+  @Test
+  void aStaleOrUnsignedHeadIsNotTheRecord() {
+    IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 11));
+    health = Health.cutOff("it hears no quorum");
+    List.of(2, 3).forEach(r -> replica(r, 10, true, 1, 2));
+    for (byte[] head : List.of(head(4), new byte[1])) {
+      serve(Map.of("/checkpoint", head));
+      assertEquals(1, ask().problems().size());
+    }
+  }
+
+  @Test
+  void aWorkerWithoutTheOthersThatKeepItsBundlesDoesNotServeTheRecord(@TempDir Path dir)
+      throws IOException {
+    List<WorkerAddresses> two =
+        List.of(
+            new WorkerAddresses("127.0.0.1:401", "127.0.0.1:501"),
+            new WorkerAddresses("127.0.0.1:402", "127.0.0.1:502"));
+    List<ReplicaAddresses> replicas =
+        new ArrayList<>(List.of(new ReplicaAddresses(two, "127.0.0.1:600")));
+    List.of(2, 3, 4)
+        .forEach(r -> replicas.add(ReplicaAddresses.single(address(r), "127.0.0.1:60" + r)));
+    var authorities =
+        Stream.of("127.0.0.1:101", "127.0.0.1:102").map(AuthorityAddresses::single).toList();
+    LocalElection split = LocalElection.builder(authorities, replicas).members(20).create(dir);
+    Manifest its = split.folder().manifest();
+    election = its.idHex();
+    health = Health.cutOff("it hears no quorum");
+    replica(1, 10, true, 1, 2);
+    Response finished = network.replies.remove(address(1));
+    network.script = request -> Optional.of(finished).filter(_ -> request.path().equals("/status"));
+    byte[] head = Certified.head(split, new TreeHead(11, Merkle.leaf(new byte[1])), 3).note();
+    network.replies.put(two.getFirst().address(), Response.ok(head));
+    assertEquals(1, new StatusProbe(its, network).ask(its.definition().opens()).problems().size());
+    network.replies.put(two.getLast().address(), Response.ok(head));
+    assertEquals(List.of(), new StatusProbe(its, network).ask(its.definition().opens()).problems());
+  }
+
+  @Test
+  void aCertifiedCloseOutweighsAReplicaThatMissedIt() {
+    IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 11));
+    health = Health.cutOff("it hears no quorum");
+    replica(2, 10, true, 1, 2);
+    replica(4, 3, false);
+    byte[] close = local.scheduledClose();
+    serve(Map.of("/close", new Proven(close, Certified.receipt(local, close, 2)).encode()));
+    assertEquals(ClusterStatus.Phase.OPEN, ask().phase());
+
+    byte[] proven = new Proven(close, Certified.receipt(local, close, 3)).encode();
+    serve(Map.of("/close", proven, "/checkpoint", head(11)));
+    ClusterStatus status = ask();
+    assertEquals(ClusterStatus.Phase.CLOSED, status.phase());
+    assertEquals(10, status.ballots());
+    assertEquals(List.of(), status.problems());
+    assertTrue(status.claims().toString().contains("only their own word"));
   }
 
   @Test

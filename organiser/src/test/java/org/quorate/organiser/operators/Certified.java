@@ -1,0 +1,39 @@
+package org.quorate.organiser.operators;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.HeadSignature;
+import org.quorate.tlog.HeadSigner;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.Receipt;
+import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.TreeHead;
+
+/** What the first so many replicas of an election would sign. */
+final class Certified {
+  private Certified() {}
+
+  static SignedHead head(LocalElection election, TreeHead head, int signers) {
+    List<HeadSignature> signatures =
+        IntStream.rangeClosed(1, signers)
+            .mapToObj(
+                r -> {
+                  ReplicaKeyring keys = election.replicaKeys(r);
+                  return new HeadSigner(
+                          election.folder().manifest().policy(), r, keys.log(), keys.cosigner())
+                      .sign(head, 1);
+                })
+            .toList();
+    return election.folder().manifest().policy().assemble(head, signatures);
+  }
+
+  /** A receipt for the entry at position 1, under a head that this many replicas signed. */
+  static byte[] receipt(LocalElection election, byte[] entry, int signers) {
+    Hash first = Merkle.leaf(election.folder().manifest().encode());
+    TreeHead head = new TreeHead(2, Merkle.node(first, Merkle.leaf(entry)));
+    return new Receipt(1, List.of(first), head(election, head, signers)).encode();
+  }
+}
