@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** The next election ran on the same replicas' keys and addresses, and refused her saved ballot.
 - **Cause:** An unsigned refusal won over her verified receipt.
 - **Fix:** She is shown the saved receipt, told of the refusal, and sent to `receipt check`.
-- **Test:** `TerminalTest.anUnsignedRefusalDoesNotOutweighHerSavedReceipt` got `Invalid` before.
+- **Test:** `TerminalTest.anUnsignedRefusalDoesNotOutweighHerSavedReceipt` got `Invalid` before. The first reproduction now shows her receipt.
 - **Cost:** None.
