@@ -10,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.DiskWatch;
 import org.quorate.net.Handler;
@@ -107,6 +109,35 @@ class CutOffTest extends CounterHarness {
     eventually("one replica", () -> get(1, "/health").text().contains("reaches 1 replicas"));
     network.handlers.put(workerAddress(3), well);
     eventually("health", () -> get(1, "/health").status() == 200);
+  }
+
+  /** It asks a replica again only once it has taken in the last answer. */
+  @Test
+  void aReplicaThatSaysItIsCutOffCountsNoLonger() throws IOException {
+    start(1);
+    eventually("the board", () -> status(1).ready() && board.headsServed.get() > 2);
+    Response cutOff =
+        Health.cutOff("no quorum")
+            .response()
+            .withHeader(Routes.ELECTION_HEADER, fixture.manifest.idHex());
+    CountDownLatch askedAgain = new CountDownLatch(4);
+    for (int replica = 1; replica <= 4; replica++) {
+      AtomicInteger asked = new AtomicInteger();
+      network.handlers.put(
+          workerAddress(replica),
+          request -> {
+            if (!request.path().equals("/health")) {
+              return board.handle(request);
+            }
+            if (asked.incrementAndGet() == 2) {
+              askedAgain.countDown();
+            }
+            return cutOff.now();
+          });
+    }
+    eventually("second questions", () -> askedAgain.getCount() <= 2);
+    String said = get(1, "/health").text();
+    assertTrue(said.contains("replicas that can serve"), said);
   }
 
   @Test

@@ -108,8 +108,12 @@ public final class BoardWatch implements AutoCloseable {
           Health.State said = response == null ? null : Health.of(response).state();
           if (named != null) {
             answers.put(replica, new Answer(System.nanoTime(), named, said == Health.State.READY));
-          } else if (said == Health.State.CUT_OFF && uncounted.contains(said)) {
-            cutOffAt.put(replica, System.nanoTime());
+          } else if (said != null && uncounted.contains(said)) {
+            if (said == Health.State.CUT_OFF) {
+              cutOffAt.put(replica, System.nanoTime());
+            }
+            // A worker is asked until it fails, so this replaces that same worker's last answer.
+            answers.remove(replica);
           }
           logChange();
           network.after(

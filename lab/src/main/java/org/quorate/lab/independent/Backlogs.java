@@ -25,11 +25,16 @@ final class Backlogs {
   /** A crowd comes while the authorities share one core. All must get their receipts so. */
   static void overload(LiveElection e) throws Exception {
     e.awaitMinimumTurnout();
+    // Newcomers wait for handshakes, so it takes others, greeted before, to make a line at the
+    // gate.
+    CountDownLatch go = new CountDownLatch(1);
+    e.voters.rush(CROWD / 2, Duration.ofSeconds(8), go);
+    Thread.sleep(10_000);
     starve(e.authorities());
+    go.countDown();
     e.voters.rush(CROWD, RUSH);
-    Thread.sleep(RUSH.multipliedBy(4));
-    // They may wait for handshakes or at the gate, so only they can tell that they wait.
-    e.expect(e.voters.inside() >= CROWD / 2, "the crowd did not overload the authorities");
+    awaitLine(e);
+    Thread.sleep(RUSH);
     e.awaitVoters(LAST_ANSWER);
     e.voters.arriving(true);
     e.close();
