@@ -59,8 +59,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B50](B50.md) | Ctrl-C gives no report, a killed run leaves codes, and a corrected address is forgotten | fixed |
 | [B51](B51.md) | Ignored notices, `join` on a thin uplink, a long notice, and departures from HTTP | fixed |
 | [B52](B52.md) | Replicas burn each other's quota, a hung shard costs 10 s a round, and a forked replica says "catching up" | fixed |
-| [B53](B53.md) | Documents that are false | partly fixed |
-| [B54](B54.md) | Tests that cannot fail, that were weakened, or that can hang or flake | partly fixed |
+| [B53](B53.md) | Documents that are false | fixed |
+| [B54](B54.md) | Tests that cannot fail, that were weakened, or that can hang or flake | fixed |
 | [B55](B55.md) | Switching off added workers loses ballots that have receipts | fixed |
 | [B56](B56.md) | A worker is healthy while a file of ballots is empty or gone | fixed |
 | [B57](B57.md) | Empty folders begin a second log before the opening time | fixed |
@@ -205,7 +205,68 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B200](B200.md) | A drill's isolation holds a counter for four minutes | fixed |
 | [B201](B201.md) | After a short outage, one liar's trickle holds a reader for four minutes | fixed |
 | [B202](B202.md) | A witness that answers just after a fork makes the board hide it | fixed |
-| [B203](B203.md) | `extend` is slow while the board has no quorum | open |
+| [B203](B203.md) | `extend` is slow while the board has no quorum | fixed |
+| [B204](B204.md) | A counter that is behind runs out of heap if ballots are large | fixed |
+| [B205](B205.md) | Workers that are gone delay a server's news of an extension or the close | fixed |
+| [B206](B206.md) | After a lost data folder a counter keeps its hold, but not its signature | fixed |
+| [B207](B207.md) | The close needs one worker that all its signers reach | fixed |
+| [B208](B208.md) | A withdrawal from before an upgrade is lost with the data folder | fixed |
+| [B209](B209.md) | An authority does not start if its keys are in an open file with no name | fixed |
+| [B210](B210.md) | `status` fails in a normal close if a counter is silent only to the others | fixed |
+| [B211](B211.md) | Counters prove no fork while no replica serves the log | fixed |
+| [B212](B212.md) | After a lost data folder, a hold that a fast clock dated wins over a later word | fixed |
+| [B213](B213.md) | With the board off, `extend` forgets an extension that the log has | partly fixed |
+| [B214](B214.md) | No close comes if the authorities call different workers of each replica | open |
+| [B215](B215.md) | A hold that a fast clock dated in the counter's own folder outlasts its withdrawal | fixed |
+| [B220](B220.md) | An older copy of another history vouches for a receipt | fixed |
+| [B221](B221.md) | A mirror of a copy leaves its tail behind | fixed |
+| [B222](B222.md) | A receipt that was wrapped under 44 columns is refused | fixed |
+| [B223](B223.md) | Status exits with 1 while replicas take ballots and check their disks | fixed |
+| [B224](B224.md) | A node to which there is no route is taken for a stopped one | fixed |
+| [B225](B225.md) | `mirror --saved --follow` never writes the tail | fixed |
+| [B226](B226.md) | `mirror --saved` passes over a distant worker that has the latest ballots | fixed |
+| [B227](B227.md) | `receipt check` says "voting has not closed" on one replica's old head | fixed |
+| [B228](B228.md) | Authorities are healthy while the replicas answer and have no quorum | fixed |
+| [B229](B229.md) | Status exits with 1 for a finished count that everyone can read | fixed |
+| [B230](B230.md) | A worker names its dead sequencer's old address | fixed |
+| [B235](B235.md) | Ditto marks with spaces around them drop a member | fixed |
+| [B236](B236.md) | Row numbers still amend or mail the wrong members | fixed |
+| [B237](B237.md) | With the replicas off and an authority on, the site's copy is ignored | fixed |
+| [B238](B238.md) | A member whose address was corrected can be added again | fixed |
+| [B239](B239.md) | An open ballot never hears of the close from a sealer that is cut off | fixed |
+| [B240](B240.md) | A new postal address under an unknown heading is passed over | fixed |
+| [B241](B241.md) | A deleted address blocks `roll replace --out` | fixed |
+| [B242](B242.md) | Full mailboxes starve a retry, if the server does not say that they are the cause | fixed |
+| [B243](B243.md) | `quorate vote` waits for the board before it gets her ticket | fixed |
+| [B244](B244.md) | Once all replicas have moved, the page cannot say that she has no ballot | fixed |
+| [B245](B245.md) | A change that is under way ignores a corrected address | fixed |
+| [B246](B246.md) | A revoked member whose address was corrected gets two live codes | fixed |
+| [B247](B247.md) | An old and a new address under the same headings are mixed | fixed |
+| [B248](B248.md) | A dash for a name bears out row numbers | fixed |
+| [B249](B249.md) | `--email-column` does not settle the doubt that names it | fixed |
+| [B250](B250.md) | An address that is corrected after her code gave way is lost | open |
+| [B251](B251.md) | Ditto marks shift the cells of a row that ends with a comma | fixed |
+| [B252](B252.md) | `quorate vote` says that a board is not running after it has started | fixed |
+| [B253](B253.md) | `mail send --wait` lets two whole rounds of retries run | partly fixed |
+| [B254](B254.md) | The page tells every authority her roll index | fixed |
+| [B255](B255.md) | A counter misses a board that has gone back while its workers await unordered ballots | fixed |
+| [B256](B256.md) | A replica that catches up waits out a long time-out for a dead peer or a lost question | fixed |
+| [B257](B257.md) | After a short outage, a mirror stays with the one slow replica | fixed |
+| [B258](B258.md) | A batch waits twice for a worker that hangs | fixed |
+| [B259](B259.md) | A restart makes a replica forget the witness that stopped it | fixed |
+| [B260](B260.md) | A witness's head is still lost before a quorum is up, through damage, or in a restore | fixed |
+| [B261](B261.md) | A mirror gives up though most replicas are up | fixed |
+| [B262](B262.md) | A sequencer on a link of 1 Mbit/s does not catch up | partly fixed |
+| [B263](B263.md) | The scenario `overload` waits for a line that no longer forms | fixed |
+| [B264](B264.md) | A restore never hears a survivor whose answers take over 3 s | fixed |
+| [B265](B265.md) | Authorities stay healthy for seconds after the replicas have said that they are cut off | fixed |
+| [B270](B270.md) | An audit runs out of heap if ballots are large | fixed |
+| [B280](B280.md) | `receipt check` refuses a good receipt on one replica's wrong answer | fixed |
+| [B281](B281.md) | `status` exits with 0 for a finished count that nobody can read | fixed |
+| [B282](B282.md) | `status` says that voting is open after the count | fixed |
+| [B283](B283.md) | Authorities say `cut_off` while members vote | fixed |
+| [B284](B284.md) | `vote` tells a member who holds a receipt that her code is unused | fixed |
+| [B285](B285.md) | `status` exits with 1 while members vote past workers that are cut off | open |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |
@@ -213,3 +274,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [S5](S5.md) | A mirror vouches for a copy that it did not check, and two more suspicions | fixed |
 | [S6](S6.md) | Suspicions about the help desk and the mailer | fixed |
 | [S7](S7.md) | When every address has moved, members reach nobody; a node stopped during an upgrade | fixed |
+| [S220](S220.md) | The root does not cover the batches that the file `order` names | fixed |

@@ -102,22 +102,14 @@ class WitnessTest {
   @Test
   void aBoardOnSnapshotsDoesNotGoOn() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      castPastSnapshots(board);
-      try (Network _ = counter(board, head(board))) {
-        goBackToSnapshots(board);
-        assertAllWaitToBeRestored(board, "authority-1");
-      }
+      goBackAndBeStoppedByACounter(board);
     }
   }
 
   @Test
   void aRestartDoesNotMakeItForgetAWitnessThatHasGoneDown() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      castPastSnapshots(board);
-      try (Network _ = counter(board, head(board))) {
-        goBackToSnapshots(board);
-        assertAllWaitToBeRestored(board, "authority-1");
-      }
+      goBackAndBeStoppedByACounter(board);
       stopAll(board);
       startAll(board, Clock.systemUTC());
       assertAllWaitToBeRestored(board, "authority-1");
@@ -144,11 +136,7 @@ class WitnessTest {
   @Test
   void aDamagedRecordOfAWitnessIsNotTakenForNone() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      castPastSnapshots(board);
-      try (Network _ = counter(board, head(board))) {
-        goBackToSnapshots(board);
-        assertAllWaitToBeRestored(board, "authority-1");
-      }
+      goBackAndBeStoppedByACounter(board);
       stopAll(board);
       for (int replica = 1; replica <= 4; replica++) {
         byte[] bytes = Files.readAllBytes(witnessed(board, replica));
@@ -266,6 +254,15 @@ class WitnessTest {
       List<Long> given = castPastSnapshots(board);
       goBackToSnapshots(board);
       assertNotEquals(given, board.cast(board.ballots(9, 10), 1, 1), "a position was given again");
+    }
+  }
+
+  /** The counter is down afterwards. */
+  private void goBackAndBeStoppedByACounter(TestBoard board) throws IOException {
+    castPastSnapshots(board);
+    try (Network _ = counter(board, head(board))) {
+      goBackToSnapshots(board);
+      assertAllWaitToBeRestored(board, "authority-1");
     }
   }
 
