@@ -135,7 +135,7 @@ class CutOffTest extends CounterHarness {
             return cutOff.now();
           });
     }
-    eventually("second questions", () -> askedAgain.getCount() <= 2);
+    eventually("second questions", () -> askedAgain.getCount() == 0);
     String said = get(1, "/health").text();
     assertTrue(said.contains("replicas that can serve"), said);
   }
