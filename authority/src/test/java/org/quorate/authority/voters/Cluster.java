@@ -44,6 +44,7 @@ import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.net.Unreachable;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskReply;
@@ -104,7 +105,7 @@ final class Cluster implements AutoCloseable {
   }
 
   static CompletableFuture<Response> dead() {
-    return CompletableFuture.failedFuture(new IllegalStateException("connection refused"));
+    return CompletableFuture.failedFuture(new Unreachable("connection refused", false));
   }
 
   /** A reply that neither comes nor times out. */

@@ -331,6 +331,20 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void aClientThatHasNeverReachedTheBoardEndsWithTheCopysReceipt() throws Exception {
+    cast(7);
+    cluster.board.close();
+    cluster.conduct = (_, _) -> Cluster.dead();
+    inCopy = _ -> Optional.of(cluster.board.proven(1, 5));
+    try (VotingClient fresh = new VotingClient(parties.manifest, cluster.from(0), 1)) {
+      assertInstanceOf(
+          Verdict.AlreadyVoted.class,
+          session(fresh, "").run(code, Parties.answers(), folder).verdict());
+    }
+    assertTrue(screen.toString().contains("could not be compared"), screen::toString);
+  }
+
+  @Test
   void withTheReplicasOffASlowCopyStillGivesHerReceipt() throws Exception {
     cast(7);
     cluster.board.close();

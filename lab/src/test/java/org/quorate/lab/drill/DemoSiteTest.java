@@ -19,6 +19,7 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
 import org.quorate.protocol.definition.Manifest;
 
 class DemoSiteTest {
@@ -50,7 +51,7 @@ class DemoSiteTest {
         asked.add(to.address());
         return request.path().equals("/checkpoint")
             ? Response.text(200, "a head").now()
-            : CompletableFuture.failedFuture(new IllegalStateException("connection refused"));
+            : CompletableFuture.failedFuture(new Unreachable("connection refused", false));
       }
     };
   }
