@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -184,6 +185,38 @@ class GoneBackBoardTest {
       Mirror mirror = Mirror.open(board, dir.resolve("copy"), Optional.empty(), Progress.NONE);
       assertEquals(900, mirror.withEverySource().update().size());
     }
+  }
+
+  @Test
+  void aMirrorForARestoreLimitsEachReadOfAReplicaThatTrickles() throws Exception {
+    CountDownLatch givenUp = new CountDownLatch(1);
+    RecordSource trickling =
+        new RecordSource() {
+          @Override
+          public InputStream open(String path, long offset) throws IOException {
+            if (path.equals("checkpoint")) {
+              LockSupport.parkNanos(Duration.ofMinutes(2).toNanos());
+            }
+            return replica().open(path, offset);
+          }
+
+          @Override
+          public RecordSource within(Duration time) {
+            return (path, offset) -> {
+              if (!path.equals("checkpoint")) {
+                return replica().open(path, offset);
+              }
+              givenUp.countDown();
+              throw new IOException("no answer in " + time);
+            };
+          }
+        };
+    try (PublicRecord board =
+        PublicRecord.of(List.of(replica(), replica(), replica(), trickling))) {
+      Mirror mirror = Mirror.open(board, dir, Optional.empty(), Progress.NONE);
+      assertEquals(900, mirror.withEverySource().update().size());
+    }
+    assertEquals(0, givenUp.getCount(), "its head was awaited with no limit on the read");
   }
 
   @Test

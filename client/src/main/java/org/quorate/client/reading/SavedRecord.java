@@ -20,6 +20,12 @@ public record SavedRecord(RecordSource replica) implements RecordSource {
   /** Followed by {@code from/to}: as many of those entries as it has committed, head or no head. */
   public static final String ENTRIES = "saved-entries/";
 
+  /**
+   * What a worker has for each read when every worker is waited for. It is enough for a head, a
+   * tile of hashes or any one entry on a thin link.
+   */
+  public static final Duration EACH_READ = Duration.ofSeconds(30);
+
   /** The same replicas, each under its saved head. */
   public static PublicRecord of(PublicRecord replicas) {
     return new PublicRecord(

@@ -3,7 +3,6 @@ package org.quorate.replica.node;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -31,9 +30,6 @@ import org.quorate.tlog.TreeHead;
 
 /** Adds to a copy of the record the longest {@link Tail} that any replica has committed. */
 public final class TailCopy {
-  /** Enough for any one entry on a thin link, which is what a worker is asked for after a miss. */
-  private static final Duration EACH_READ = Duration.ofSeconds(30);
-
   private record Run(String source, ExtendedLog log) {}
 
   private interface Runs {
@@ -116,7 +112,8 @@ public final class TailCopy {
       for (RecordSource worker : replicas.sources()) {
         String name = nameOf(worker);
         if (!without.contains(name)) {
-          asked.add(threads.submit(() -> new Run(name, fetch(worker.within(EACH_READ), rules))));
+          RecordSource limited = worker.within(SavedRecord.EACH_READ);
+          asked.add(threads.submit(() -> new Run(name, fetch(limited, rules))));
         }
       }
     }
