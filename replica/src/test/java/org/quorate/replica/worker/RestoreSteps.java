@@ -22,7 +22,16 @@ import org.quorate.tlog.Tile;
 import org.quorate.tlog.TreeHead;
 
 /** The operators' steps in restoring a {@link TestBoard}. */
-record RestoreSteps(TestBoard board, int workers, Path folder) {
+record RestoreSteps(TestBoard board, int workers, Path folder, Duration patience) {
+  RestoreSteps(TestBoard board, int workers, Path folder) {
+    this(board, workers, folder, TestBoard.PATIENCE);
+  }
+
+  /** For a step whose wait for a silent node must run out. */
+  RestoreSteps impatient() {
+    return new RestoreSteps(board, workers, folder, Duration.ofSeconds(3));
+  }
+
   SignedHead head(int replica) {
     return board.manifest.policy().verify(board.ask(replica, 1, Request.get("/checkpoint")).body());
   }
@@ -105,8 +114,7 @@ record RestoreSteps(TestBoard board, int workers, Path folder) {
           new ReplicaRestore.Order(board.election.folder().dir(), replica, copy, era),
           part,
           data,
-          new HeadSurvey(board.manifest, own, absent, Duration.ofSeconds(3))
-              .disbelieving(disbelieved),
+          new HeadSurvey(board.manifest, own, absent, patience).disbelieving(disbelieved),
           Progress.NONE);
     }
   }

@@ -215,7 +215,7 @@ class RestoreTest {
       String refusal =
           assertThrows(
                   IllegalStateException.class,
-                  () -> steps.restore(1, ReplicaPart.WHOLE, data, mirror, 0))
+                  () -> steps.impatient().restore(1, ReplicaPart.WHOLE, data, mirror, 0))
               .getMessage();
       assertTrue(refusal.contains("have saved: replica-3."), refusal);
       String live =
