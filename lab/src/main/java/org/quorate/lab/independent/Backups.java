@@ -3,10 +3,13 @@ package org.quorate.lab.independent;
 import static org.quorate.lab.independent.LiveElection.both;
 
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 
 /** A scenario in which operators put old copies of their data folders back. */
 final class Backups {
+  private static final Duration PAST_THE_WAIT_FOR_WITNESSES = Duration.ofSeconds(5);
+
   private Backups() {}
 
   /**
@@ -54,23 +57,31 @@ final class Backups {
 
   /**
    * After the result, every replica and five authorities are put back from disk snapshots, which no
-   * node can tell from its own disk. The other two authorities keep the board from going on. With
-   * those out of reach it does, and the officer closes that shorter log. Nobody may open it.
+   * node can tell from its own disk. The other two authorities keep the board from going on, even
+   * if it restarts without them. Put back once more with those out of reach, it does go on, and the
+   * officer closes that shorter log. Nobody may open it.
    */
   static void secondClose(LiveElection e) throws Exception {
     List<Machine> back = putBackLater(e);
     e.kill(back);
     e.seen.wentBack = System.currentTimeMillis();
-    e.each(back, machine -> machine.takeDataFrom("snapshot"));
-    e.each(e.replicas(), replica -> Files.delete(replica.data().resolve("sequencer/stamp")));
-    e.start(back);
     for (Machine replica : e.replicas()) {
-      e.await(
-          replica + " says that the board may need restoring",
-          () -> e.headPoller.get(replica, "/health").text().contains("restoring"));
+      Files.delete(replica.dir.resolve("snapshot/sequencer/stamp"));
+      Disks.copy(replica.dir.resolve("snapshot"), replica.dir.resolve("same-snapshot"));
     }
+    e.each(back, machine -> machine.takeDataFrom("snapshot"));
+    e.start(back);
+    awaitRefusal(e);
+
     e.kill(e.replicas());
     e.each(e.authorities(6, 7), Machine::pause);
+    e.start(e.replicas());
+    awaitRefusal(e);
+    Thread.sleep(PAST_THE_WAIT_FOR_WITNESSES);
+    awaitRefusal(e);
+
+    e.kill(e.replicas());
+    e.each(e.replicas(), replica -> replica.takeDataFrom("same-snapshot"));
     e.start(e.replicas());
     e.awaitHealthy(e.replicas());
     e.require(Closings.ORDER);
@@ -82,6 +93,14 @@ final class Backups {
     }
     e.require("mirror election --replicas --out second");
     e.expectRefusal("result second --out second-result", "(?i)waiting");
+  }
+
+  private static void awaitRefusal(LiveElection e) throws Exception {
+    for (Machine replica : e.replicas()) {
+      e.await(
+          replica + " says that the board may need restoring",
+          () -> e.headPoller.get(replica, "/health").text().contains("restoring"));
+    }
   }
 
   private static List<Machine> putBackLater(LiveElection e) {
