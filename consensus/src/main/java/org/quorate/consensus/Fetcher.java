@@ -11,8 +11,10 @@ final class Fetcher {
   /** A replica this many rounds behind is sent whole chunks, which take long on a slow link. */
   private static final int FAR_ROUNDS = 64;
 
-  /** Time for a chunk on a link of 1 Mbit/s. */
+  /** No peer holds it up for longer. On a thin link it asks for less instead. */
   private static final long MOST_PATIENCE_MS = 2000;
+
+  private static final int LEAST_CHUNK_BYTES = 4 << 10;
 
   private static final long SILENT_WAIT_MS = 400;
 
@@ -20,6 +22,7 @@ final class Fetcher {
   private final BlockTree tree;
   private final PeerStatuses peers;
   private final Pacemaker pacemaker;
+  private final long[] owedSince = new long[Long.SIZE];
   private @Nullable BlockId wanted;
   private long askAt = Timing.NEVER;
   private long askedAt;
@@ -29,6 +32,9 @@ final class Fetcher {
 
   /** How long a chunk may take before another peer is asked, which would share the link. */
   private long patience;
+
+  /** Halved while answers are late, since those that it gave up on still fill its link. */
+  private int chunkBytes = HistoryServer.MAX_CHUNK_BYTES;
 
   Fetcher(int[] others, BlockTree tree, PeerStatuses peers, Pacemaker pacemaker) {
     this.others = others;
@@ -49,10 +55,16 @@ final class Fetcher {
     }
     wanted = absent;
     if (effects.due(Math.min(askAt, sourceLostAt()), now)) {
+      if (isOwed()) {
+        chunkBytes = Math.max(chunkBytes / 2, LEAST_CHUNK_BYTES);
+      }
       if (!keepSource) {
         chooseSource(now);
       }
       keepSource = false;
+      if (!isOwed()) {
+        owedSince[others[source]] = now;
+      }
       unanswered |= 1L << others[source];
       askedAt = now;
       long wait = pacemaker.timeout() / 2;
@@ -62,16 +74,19 @@ final class Fetcher {
       }
       askAt = now + wait;
       effects.due(Math.min(askAt, sourceLostAt()), now);
-      effects.send(others[source], new Fetch(tree.committed().round(), absent));
+      effects.send(others[source], new Fetch(tree.committed().round(), absent, chunkBytes));
     }
   }
 
   /** A time-out that has grown long is not waited out for a source that has fallen silent. */
   private long sourceLostAt() {
-    boolean owed = (unanswered & (1L << others[source])) != 0 && askAt - askedAt > SILENT_WAIT_MS;
-    return owed
+    return isOwed() && askAt - askedAt > SILENT_WAIT_MS
         ? Math.max(askedAt + SILENT_WAIT_MS, pacemaker.silentAt(others[source]))
         : Timing.NEVER;
+  }
+
+  private boolean isOwed() {
+    return (unanswered & (1L << others[source])) != 0;
   }
 
   /** Moves to the next peer that is talking, and that is ahead if this replica is behind. */
@@ -122,8 +137,13 @@ final class Fetcher {
         patience = Math.min(2 * (now - askedAt), MOST_PATIENCE_MS);
       }
       boolean prompt = now - askedAt < pacemaker.timeout() / 4;
-      keepSource = joins && prompt && bytes >= HistoryServer.CHUNK_BYTES;
+      keepSource = joins && prompt && bytes >= chunkBytes;
       askAt = Math.min(askAt, bytes > 0 ? now : now + FIRST_WAIT_MS);
+    }
+    // Also an answer that it gave up on, as on a long link, shows what the link carries.
+    if (answer.stream().mapToLong(Block::encodedBytes).sum() >= chunkBytes
+        && now - owedSince[peer] < MOST_PATIENCE_MS / 2) {
+      chunkBytes = Math.min(2 * chunkBytes, HistoryServer.MAX_CHUNK_BYTES);
     }
     return blocks.subList(first, blocks.size());
   }

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers peers' requests for blocks, in bounded chunks and at a bounded rate. */
 final class HistoryServer {
-  /** An answer ends at the first finalization after this many bytes. */
-  static final int CHUNK_BYTES = 256 << 10;
+  /** The largest chunk that a peer may ask for. */
+  static final int MAX_CHUNK_BYTES = 256 << 10;
 
   /** An answer holds at most this many bytes of blocks; if need be it drops the oldest. */
   static final int MAX_ANSWER_BYTES = 3 << 20;
@@ -48,14 +48,15 @@ final class HistoryServer {
 
   private History fromCommitted(Fetch fetch) {
     Answer answer = new Answer(fetch.after());
+    int chunkBytes = Math.min(fetch.chunkBytes(), MAX_CHUNK_BYTES);
     QuorumCertificate finalization = null;
     Iterator<History> commits = application.committedAfter(fetch.after());
-    while (answer.bytes < CHUNK_BYTES && commits.hasNext()) {
+    while (answer.bytes < chunkBytes && commits.hasNext()) {
       History commit = commits.next();
       for (Block block : commit.blocks()) {
         answer.add(block);
         boolean wanted = block.round() == fetch.wanted().round();
-        if (wanted && answer.bytes >= CHUNK_BYTES && block.id().equals(fetch.wanted())) {
+        if (wanted && answer.bytes >= chunkBytes && block.id().equals(fetch.wanted())) {
           // A run too long for one answer is fetched from its finalized end backwards.
           return answer.with(null);
         }

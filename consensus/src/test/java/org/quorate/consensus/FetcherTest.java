@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -40,8 +41,32 @@ final class FetcherTest {
     assertNotEquals(first, second);
   }
 
+  @Test
+  void theChunkShrinksWhileAnswersAreLateAndGrowsAgainWithPromptOnes() {
+    List<Integer> kibibytes = new ArrayList<>();
+    for (long now = 0; kibibytes.size() < 16; now++) {
+      Effects effects = new Effects(others);
+      for (int peer : others) {
+        hear(peer, now);
+      }
+      fetcher.want(absent, now, effects);
+      for (var send : effects.sends()) {
+        int chunk = ((Fetch) send.message()).chunkBytes();
+        kibibytes.add(chunk >> 10);
+        if (kibibytes.size() == 8) {
+          Arrays.stream(others).filter(peer -> peer != send.to()).forEach(fetcher::claimAnswer);
+        }
+        if (kibibytes.size() >= 8 && fetcher.claimAnswer(send.to())) {
+          fetcher.accept(send.to(), List.of(new Block(1, BlockId.GENESIS, new byte[chunk])), now);
+        }
+      }
+    }
+    assertEquals(
+        List.of(256, 128, 64, 32, 16, 8, 4, 4, 4, 8, 16, 32, 64, 128, 256, 256), kibibytes);
+  }
+
   private void hear(int peer, long now) {
-    peers.heard(peer, new Fetch(0, absent), now);
+    peers.heard(peer, new Fetch(0, absent, 1), now);
   }
 
   private List<Integer> askedBetween(long from, long to) {

@@ -138,7 +138,7 @@ final class BoardDecoders extends Samples {
             finalization,
             new Vote(Vote.Kind.NOTARIZE, parent, noise(64)),
             new Status(1, 2, 3, 2, 0, 1, true, 0),
-            new Fetch(1, parent),
+            new Fetch(1, parent, 4096),
             new History(List.of(block), finalization));
     Feed.Entry entry = new Feed.Entry(new Item(Item.Kind.EXTENSION, 1, 7, noise(32)), 0);
     canonical(

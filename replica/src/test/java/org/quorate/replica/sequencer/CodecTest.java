@@ -61,7 +61,7 @@ class CodecTest {
                 vote,
                 proof,
                 new Status(1, 2, 3, 4, 5, 6, true, 0),
-                new Fetch(1, block.id()),
+                new Fetch(1, block.id(), 4096),
                 new History(List.of(block), proof)),
             List.of(new HeadVote(7, new byte[9], true)));
     assertStrict(envelope.encode(), bytes -> Envelope.decode(bytes).encode());

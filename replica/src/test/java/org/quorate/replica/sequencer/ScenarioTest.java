@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.History;
 import org.quorate.consensus.QuorumCertificate;
@@ -169,7 +168,6 @@ class ScenarioTest {
   }
 
   @Test
-  @KnownBug(id = "B262", failsWith = "it asks for more than the link carries")
   void aReplicaAsksForNoMoreBlocksThanALinkOfOneMegabitCarries() {
     List<Block> sent = new ArrayList<>();
     wipeOneOfTen(answer -> sent.addAll(answer.blocks()));
