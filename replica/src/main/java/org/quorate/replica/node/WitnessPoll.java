@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.Directory;
@@ -29,6 +31,10 @@ final class WitnessPoll implements AutoCloseable {
   static final String PATH = "/" + SavedRecord.CHECKPOINT;
 
   private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+  /** Every answer of a witness may be late, so a question outlives the wait and the next ones. */
+  private static final Duration LATEST_ANSWER = Duration.ofSeconds(30);
+
   private static final Duration RETRY = Duration.ofMillis(500);
 
   private final Manifest manifest;
@@ -38,6 +44,7 @@ final class WitnessPoll implements AutoCloseable {
   private final BooleanSupplier underWay;
   private final Set<Endpoint> asked = new HashSet<>();
   private final Set<Endpoint> awaited = new HashSet<>();
+  private final Set<Endpoint> heard = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   /** {@code local} has this process's own peer ports, which it need not dial. */
@@ -94,12 +101,21 @@ final class WitnessPoll implements AutoCloseable {
   }
 
   private void ask(Endpoint process, String node) {
-    if (closed || underWay.getAsBoolean()) {
+    if (closed || underWay.getAsBoolean() || heard.contains(process)) {
       return;
     }
     Request request = Request.get(PATH);
     Handler here = local.get(process);
-    var sent = here == null ? network.send(process, request, PATIENCE) : here.handle(request);
+    var sent = here == null ? network.send(process, request, LATEST_ANSWER) : here.handle(request);
+    CompletableFuture<Void> over = new CompletableFuture<>();
+    network.after(PATIENCE, () -> over.complete(null));
+    Futures.then(
+        over,
+        (_, _) -> {
+          if (!closed && !heard.contains(process)) {
+            network.after(RETRY, () -> ask(process, node));
+          }
+        });
     Futures.then(
         sent,
         (reply, _) -> {
@@ -112,9 +128,10 @@ final class WitnessPoll implements AutoCloseable {
             askTheUnasked();
             stopAwaiting(process);
           }
-          if (!answered && !closed) {
-            network.after(RETRY, () -> ask(process, node));
+          if (answered) {
+            heard.add(process);
           }
+          over.complete(null);
         });
   }
 

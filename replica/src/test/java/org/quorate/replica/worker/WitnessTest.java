@@ -12,6 +12,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,7 @@ import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.Handler;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Network;
@@ -42,11 +44,15 @@ class WitnessTest {
   }
 
   private static Network counter(TestBoard board, CompletableFuture<Response> answer) {
+    return counter(board, _ -> answer.copy());
+  }
+
+  private static Network counter(TestBoard board, Handler answers) {
     var identity = board.election.authorityKeys(1).tls();
     Network network = HttpNetwork.node(identity, 1);
     network.listen(
         ListenOptions.open(board.manifest.definition().authority(1).counter(), identity, 4096),
-        new Routes().get("/" + SavedRecord.CHECKPOINT, _ -> answer.copy()));
+        new Routes().get("/" + SavedRecord.CHECKPOINT, answers));
     return network;
   }
 
@@ -183,6 +189,20 @@ class WitnessTest {
         assertEquals(503, board.send(1, 1, Request.get("/members/3")).join().status());
         assertEquals(
             503, board.send(1, 1, Request.post("/ballots", board.ballot(9))).join().status());
+      }
+    }
+  }
+
+  @Test
+  void aWitnessWhoseEveryAnswerTakesFourSecondsIsHeard() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      Response head = Response.ok(head(board));
+      Handler slow =
+          _ -> new CompletableFuture<Response>().completeOnTimeout(head, 4, TimeUnit.SECONDS);
+      try (Network _ = counter(board, slow)) {
+        goBackToSnapshots(board);
+        awaitAllNameTheWitness(board);
       }
     }
   }
