@@ -31,6 +31,7 @@ import org.quorate.client.reading.ForkException;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.election.Progress;
+import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.SignedHead;
 
@@ -217,6 +218,60 @@ class GoneBackBoardTest {
       assertEquals(900, mirror.withEverySource().update().size());
     }
     assertEquals(0, givenUp.getCount(), "its head was awaited with no limit on the read");
+  }
+
+  @Test
+  void aMirrorAsksOnlyForTheEntriesThatItLacks() throws Exception {
+    served = test.write(dir.resolve("behind"), log("a", 400));
+    Path copy = dir.resolve("copy");
+    Mirror.copy(board(1), copy, Optional.empty(), Progress.NONE);
+    try (PublicRecord board = PublicRecord.of(List.of(withoutEntriesBefore(400)))) {
+      served = test.write(dir.resolve("later"), log("a", 450));
+      Mirror mirror = Mirror.open(board, copy, Optional.empty(), Progress.NONE);
+      assertEquals(450, mirror.update().size());
+      served = longer;
+      assertEquals(900, mirror.update().size());
+    }
+    assertEquals(
+        -1, Files.mismatch(longer.resolve("tile/entries/001"), copy.resolve("tile/entries/001")));
+  }
+
+  @Test
+  void aMirrorDoesNotBuildOnADamagedLastBundle() throws IOException {
+    served = test.write(dir.resolve("behind"), log("a", 400));
+    Path copy = dir.resolve("copy");
+    Mirror.copy(board(1), copy, Optional.empty(), Progress.NONE);
+    TestElection.flip(copy.resolve("tile/entries/001.p/144"), 3);
+    served = longer;
+    Mirror.copy(board(1), copy, Optional.empty(), Progress.NONE);
+    assertEquals(
+        -1, Files.mismatch(longer.resolve("tile/entries/001"), copy.resolve("tile/entries/001")));
+  }
+
+  /** A board whose workers have lost their disks, and have the hashes from their sequencers. */
+  private RecordSource withoutEntriesBefore(int first) {
+    return new RecordSource() {
+      @Override
+      public InputStream open(String path, long offset) throws IOException {
+        if (path.startsWith("tile/entries/")) {
+          throw new IOException("503 for " + path);
+        }
+        return replica().open(path, offset);
+      }
+
+      @Override
+      public boolean servesEntries() {
+        return true;
+      }
+
+      @Override
+      public Optional<byte[]> readEntries(long from, long to) throws IOException {
+        if (from < first) {
+          throw new IOException("503 for entry " + from);
+        }
+        return Optional.of(EntryBundle.encode(log("a", 900).subList((int) from, (int) to)));
+      }
+    };
   }
 
   @Test

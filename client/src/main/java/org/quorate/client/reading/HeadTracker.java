@@ -246,8 +246,9 @@ public final class HeadTracker {
     } catch (IllegalArgumentException e) {
       throw new BadRecordException("checkpoint: " + e.getMessage());
     } catch (NoSuchFileException e) {
-      throw new BadRecordException(
-          "there is no checkpoint in " + source + "; for an election's own folder, add --replicas");
+      String advice =
+          source.servesEntries() ? "" : "; for an election's own folder, add --replicas";
+      throw new BadRecordException("there is no checkpoint in " + source + advice);
     }
     // Kept from the start, so that a comparison that hangs is not taken for one that passed.
     if (head.certified() && unsettled.add(head) && unsettled.size() > MAX_UNSETTLED) {
