@@ -72,6 +72,22 @@ test("a look-up after a reload finds a board that only the authorities know of",
   assert.ok(answered > real.faults);
 });
 
+test("silent authorities do not keep a look-up from the one that knows of the move", async () => {
+  let asked = 0;
+  const timeOut = new AbortController();
+  const over = Promise.race([once(timeOut.signal, "abort"), sleep(30_000, 0, { ref: false })]);
+  const network: Network = async ({ path }) => {
+    if (path !== "/health") return { ...NO_REPLY, status: 404 };
+    if (++asked === real.authorities.length) timeOut.abort();
+    await over;
+    return { ...NO_REPLY, status: 200 };
+  };
+  const alive = setInterval(() => {}, 1000);
+  await Promise.all([new Client(real, network, 0).lookUp(0), over]);
+  clearInterval(alive);
+  assert.equal(asked, real.authorities.length);
+});
+
 test("an authority that is only asked for the hours does not hear her index", async () => {
   const hellos: string[] = [];
   const network: Network = async ({ path }) => {
@@ -81,8 +97,8 @@ test("an authority that is only asked for the hours does not hear her index", as
   const client = new Client(real, network, 0);
   client.attend(2, undefined, { delayed() {}, deadlineMoved() {}, keep() {} });
   const before = hellos.length;
-  const asked = client.anotherKnowsMore(real.closes);
+  const asked = [client.anotherKnowsMore(real.closes), client.hoursMayHaveChanged(real.closes)];
   const sent = hellos.slice(before);
-  await Promise.all([asked, client.post(2, u8(0))]);
-  assert.deepEqual(sent, ["/hello/0"]);
+  await Promise.all([...asked, client.post(2, u8(0))]);
+  assert.deepEqual(sent, ["/hello/0", "/hello/0"]);
 });

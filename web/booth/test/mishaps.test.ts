@@ -327,7 +327,7 @@ test("with the nodes off, her code gets her receipt from the site's copy", async
   assert.match(checked, /position 1 of.*In the count: yes/s);
 });
 
-test("a saved ballot that the site's copy holds is no longer said to lack a receipt", async () => {
+async function deviceWithHerBallot() {
   const page = await newDevice(browser);
   await page.goto(cluster.site);
   await heading(page, "Enter your voting code");
@@ -340,6 +340,19 @@ test("a saved ballot that the site's copy holds is no longer said to lack a rece
       all.oncomplete = done;
     };
   })`);
+  return page;
+}
+
+test("refusals that nobody signed do not outweigh the site's copy", async () => {
+  const page = await deviceWithHerBallot();
+  const headers = { "access-control-allow-origin": "*" };
+  await page.route("**/ballots", (route) => route.fulfill({ status: 422, headers }));
+  await page.goto(`${cluster.site}#${voter.code}`);
+  await page.getByText("it is part of the count").waitFor();
+});
+
+test("a saved ballot that the site's copy holds is no longer said to lack a receipt", async () => {
+  const page = await deviceWithHerBallot();
   await page.clock.install();
   await page.reload();
   await page.getByText("saved on this device has no receipt").waitFor();

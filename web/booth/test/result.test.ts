@@ -2,15 +2,20 @@
 import assert from "node:assert/strict";
 import { existsSync, readFileSync } from "node:fs";
 import { beforeEach, test } from "node:test";
+import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToHex } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { Board } from "../src/client/board.ts";
 import { MIRROR, NO_REPLY } from "../src/client/network.ts";
 import { checkReceipt } from "../src/client/receipt-check.ts";
 import { PublicRecord } from "../src/client/record.ts";
 import { type Ending, fetchEnding } from "../src/client/result.ts";
 import { hasEnded, KnownEnding } from "../src/device/known-ending.ts";
-import { utf8 } from "../src/protocol/bytes.ts";
+import { at, type Bytes, concat, times, u8, utf8 } from "../src/protocol/bytes.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
+import { leafHash, nodeHash, type TreeHead } from "../src/tlog/merkle.ts";
+import { writeReceipt } from "../src/tlog/receipt.ts";
+import { TiledLog } from "../src/tlog/tiles.ts";
 import { ROOT } from "./support/programs.ts";
 
 const FOLDER = `${ROOT}/testdata/vectors/version-2`;
@@ -94,4 +99,43 @@ test("the site's copy does not vouch for a receipt when the board shows another 
   board.head = async () => ({ size: 900, root: new Uint8Array(32) });
   board.compare = async () => "conflict";
   assert.equal((await checkReceipt(board, receipt)).kind, "conflict");
+});
+
+test("an older copy does not vouch for a receipt of another history", async () => {
+  const secret = new Uint8Array(32);
+  const key = ed25519.getPublicKey(secret);
+  const replicas = [{ ...at(manifest.replicas, 0), logKey: key, cosignerKey: key }];
+  const base64 = (bytes: Bytes) => Buffer.from(bytes).toString("base64");
+  const certify = ({ size, root }: TreeHead) => {
+    const text = `${manifest.origin}\n${size}\n${base64(root)}\n`;
+    const line = (name: string, type: number, time: Bytes, message: string) => {
+      const keyId = sha256(concat(utf8(`${name}\n`), u8(type), key)).slice(0, 4);
+      return `\u2014 ${name} ${base64(concat(keyId, time, ed25519.sign(utf8(message), secret)))}\n`;
+    };
+    const cosigned = line("replica-1", 4, new Uint8Array(8), `cosignature/v1\ntime 0\n${text}`);
+    return `${text}\n${line(manifest.origin, 1, new Uint8Array(), text)}${cosigned}`;
+  };
+  const log = await record.inMirror(async (log) => log);
+  assert.ok(log && log.head.size > 8 && log.head.size < 16);
+  const leaves = await Promise.all(times(8, async (i) => leafHash(await log.entry(i))));
+  const { network } = boardWith({ mirror: {} });
+  const board = new Board({ ...manifest, replicas, quorum: 1 }, async (call) =>
+    call.address === MIRROR && call.path === "/checkpoint"
+      ? { status: 200, body: utf8(certify(log.head)) }
+      : network(call),
+  );
+  const findingFor = async (first: Bytes[]) => {
+    const later = [...first, ...times(16 - first.length, (i) => leafHash(u8(i)))];
+    const path = await new TiledLog({ size: 16, root: u8(0) }, async () => concat(...later)).path(
+      1,
+    );
+    const root = path.reduce(
+      (below, sibling, level) =>
+        level === 0 ? nodeHash(sibling, below) : nodeHash(below, sibling),
+      at(later, 1),
+    );
+    return (await checkReceipt(board, writeReceipt(1, path, certify({ size: 16, root })))).kind;
+  };
+  assert.equal(await findingFor(leaves), "held");
+  assert.equal(await findingFor(leaves.slice(0, 3)), "conflict");
 });

@@ -99,7 +99,7 @@ export class Client {
 
   /**
    * Whether one server, her own if she has one, knows of a later deadline or of the close. Undefined
-   * if it is silent.
+   * if it is silent. Only her sealer hears her index.
    */
   async hoursMayHaveChanged(deadline: number): Promise<boolean | undefined> {
     const { board, visit } = this;
@@ -110,7 +110,7 @@ export class Client {
     const other = this.serverOf(1 + random(manifest.authorities.length));
     const peer = hers && hers === this.silent ? (this.connected ?? other) : (hers ?? other);
     this.connected = peer;
-    const { answer, reply } = await this.hello(peer, visit?.member ?? 0);
+    const { answer, reply } = await this.hello(peer, peer === hers ? (visit?.member ?? 0) : 0);
     // With no sealer, each hello goes to another server, and costs a new connection.
     visit?.saidHello(hers ? answer : FAILED, reply);
     if (hers && answer.kind === "greeted") visit?.greeted(answer.ticket.time);
@@ -230,9 +230,14 @@ export class Client {
 
   /** Any answer of theirs brings the notices, which a reload has forgotten. */
   private async reachAnAuthority(): Promise<void> {
+    let reached = false;
     for (const { servers } of shuffled(this.board.manifest.authorities)) {
       const call = { address: at(shuffled(servers), 0), path: "/health", timeout: REQUEST };
-      if ((await this.board.network(call)).status !== 0) return;
+      const asked = this.board.network(call).then(({ status }) => {
+        reached ||= status !== 0;
+      });
+      await Promise.race([asked, sleep(patienceOn(this.roundTrip))]);
+      if (reached) return;
     }
   }
 

@@ -161,7 +161,7 @@ public final class VoteCommand implements Callable<Integer> {
               throw new IllegalStateException(
                   "the board refused the ballot ("
                       + invalid.cause()
-                      + "). Your code is unused: run this command again");
+                      + "), with no proof. Run this command again. If it is refused again, tell the organiser: the replicas may serve another election now");
         };
     Path saved = ending.receipt();
     if (saved != null) {

@@ -13,7 +13,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.quorate.base.testing.KnownBug;
 import org.subethamail.smtp.server.SMTPServer;
 
 /** The help desk does not go back to an address that was corrected in a file of codes. */
@@ -105,13 +104,42 @@ class CorrectedAddressTest extends DeskFixture {
   }
 
   @Test
-  @KnownBug(id = "B250", failsWith = "ada@example.org")
   void aCorrectionCountsOnceHerCodeHasGivenWay() throws Exception {
     open(1, 10, "");
     roll(0, 1, "replace", "01", SITE);
-    correctAndMail(dir.resolve("codes-1"), "ada@example.org", "ada@example.net");
+    roll(0, 1, "replace", "01", SITE);
+    roll(0, 1, "revoke", "02");
+    Path codes = dir.resolve("codes-1");
+    Files.writeString(codes, Files.readString(codes).replace("bo@example.org", "bo@example.net"));
+    correctAndMail(codes, "ada@example.org", "ada@example.net");
     String waiting = roll(0, 1, "waiting");
     assertFalse(waiting.contains("ada@example.org"), waiting);
+    refused(DOUBT, "replace", "01", SITE, "--out", dir.resolve("new.csv"));
+    refused(DOUBT, "add", "02", SITE, "--out", dir.resolve("new.csv"));
+
+    // The correction was the mistake.
+    roll(0, 1, "replace", "01", SITE, "--email=ada@example.org");
+    assertHolds("ada@example.org", roll(0, 1, "waiting"));
+    roll(0, 1, "replace", "01", SITE, "--out", dir.resolve("new.csv"));
+    correctAndMail(dir.resolve("new.csv"), "ada@example.org", "ada@example.com");
+    refused(DOUBT, "replace", "01", SITE, "--out", dir.resolve("new.csv"));
+  }
+
+  @Test
+  void aNewAddressFromAListIsNoDoubtAtHerNextChange() throws Exception {
+    open(1, 10, "");
+    mail(dir.resolve("codes-1"));
+    roll(
+        0,
+        1,
+        "replace",
+        "--list",
+        file("member_id,email\n01,ada@example.net\n"),
+        SITE,
+        "--out",
+        dir.resolve("new.csv"));
+    roll(0, 1, "replace", "01", SITE, "--out", dir.resolve("third.csv"));
+    assertHolds("ada@example.net", roll(0, 1, "waiting"));
   }
 
   @Test

@@ -110,6 +110,14 @@ class WhoIsMeantTest extends DeskFixture {
   }
 
   @Test
+  void aNameBearsOutOnlyItsOwnRow() throws Exception {
+    open(1, 10, "ID,Name,Address\n1,Al,1 Ash Rd\n2,Bo,2 Oak Rd\n3,Cy,\n4,Di,4 Elm Rd\n5,Ed,\n");
+    refused("line 3", replace("ID,Name,Address\n1,Al,1 Ash Rd\n2,,4 Elm Rd\n"));
+    refused("line 2", replace("ID,Name,Address\n2,,4 Elm Rd\n1,Al,1 Ash Rd\n"));
+    roll(0, 1, replace("ID,Name,Address\n1,Al,9 Low St\n2,,2 Oak Rd\n"));
+  }
+
+  @Test
   void twoAddressesUnderTheSameHeadingsAreNotMixed() throws Exception {
     open(1, 10, "id,name,Address,Town\n1,Al,1 Ash Rd,Leeds\n2,Bo,,\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
     String headings = "Member No,Address,Town,Address,Town\n";
@@ -175,6 +183,14 @@ class WhoIsMeantTest extends DeskFixture {
     assertHolds("1 Old St", newCodes());
     roll(0, 1, replace("member_id,name,email,reason\n1,Ada Ash,,no address\n"));
     assertHolds("1 Old St", newCodes());
+  }
+
+  @Test
+  void norIsItWhenTheRollsPostalHeadingsAreUnknown() throws Exception {
+    open(1, 10, "id,name,Ulica,Miasto\n1,Ada,Stara 1,Radom\n2,Bo,,\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
+    refused("\"Nowy adres\" is no column", replace("Member No,Nowy adres\n1,Nowa 2\n"));
+    roll(0, 1, replace("Member No,Ulica,Reason\n1,Nowa 2,\n2,,lost\n"));
+    assertHolds("Nowa 2", newCodes());
   }
 
   @Test

@@ -63,13 +63,14 @@ class TerminalTest extends ClientFixture {
   private String code;
   private IntFunction<Optional<Proven>> inCopy;
   private CompletableFuture<String> deadline;
-  private Callable<String> notice = () -> deadline.get();
+  private Callable<String> notice;
 
   @BeforeEach
   void sitDown(@TempDir Path own) {
     folder = own;
     inCopy = _ -> Optional.empty();
     deadline = CompletableFuture.completedFuture("The deadline is far off.");
+    notice = () -> deadline.get();
     screen = new StringWriter();
     code = parties.credential(7).code(parties.manifest);
   }
@@ -537,6 +538,60 @@ class TerminalTest extends ClientFixture {
         (call, honest) -> call.is("/ballots") ? Response.text(422, "no").now() : honest.get();
     assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
     assertTrue(screen.toString().contains("refuse the ballot"), screen.toString());
+  }
+
+  @Test
+  void aBoardThatIsNotRunningDoesNotOutweighHerReceiptOrTheCopy(@TempDir Path elsewhere)
+      throws Exception {
+    var _ = session(client, "").run(code, Parties.answers(), folder);
+    cluster.conduct = (_, _) -> Cluster.dead();
+    notice =
+        () -> {
+          throw new BoardNotice.NotRunning();
+        };
+    assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
+    assertThrows(
+        BoardNotice.NotRunning.class, () -> session(client, "").run(code, null, elsewhere));
+    answerFromTheCopyLast();
+    assertInstanceOf(
+        Verdict.AlreadyVoted.class, session(client, "").run(code, null, elsewhere).verdict());
+  }
+
+  @Test
+  void anUnsignedRefusalDoesNotOutweighASlowerCopy() throws Exception {
+    Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
+    Files.write(own.resolve("ballot"), cast(7).ballot());
+    cluster.conduct =
+        (call, honest) -> call.is("/ballots") ? Response.text(422, "no").now() : honest.get();
+    answerFromTheCopyLast();
+    assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
+  }
+
+  private void answerFromTheCopyLast() {
+    CompletableFuture<Void> told = new CompletableFuture<>();
+    screen =
+        new StringWriter() {
+          @Override
+          public void flush() {
+            if (toString().contains("site's copy")) {
+              told.complete(null);
+            }
+          }
+        };
+    inCopy = _ -> told.thenApply(_ -> Optional.of(cluster.board.proven(1, 5))).join();
+  }
+
+  @Test
+  void anotherElectionsReplicasDoNotOutweighAReceiptThatSheFetched() throws Exception {
+    cast(7);
+    var _ = session(client, "").run(code, null, folder);
+    cluster.conduct =
+        (call, _) -> call.is("/members/") ? Response.text(404, "none").now() : Cluster.dead();
+    TerminalVote vote = session(client, "");
+    assertInstanceOf(
+        Verdict.AlreadyVoted.class,
+        assertTimeoutPreemptively(
+            Duration.ofSeconds(60), () -> vote.run(code, Parties.answers(), folder).verdict()));
   }
 
   @Test

@@ -23,12 +23,24 @@ public final class BoardNotice {
   /** A late start that was given a moment ago takes less than this to show. */
   private static final Duration SECOND_LOOK = Duration.ofSeconds(1);
 
+  /** It says nothing of whether she has voted. */
+  public static final class NotRunning extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    public NotRunning() {
+      super(
+          "the board is not running, so it can neither take a ballot nor show one: its replicas began late with no log,"
+              + " or on copied folders. Tell the organiser. If the board has never run, each replica's"
+              + " operator runs `quorate replica start-late`.");
+    }
+  }
+
   private BoardNotice() {}
 
   /**
    * A sentence with the current deadline.
    *
-   * @throws IllegalStateException if more than f replicas are joining, so that there is no quorum
+   * @throws NotRunning if more than f replicas are joining, so that there is no quorum
    */
   public static String deadline(Manifest manifest, Network network)
       throws IOException, InterruptedException {
@@ -40,10 +52,7 @@ public final class BoardNotice {
       replicas = statuses(board);
     }
     if (areJoining(definition, replicas)) {
-      throw new IllegalStateException(
-          "the board is not running, and nothing was cast: its replicas began late with no log,"
-              + " or on copied folders. Tell the organiser. If the board has never run, each replica's"
-              + " operator runs `quorate replica start-late`.");
+      throw new NotRunning();
     }
     boolean claimed = replicas.stream().anyMatch(r -> r.deadline().isAfter(definition.closes()));
     Optional<Instant> later = claimed ? board.provenDeadline(PATIENCE) : Optional.empty();

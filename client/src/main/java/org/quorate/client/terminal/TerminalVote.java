@@ -60,6 +60,9 @@ public final class TerminalVote {
 
   private static final String RECEIPT = "receipt.tlog-proof";
 
+  private static final String FROM_BEFORE =
+      "This is the receipt that was saved before. Check it with `quorate receipt check`.";
+
   /** How long she waits to learn that she need not answer. Posting finds that out in any case. */
   private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
 
@@ -81,6 +84,10 @@ public final class TerminalVote {
   private final Wording wording;
   private final Set<Delay> told = ConcurrentHashMap.newKeySet();
   private final CountDownLatch over = new CountDownLatch(1);
+
+  /** Open once the site's copy has been searched once. */
+  private final CountDownLatch searched = new CountDownLatch(1);
+
   private boolean toldDeadline;
 
   /**
@@ -119,7 +126,7 @@ public final class TerminalVote {
     Thread.startVirtualThread(deadline);
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
-      Verdict verdict = decide(credential, answers, folder);
+      Verdict verdict = preferProof(credential, answers, folder);
       Proven logged =
           switch (verdict) {
             case Verdict.Receipt receipt -> new Proven(receipt.ballot(), receipt.proof());
@@ -153,17 +160,48 @@ public final class TerminalVote {
     return Credential.parse(manifest, codes.get(0)).and(Credential.parse(manifest, codes.get(1)));
   }
 
-  private Verdict decide(Credential credential, boolean @Nullable [] answers, DataFolder folder)
+  /** That the replicas refuse her, or are not running, is unsigned. A receipt outweighs it. */
+  private Verdict preferProof(
+      Credential credential, boolean @Nullable [] answers, DataFolder folder)
       throws IOException, InterruptedException {
-    int member = credential.member();
     Path file = folder.resolve(BALLOT);
     byte[] saved = Files.exists(file) ? Files.readAllBytes(file) : null;
     Verdict held = savedReceipt(folder);
-    CompletableFuture<Verdict> copied = searchCopy(member, saved);
+    CompletableFuture<Verdict> copied = searchCopy(credential.member(), saved);
+    try {
+      Verdict verdict = decide(credential, answers, folder, saved, held, copied);
+      return verdict instanceof Verdict.Invalid ? awaitSearch(copied).orElse(verdict) : verdict;
+    } catch (BoardNotice.NotRunning down) {
+      if (held == null) {
+        return awaitSearch(copied).orElseThrow(() -> down);
+      }
+      dialogue.say("The board is not running, so this is the receipt that was saved before.");
+      return held;
+    }
+  }
+
+  private Optional<Verdict> awaitSearch(CompletableFuture<Verdict> copied)
+      throws InterruptedException {
+    if (searched.getCount() > 0) {
+      dialogue.say("Looking for your ballot in the site's copy of the record.");
+      searched.await();
+    }
+    return Futures.answer(copied);
+  }
+
+  private Verdict decide(
+      Credential credential,
+      boolean @Nullable [] answers,
+      DataFolder folder,
+      byte @Nullable [] saved,
+      @Nullable Verdict held,
+      CompletableFuture<Verdict> copied)
+      throws IOException, InterruptedException {
+    int member = credential.member();
     if (saved != null) {
       if (!MemberMessage.isSigned(manifest, Label.BALLOT, key(credential), saved)) {
         tellDeadline();
-        return judgeOnBoard(member, saved, file, copied);
+        return judgeOnBoard(member, saved, folder.resolve(BALLOT), copied);
       }
       dialogue.say("This computer has already made your ballot. Its answers stand.");
       return held == null
@@ -175,6 +213,10 @@ public final class TerminalVote {
           confirm(() -> client.lookUp(member, client.anyReplica()), Optional.of(held));
       if (known.isPresent()) {
         return known.get();
+      }
+      if (!client.boardShowsAHead(SECOND_LOOK)) {
+        dialogue.say("The replicas show no log of this election. " + FROM_BEFORE);
+        return held;
       }
     }
     CompletableFuture<Prepared> refusal = new CompletableFuture<>();
@@ -221,7 +263,7 @@ public final class TerminalVote {
     return MemberKey.derive(manifest, List.of(credential)).getFirst();
   }
 
-  /** Completes only if the site's copy has her ballot. Nothing waits for it alone. */
+  /** Completes only if the site's copy has her ballot. Nothing that could succeed waits for it. */
   private CompletableFuture<Verdict> searchCopy(int member, byte @Nullable [] saved) {
     CompletableFuture<Verdict> found = new CompletableFuture<>();
     Thread.startVirtualThread(
@@ -232,9 +274,12 @@ public final class TerminalVote {
                   .apply(member)
                   .map(logged -> verdict(logged, Arrays.equals(logged.entry(), saved)))
                   .ifPresent(found::complete);
+              searched.countDown();
             } while (!found.isDone() && !over.await(COPY_GAP.toMillis(), TimeUnit.MILLISECONDS));
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+          } finally {
+            searched.countDown();
           }
         });
     return found;
@@ -298,8 +343,8 @@ public final class TerminalVote {
       dialogue.say("The board does not answer, so this is the receipt that was saved before.");
     } else if (answer instanceof Verdict.Invalid) {
       dialogue.say(
-          "The replicas refuse the ballot with no proof, and may serve another election now. This is"
-              + " the receipt that was saved before. Check it with `quorate receipt check`.");
+          "The replicas refuse the ballot with no proof, and may serve another election now. "
+              + FROM_BEFORE);
       return held;
     }
     return answer;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -159,6 +160,7 @@ public final class Mailing {
   private static final class Job {
     final Member member;
     final State before;
+    long place;
     int attempts;
     @Nullable Attempt deferral;
 
@@ -180,8 +182,8 @@ public final class Mailing {
     private boolean toldOfWait;
 
     /**
-     * Of a message that had failed before, so the cause may be its mailbox. It counts against the
-     * server only once the others of its round have had their turn.
+     * Of a message that had failed before, so the cause may be its mailbox. It pauses the run only
+     * once the others of its round have had their turn.
      */
     private @Nullable Attempt deferralInRound;
 
@@ -206,16 +208,24 @@ public final class Mailing {
     }
 
     void sendAll() throws IOException {
+      List<Job> failedBefore = new ArrayList<>();
       try {
-        startEach();
+        startEach(failedBefore);
       } catch (IOException | IllegalArgumentException unreadable) {
         stop(String.valueOf(unreadable.getMessage()));
         report.cutShort();
       }
+      connections.awaitAllBack();
+      List<Job> deferred = new ArrayList<>(later);
+      later.clear();
+      // The wait may end a round, so the next run begins with those that it did not get to.
+      failedBefore.sort(Comparator.comparingLong(job -> job.place));
+      later.addAll(failedBefore);
+      later.addAll(deferred);
       retry();
     }
 
-    private void startEach() throws IOException {
+    private void startEach(List<Job> failedBefore) throws IOException {
       merge.forEach(
           "",
           Progress.NONE,
@@ -224,7 +234,8 @@ public final class Mailing {
             if (!isDue(member, keys)) {
               report.skipped(member, job.before, merge.use(member));
             } else if (job.before == State.FAILED) {
-              later.add(job);
+              job.place = log.placeAmongFailures(keys.of(member));
+              failedBefore.add(job);
             } else {
               start(job);
             }
@@ -314,7 +325,7 @@ public final class Mailing {
         if (!attempt.isAboutRecipient()) {
           if (job.before == State.FAILED || job.deferral != null) {
             deferralInRound = attempt;
-            pace.noteDeferral();
+            keepPatience(pace.noteDeferral(), attempt.reason());
           } else {
             waitForServer(attempt.reason());
           }
@@ -342,7 +353,10 @@ public final class Mailing {
     }
 
     private synchronized void waitForServer(String answer) {
-      Duration deferring = pace.deferred();
+      keepPatience(pace.deferred(), answer);
+    }
+
+    private synchronized void keepPatience(Duration deferring, String answer) {
       if (deferring.compareTo(settings.patience()) >= 0) {
         stop(
             "the server has taken nothing for %d s, and last said: %s. It may have a quota."

@@ -59,22 +59,22 @@ final class SendingPace {
     deferring = false;
   }
 
-  /** Starts the clock of {@link #deferred}, and holds nothing up. */
-  synchronized void noteDeferral() {
+  /** Returns for how long the server has only been deferring, and holds nothing up. */
+  synchronized Duration noteDeferral() {
     if (!deferring) {
       deferring = true;
       firstDeferral = System.nanoTime();
     }
+    return Duration.ofNanos(System.nanoTime() - firstDeferral);
   }
 
-  /** Returns for how long the server has only been deferring. */
+  /** The same, but all wait. */
   synchronized Duration deferred() {
-    noteDeferral();
     long now = System.nanoTime();
     if (now - pausedUntil >= 0) {
       pausedUntil = now + (firstPause << Math.min(pauses++, DOUBLINGS));
     }
-    return Duration.ofNanos(now - firstDeferral);
+    return noteDeferral();
   }
 
   /** The first reason stands. */

@@ -51,6 +51,11 @@ public final class SentLog implements AutoCloseable {
 
   private final FileChannel channel;
   private final Map<UUID, State> before = new HashMap<>();
+
+  /** For each message that has failed, how many lines of messages came before its last failure. */
+  private final Map<UUID, Long> failedAt = new HashMap<>();
+
+  private long lines;
   private boolean hasVersion1Keys;
   private String site = "";
 
@@ -98,11 +103,19 @@ public final class SentLog implements AutoCloseable {
   private record End(long bytes, String version) {}
 
   private void load(Path file) throws IOException {
-    End end = read(file, before::put);
+    End end = read(file, this::remember);
     channel.truncate(end.bytes).position(end.bytes);
     if (!end.version.equals(VERSION_2)) {
       append(VERSION_2);
     }
+  }
+
+  private void remember(UUID key, State state) {
+    before.put(key, state);
+    if (state == State.FAILED) {
+      failedAt.put(key, lines);
+    }
+    lines++;
   }
 
   /** Only the last line may be torn, by a crash, and no message went out on the strength of it. */
@@ -148,6 +161,11 @@ public final class SentLog implements AutoCloseable {
   /** The state that earlier runs left. */
   Optional<State> before(UUID key) {
     return Optional.ofNullable(before.get(key));
+  }
+
+  /** Lowest for the message whose last failure in an earlier run is the oldest. */
+  long placeAmongFailures(UUID key) {
+    return failedAt.getOrDefault(key, -1L);
   }
 
   boolean hasVersion1Keys() {

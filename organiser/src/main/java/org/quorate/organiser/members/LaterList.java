@@ -124,12 +124,12 @@ public final class LaterList {
 
   /**
    * For a list of people who are on the roll. Under a heading that does not name members, the ids
-   * may be the rows' numbers. Then a name must bear them out, or else every cell.
+   * may be the rows' numbers. Then each row's name must bear its id out, or else every cell.
    */
   public void requireSameMembers(Function<String, Known> onRoll) throws IOException {
     Problems strangers = new Problems();
     Problems differing = new Problems();
-    boolean[] confirmed = {!hasVagueIds()};
+    boolean vague = hasVagueIds();
     list.forEach(
         "Comparing the names",
         Progress.NONE,
@@ -143,8 +143,7 @@ public final class LaterList {
                     "is %s on the roll, and not %s"
                         .formatted(DisplayText.quoted(hers), DisplayText.quoted(row.name()))));
           }
-          confirmed[0] |= TypedWords.hasAny(hers) && TypedWords.hasAny(row.name());
-          if (!confirmed[0]) {
+          if (vague && !(TypedWords.hasAny(hers) && TypedWords.hasAny(row.name()))) {
             firstDifference(row, known)
                 .ifPresent(
                     cell ->
@@ -161,7 +160,7 @@ public final class LaterList {
                   String.join("\n  ", strangers.lines()),
                   idOption));
     }
-    if (!confirmed[0] && !differing.isEmpty()) {
+    if (!differing.isEmpty()) {
       throw vagueIds("\n  " + String.join("\n  ", differing.lines()));
     }
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -112,6 +113,24 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
         .toList();
   }
 
+  /**
+   * The columns that may together hold a street and its number: any line, alone or with a house.
+   */
+  public static List<List<Integer>> numberedStreets(List<String> headings) {
+    List<Column> all = columns(headings);
+    List<List<Integer>> forms = new ArrayList<>();
+    for (int line : streetsIn(all)) {
+      forms.add(List.of(line));
+      for (Column house : all) {
+        if (house.part == Part.HOUSE) {
+          forms.add(List.of(house.index, line));
+          forms.add(List.of(line, house.index));
+        }
+      }
+    }
+    return forms;
+  }
+
   private static List<Integer> streetsIn(List<Column> kind) {
     return Stream.of(Part.STREET, Part.ADDRESS)
         .flatMap(part -> kind.stream().filter(column -> column.part == part))
@@ -200,10 +219,25 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
     List<Column> all = columns(headings);
     List<Address> addresses = new ArrayList<>();
     for (List<Column> kind : kinds(all)) {
+      requireOneAddress(headings, kind);
       requireNoUnknownPart(headings, all, kind);
       addresses.add(new Address(streetsIn(kind), lines(kind)));
     }
     return new PostalColumns(headings, addresses);
+  }
+
+  /** Lines may be numbered. A second town or postcode is another address's. */
+  private static void requireOneAddress(List<String> headings, List<Column> kind) {
+    Set<String> seen = new HashSet<>();
+    for (Column column : kind) {
+      if ((column.part == Part.TOWN || column.part == Part.POSTCODE)
+          && !seen.add(Headings.key(headings.get(column.index)).replaceAll("\\d", ""))) {
+        throw new IllegalArgumentException(
+            "%s seem to hold two addresses. Name the columns of one in order, as in --address 'Address,Postcode+Town'."
+                .formatted(
+                    DisplayText.quoted(kind.stream().map(c -> headings.get(c.index)).toList())));
+      }
+    }
   }
 
   /** Fails if a part of the address may be under a heading that is not known. */

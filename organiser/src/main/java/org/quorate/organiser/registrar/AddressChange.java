@@ -59,16 +59,26 @@ final class AddressChange {
             .mapToObj(given.headings()::get)
             .filter(heading -> !Headings.isNameOrLanguage(heading))
             .toList();
-    if (!unread.isEmpty() && !earlier.street().isEmpty()) {
+    List<String> hers = unread.isEmpty() ? List.of() : whereHerAddressMayBe();
+    if (!hers.isEmpty()) {
       throw new IllegalArgumentException(
           "%s is no column of the roll, so her letter would not go by it. Put a new postal address under %s, and leave out anything else."
-              .formatted(DisplayText.quoted(unread), earlierHeadings()));
+              .formatted(DisplayText.quoted(unread), DisplayText.quoted(hers)));
     }
   }
 
-  private String earlierHeadings() {
-    return DisplayText.quoted(
-        PostalColumns.all(earlier.headings()).stream().map(earlier.headings()::get).toList());
+  /** Where no heading is known to mean a street, her letters may be addressed from any column. */
+  private List<String> whereHerAddressMayBe() {
+    if (!PostalColumns.streets(earlier.headings()).isEmpty()) {
+      return earlier.street().isEmpty() ? List.of() : earlierHeadings();
+    }
+    return earlier.headings().stream()
+        .filter(heading -> !Headings.isNameOrLanguage(heading) && !earlier.get(heading).isEmpty())
+        .toList();
+  }
+
+  private List<String> earlierHeadings() {
+    return PostalColumns.all(earlier.headings()).stream().map(earlier.headings()::get).toList();
   }
 
   /** Whether it is a whole address. Fails if it is a part that cannot be put in its place. */
@@ -93,7 +103,8 @@ final class AddressChange {
     if (guessed && !(single && hadNone())) {
       throw new IllegalArgumentException(
           "%s may be only part of an address, or parts of two. Give a street with a town and a postcode, or use the roll's headings, %s."
-              .formatted(DisplayText.quoted(address.headings()), earlierHeadings()));
+              .formatted(
+                  DisplayText.quoted(address.headings()), DisplayText.quoted(earlierHeadings())));
     }
     for (String part : had) {
       if (meantAsWhole && !parts.contains(part)) {

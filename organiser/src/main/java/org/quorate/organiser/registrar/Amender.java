@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.CredentialStates;
@@ -19,6 +20,7 @@ import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.TypedWords;
+import org.quorate.organiser.registrar.ChangePlan.Addresses;
 import org.quorate.organiser.registrar.ChangePlan.Requests;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Manifest;
@@ -123,7 +125,8 @@ public final class Amender {
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
     try (Register register = desk.openFor(members)) {
-      return run(register, members, true, delivery);
+      return run(
+          register, members, new Addresses(true, delivery.file().isPresent(), List.of()), delivery);
     }
   }
 
@@ -132,7 +135,9 @@ public final class Amender {
     try (Register register = desk.open(_ -> false)) {
       LaterList later = new LaterList(list, register.columns(), "--id-column", desk.warn());
       List<Holder> members = Holder.allIn(later);
-      register.remember(new Likeness(members.stream())::resembles);
+      List<Holder> former =
+          action != Action.REVOKE ? Holder.atSupersededAddresses(later) : List.of();
+      register.remember(new Likeness(Stream.concat(members.stream(), former.stream()))::resembles);
       if (action == Action.ADD) {
         later.requireSureIds(
             ids -> register.hasAnyone(one -> ids.contains(MemberIds.likeness(one.id()))));
@@ -142,12 +147,32 @@ public final class Amender {
       }
       if (action != Action.REVOKE) {
         later.requireSureAddresses();
+        requireNoAddressPassedOver(members, former, register);
       }
       return run(
           register,
           members.stream().map(row -> withFullName(row, register)).toList(),
-          false,
+          new Addresses(false, delivery.file().isPresent(), former),
           delivery);
+    }
+  }
+
+  /** An empty cell keeps the roll's address, though her row may have another beside it. */
+  private static void requireNoAddressPassedOver(
+      List<Holder> members, List<Holder> former, Register register) {
+    for (int row = 0; row < former.size(); row++) {
+      Holder beside = former.get(row);
+      String kept = register.find(beside.id()).map(Holder::email).orElse("");
+      if (members.get(row).email().isEmpty()
+          && !beside.email().isEmpty()
+          && !beside.email().equalsIgnoreCase(kept)) {
+        throw new IllegalArgumentException(
+            "%s has the address %s in her row, but has none under the heading of --email-column. Put the right one there, or %s.\nNothing was changed."
+                .formatted(
+                    DisplayText.quoted(beside.id()),
+                    DisplayText.quoted(beside.email()),
+                    Holder.NO_EMAIL));
+      }
     }
   }
 
@@ -160,7 +185,8 @@ public final class Amender {
         : row;
   }
 
-  private Report run(Register register, List<Holder> members, boolean typed, Delivery delivery)
+  private Report run(
+      Register register, List<Holder> members, Addresses addresses, Delivery delivery)
       throws IOException {
     CredentialStates states = desk.catchUp(register);
     Optional<Delivery.Earlier> earlier = delivery.earlier();
@@ -176,16 +202,21 @@ public final class Amender {
       requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
     }
     ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
-    List<String> refusals =
-        plan.begin(members, new ChangePlan.Addresses(typed, delivery.file().isPresent()));
+    List<Change> lost = new LostChanges(register.journal(), states).toRepeat(members, action);
+    if (!lost.isEmpty()) {
+      if (requestFile != null && proposes) {
+        return propose(requestFile, register, states, lost, List.of());
+      }
+      List<String> said = new ArrayList<>(LostChanges.post(desk, lost, plan::entry));
+      said.add("nothing else was changed. For a further change, run this again.");
+      return new Report(List.of(), List.of(), said, sparesLeft(register, states));
+    }
+    List<String> refusals = plan.begin(members, addresses);
     Map<String, Change> pending = register.journal().pending();
     List<Change> changes =
         members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
     if (requestFile != null && proposes && !changes.isEmpty()) {
-      AmendmentRequest.write(
-          requestFile, changes.stream().map(change -> request(register, change)).toList());
-      List<Holder> named = changes.stream().map(Change::holder).toList();
-      return new Report(List.of(), described(named), refusals, sparesLeft(register, states));
+      return propose(requestFile, register, states, changes, refusals);
     }
     int barred = refusals.size();
     new ChangePoster(desk).post(register, changes, plan::entry, refusals);
@@ -200,6 +231,19 @@ public final class Amender {
                 .toList()
             : handOut(register, states, plan.withNewCodes(members), delivery);
     return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
+  }
+
+  private static Report propose(
+      Path file,
+      Register register,
+      CredentialStates states,
+      List<Change> changes,
+      List<String> refusals)
+      throws IOException {
+    AmendmentRequest.write(
+        file, changes.stream().map(change -> request(register, change)).toList());
+    List<Holder> named = changes.stream().map(Change::holder).toList();
+    return new Report(List.of(), described(named), refusals, sparesLeft(register, states));
   }
 
   private List<Holder> handOut(

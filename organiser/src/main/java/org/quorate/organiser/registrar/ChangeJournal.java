@@ -3,12 +3,12 @@ package org.quorate.organiser.registrar;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.quorate.organiser.registrar.Register.Change;
@@ -32,11 +32,13 @@ final class ChangeJournal {
   /** By member id, the indexes of her earlier codes. */
   private final Map<String, List<Integer>> revoked = new HashMap<>();
 
-  /** By member id, how she stands after her latest logged change, and stood before it. */
-  private final Map<String, Holder> latest = new HashMap<>();
+  /** By member id, how many of her earlier codes had given way when her address was last given. */
+  private final Map<String, Integer> beforeAddress = new HashMap<>();
 
-  private final Map<String, Holder> before = new HashMap<>();
+  /** The ids of those whose pending change gives an address. */
+  private final Set<String> addressing = new HashSet<>();
 
+  private final List<Change> logged = new ArrayList<>();
   private int revocations;
 
   static List<String> fields(Change change) {
@@ -60,24 +62,36 @@ final class ChangeJournal {
       case "promised", "begun" -> {
         pending.put(id, change);
         promised.add(change.activate());
+        // Those formats do not say whether a change gave an address.
+        if (kind.equals("begun")) {
+          addressing.add(id);
+        }
         marks.put(
             id, kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
       }
       case "corrected" -> {
         if (pending.replace(id, change) == null) {
-          stands(change.holder(), standing);
+          standing.accept(change.holder());
+        }
+      }
+      case "addressed" -> {
+        if (pending.containsKey(id)) {
+          addressing.add(id);
+        } else {
+          addressed(id);
         }
       }
       // Format 1 has "logged" alone, after which the code may have been handed out.
       case "held", "logged" -> {
+        logged.add(change);
         pending.remove(id);
-        if (latest.containsKey(id)) {
-          before.put(id, latest.get(id));
-        }
         if (change.holder().hasCode()) {
           revoked.computeIfAbsent(id, _ -> new ArrayList<>()).add(change.holder().index());
         }
-        stands(change.holder().at(change.activate()), standing);
+        if (addressing.remove(id)) {
+          addressed(id);
+        }
+        standing.accept(change.holder().at(change.activate()));
         if (change.activate() == Amendment.NONE) {
           revocations++;
         } else if (kind.equals("held")) {
@@ -88,6 +102,7 @@ final class ChangeJournal {
       case "handing" -> held.remove(change.activate());
       case "refused" -> {
         pending.remove(id);
+        addressing.remove(id);
         promised.remove(change.activate());
         copied.remove(change.activate());
       }
@@ -119,6 +134,11 @@ final class ChangeJournal {
     return new LinkedHashMap<>(pending);
   }
 
+  /** In their order. */
+  List<Change> logged() {
+    return Collections.unmodifiableList(logged);
+  }
+
   boolean hasChangeUnderWay() {
     return !pending.isEmpty() || !held.isEmpty();
   }
@@ -132,21 +152,20 @@ final class ChangeJournal {
     return all;
   }
 
-  private void stands(Holder holder, Consumer<Holder> standing) {
-    latest.put(holder.id(), holder);
-    standing.accept(holder);
+  /** Those of them that she has had since the help desk was last given her address. */
+  List<Integer> codesSinceAddress(Holder member) {
+    return codesOf(member).stream().skip(beforeAddress.getOrDefault(member.id(), 0)).toList();
   }
 
-  /** Her record before her latest logged change, unless that was her first. */
-  Optional<Holder> before(String id) {
-    return Optional.ofNullable(before.get(id));
+  private void addressed(String id) {
+    beforeAddress.put(id, revoked.getOrDefault(id, List.of()).size());
   }
 
   boolean isPromised(int spare) {
     return promised.contains(spare);
   }
 
-  byte[] mark(Change pendingChange) {
-    return requireNonNull(marks.get(pendingChange.holder().id()));
+  byte[] mark(Change change) {
+    return requireNonNull(marks.get(change.holder().id()));
   }
 }

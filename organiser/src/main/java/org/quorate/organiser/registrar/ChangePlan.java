@@ -34,8 +34,9 @@ final class ChangePlan {
    *
    * @param typed one by one, and so meant. A list may be an old one
    * @param forMail into a file of codes
+   * @param former newcomers under addresses that their rows have too
    */
-  record Addresses(boolean typed, boolean forMail) {}
+  record Addresses(boolean typed, boolean forMail, List<Holder> former) {}
 
   private final HelpDesk desk;
   private final Register register;
@@ -45,9 +46,10 @@ final class ChangePlan {
   private final @Nullable Requests requests;
   private final Map<String, Change> pending;
   private final List<Holder> corrected = new ArrayList<>();
+  private final List<Holder> addressed = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
 
-  /** By id, a revoked member under each address that an earlier code of hers was mailed to. */
+  /** By id, a newcomer under each former address: in her row, or of an earlier code of hers. */
   private final Map<String, List<Holder>> aliases = new HashMap<>();
 
   /** Those whose new codes count as handed out, once this run has said that they may have been. */
@@ -73,9 +75,8 @@ final class ChangePlan {
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
   List<String> begin(List<Holder> members, Addresses addresses) throws IOException {
     MailedAddresses mailed = register.mailed();
+    addresses.former().forEach(this::addAlias);
     Likeness like = likenessFor(members, mailed);
-    Map<String, Holder> replaced =
-        register.before(withNewCodes(members).stream().map(Holder::id).collect(Collectors.toSet()));
     NavigableSet<Integer> spares =
         new TreeSet<>(
             register.freeSpares().filter(index -> !states.activated().get(index)).toList());
@@ -84,9 +85,7 @@ final class ChangePlan {
     List<Change> changes = new ArrayList<>();
     for (Holder asked : members) {
       try {
-        Holder last = replaced.getOrDefault(asked.id(), register.find(asked.id()).orElse(asked));
-        UnaryOperator<Holder> upToDate =
-            one -> withoutOutdatedAddress(one, last, asked, mailed, addresses);
+        UnaryOperator<Holder> upToDate = one -> withCurrentAddress(one, asked, mailed, addresses);
         Optional<Holder> holder = toChange(asked.checked(), like, upToDate);
         if (holder.isEmpty()) {
           continue;
@@ -124,24 +123,28 @@ final class ChangePlan {
     notes.forEach(desk.warn());
     register.correct(corrected);
     register.begin(changes);
+    register.addressed(addressed);
     return refusals;
   }
 
-  /**
-   * An address that a file of codes has corrected does not pass on to her next code.
-   *
-   * @param earlier her record under the code that gives way
-   */
-  private Holder withoutOutdatedAddress(
-      Holder holder, Holder earlier, Holder asked, MailedAddresses mailed, Addresses addresses) {
-    if (!mailed.outdates(earlier)
-        || !holder.email().equalsIgnoreCase(earlier.email())
+  /** An address that a file of codes has corrected does not pass on to her next code. */
+  private Holder withCurrentAddress(
+      Holder holder, Holder asked, MailedAddresses mailed, Addresses addresses) {
+    Holder earlier = register.find(asked.id()).orElse(null);
+    if (earlier == null) {
+      return holder;
+    }
+    if (!holder.email().equalsIgnoreCase(earlier.email())
         || (addresses.typed() && !asked.email().isEmpty())) {
+      addressed.add(holder);
+      return holder;
+    }
+    if (!mailed.outdates(earlier, register.journal())) {
       return holder;
     }
     if (addresses.forMail()) {
       throw new IllegalArgumentException(
-          "the code of %s was mailed to another address than %s, which this file has for her. Give the right one with --email, or --email %s if she needs a letter."
+          "a code of %s was to be mailed to another address than %s, which this file has for her. Give the right one with --email, or --email %s if she needs a letter."
               .formatted(
                   DisplayText.quoted(holder.id()),
                   DisplayText.quoted(holder.email()),
@@ -178,9 +181,7 @@ final class ChangePlan {
         other -> {
           for (Holder back : returning.getOrDefault(Likeness.nameOf(other), List.of())) {
             if (wasMailedAt(back, other.email(), mailed)) {
-              aliases
-                  .computeIfAbsent(back.id(), _ -> new ArrayList<>())
-                  .add(back.withEmail(other.email()));
+              addAlias(back.withEmail(other.email()));
               if (other.hasCode()) {
                 like.add(other);
               }
@@ -207,6 +208,10 @@ final class ChangePlan {
           }
         });
     return like;
+  }
+
+  private void addAlias(Holder alias) {
+    aliases.computeIfAbsent(alias.id(), _ -> new ArrayList<>()).add(alias);
   }
 
   private boolean wasMailedAt(Holder member, String email, MailedAddresses mailed) {

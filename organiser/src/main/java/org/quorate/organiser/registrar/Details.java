@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
@@ -22,6 +24,9 @@ public record Details(List<String> headings, List<String> cells) {
 
   /** Millions of members share one list of headings. */
   private static final Map<List<String>, List<Integer>> STREETS = new ConcurrentHashMap<>();
+
+  private static final Map<List<String>, List<List<Integer>>> NUMBERED_STREETS =
+      new ConcurrentHashMap<>();
 
   /** Picks the other columns out of a list's rows. */
   record Columns(List<String> headings, List<Integer> places) {
@@ -79,6 +84,18 @@ public record Details(List<String> headings, List<String> cells) {
   String street() {
     int column = streetColumn();
     return column < 0 ? "" : cells.get(column);
+  }
+
+  /** Her street, and each other way to read one with a number from her cells. */
+  Stream<String> streets() {
+    return Stream.concat(
+            Stream.of(street()),
+            NUMBERED_STREETS.computeIfAbsent(headings, PostalColumns::numberedStreets).stream()
+                .filter(
+                    columns -> columns.stream().noneMatch(column -> cells.get(column).isEmpty()))
+                .map(columns -> columns.stream().map(cells::get).collect(Collectors.joining(" ")))
+                .filter(line -> line.chars().anyMatch(Character::isDigit)))
+        .distinct();
   }
 
   int streetColumn() {

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.quorate.base.Futures;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
@@ -34,6 +36,8 @@ public record HelpDesk(
     Duration patience,
     Consumer<String> warn,
     InstantSource clock) {
+  private static final Duration ASK_AGAIN = Duration.ofMillis(500);
+
   public static HelpDesk of(
       Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
       throws IOException {
@@ -83,7 +87,7 @@ public record HelpDesk(
             if (holder.hasCode()
                 && !states.voted().get(holder.index())
                 && !states.revoked().get(holder.index())) {
-              boolean known = !mailed.outdates(holder);
+              boolean known = !mailed.outdates(holder, register.journal());
               if (!known) {
                 outdated.add(DisplayText.quoted(holder.id()));
               }
@@ -110,6 +114,7 @@ public record HelpDesk(
     Holder asked = Holder.named(query, "", "");
     try (Register register = openFor(List.of(asked))) {
       CredentialStates states = catchUp(register);
+      LostChanges lost = new LostChanges(register.journal(), states);
       Problems found = new Problems();
       if (register.find(asked.id()).isEmpty()
           && register.likeness().withLikeId(asked.id()).isEmpty()) {
@@ -118,25 +123,30 @@ public record HelpDesk(
         register.forEachMember(
             holder -> {
               if (search.test(holder)) {
-                found.add(standing(holder, register, states));
+                found.add(standing(holder, register, states, lost));
               } else if (mailed != null
                   && register.journal().codesOf(holder).stream()
                       .anyMatch(code -> mailed.wentTo(code, asked.id()))) {
                 found.add(
-                    standing(holder, register, states)
-                        + " A code of hers was mailed to this address.");
+                    standing(holder, register, states, lost)
+                        + " A file of codes had this address for her.");
               }
             });
       }
       return found.isEmpty()
-          ? List.of(standing(require(register, asked.id()), register, states))
+          ? List.of(standing(require(register, asked.id()), register, states, lost))
           : found.lines();
     }
   }
 
-  private String standing(Holder holder, Register register, CredentialStates states) {
+  private String standing(
+      Holder holder, Register register, CredentialStates states, LostChanges lost) {
     String who = holder.describe();
     who += who.equals(DisplayText.quoted(holder.id())) ? "" : ",";
+    Optional<String> lacking = lost.about(holder.id());
+    if (lacking.isPresent()) {
+      return who + lacking.get();
+    }
     if (!holder.hasCode() || states.revoked().get(holder.index())) {
       return who + " has no code: it was revoked.";
     }
@@ -186,9 +196,11 @@ public record HelpDesk(
   CredentialStates catchUp(Register register) throws IOException {
     // The states name no election, and a rehearsal's replicas may have these keys. A head does.
     var _ = board.highestHead(patience);
-    CredentialStates states = CredentialStates.ask(board, patience);
+    CredentialStates states = statesWithAllLogged(register);
     register.noteIfCopy();
     new ChangePoster(this).settle(register, states);
+    register.standBy(states.voted());
+    new LostChanges(register.journal(), states).lines().forEach(warn);
     long missed = missedCodes(register, states);
     if (missed > 0) {
       warn.accept(
@@ -197,6 +209,24 @@ public record HelpDesk(
               .formatted(secret, missed));
     }
     return states;
+  }
+
+  /** Or without some, once those have had time to show. */
+  private CredentialStates statesWithAllLogged(Register register) throws IOException {
+    long began = System.nanoTime();
+    long lag = Math.min(LostChanges.LAG.toNanos(), patience.toNanos());
+    while (true) {
+      boolean isLast = System.nanoTime() - began >= lag;
+      CredentialStates states = CredentialStates.ask(board, patience);
+      if (isLast || new LostChanges(register.journal(), states).isEmpty()) {
+        return states;
+      }
+      try {
+        Thread.sleep(ASK_AGAIN);
+      } catch (InterruptedException e) {
+        throw Futures.interrupted();
+      }
+    }
   }
 
   /** A code that is made after the deadline in force could not vote. */

@@ -12,6 +12,7 @@ import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.LaterList;
+import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.entries.Amendment;
@@ -64,6 +65,28 @@ public record Holder(
     Details.Columns columns = Details.Columns.of(header, later.checked.filledColumns(), dropped);
     List<Holder> members = new ArrayList<>();
     list.forEach("Reading the list", Progress.NONE, row -> members.add(of(row, columns)));
+    return members;
+  }
+
+  /** The same people under the roll's heading for e-mail, if another column was named. */
+  static List<Holder> atSupersededAddresses(LaterList later) throws IOException {
+    List<String> keys = later.list.headings().stream().map(Headings::key).toList();
+    int column = later.supersededEmailHeading().map(Headings::key).map(keys::indexOf).orElse(-1);
+    List<Holder> members = new ArrayList<>();
+    if (column >= 0) {
+      later.list.forEach(
+          "",
+          Progress.NONE,
+          row ->
+              members.add(
+                  new Holder(
+                      Amendment.NONE,
+                      row.id(),
+                      row.name(),
+                      MailAddress.in(row.cell(column)).orElse(row.cell(column)),
+                      "",
+                      Details.NONE)));
+    }
     return members;
   }
 

@@ -70,8 +70,9 @@ final class Likeness {
 
   private static List<String> addressesOf(Holder member) {
     String email = MailAddress.in(member.email()).orElse("").toLowerCase(Locale.ROOT);
-    String street = String.join("", TypedWords.of(member.details().street()));
-    return Stream.of(email, street).filter(address -> !address.isEmpty()).toList();
+    Stream<String> streets =
+        member.details().streets().map(street -> String.join("", TypedWords.of(street)));
+    return Stream.concat(Stream.of(email), streets).filter(address -> !address.isEmpty()).toList();
   }
 
   private static String person(Holder member, String address) {

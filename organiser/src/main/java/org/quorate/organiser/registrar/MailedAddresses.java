@@ -62,11 +62,11 @@ public final class MailedAddresses {
     return mailed;
   }
 
-  /** Whether her code's row had another address than this record, in any mailing. */
-  boolean outdates(Holder holder) {
-    return holder.hasCode()
-        && !holder.email().isEmpty()
-        && wentElsewhere(holder.index(), holder.email());
+  /** Whether a row of hers had another address than this record, since that one was given. */
+  boolean outdates(Holder holder, ChangeJournal journal) {
+    return !holder.email().isEmpty()
+        && journal.codesSinceAddress(holder).stream()
+            .anyMatch(code -> wentElsewhere(code, holder.email()));
   }
 
   /** Whether this code's row had another address, in any mailing. */

@@ -3,15 +3,14 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -183,6 +182,20 @@ final class Register implements AutoCloseable {
         });
   }
 
+  /** Whoever has voted with an earlier code holds that one: the board had lost its revocation. */
+  void standBy(BitSet voted) throws IOException {
+    List<Change> inVain = new ArrayList<>();
+    Map<String, Change> pending = journal.pending();
+    for (Change change : journal.logged()) {
+      Holder then = change.holder();
+      if (then.hasCode() && voted.get(then.index())) {
+        known.computeIfPresent(then.id(), (_, now) -> now.at(then.index()));
+        Optional.ofNullable(pending.remove(then.id())).ifPresent(inVain::add);
+      }
+    }
+    refused(inVain);
+  }
+
   /** Reads the whole file. */
   boolean hasAnyone(Predicate<Holder> such) throws IOException {
     boolean[] found = {false};
@@ -233,6 +246,11 @@ final class Register implements AutoCloseable {
       changes.add(new Change(member, begun == null ? member.index() : begun.activate()));
     }
     append("corrected", changes);
+  }
+
+  /** Their addresses are meant, whatever a file of their earlier codes has. */
+  void addressed(List<Holder> members) throws IOException {
+    append("addressed", members.stream().map(m -> new Change(m, m.index())).toList());
   }
 
   void logged(List<Change> changes) throws IOException {
@@ -302,22 +320,6 @@ final class Register implements AutoCloseable {
       }
     }
     file.sync(journal.hasChangeUnderWay());
-  }
-
-  /** By id, how these members stood before their latest logged change. A newcomer has no entry. */
-  Map<String, Holder> before(Set<String> ids) throws IOException {
-    Map<String, Holder> records = new HashMap<>();
-    if (!ids.isEmpty()) {
-      file.readAgain(
-          (_, line) -> {
-            if (isMembers(line) && ids.contains(line.get(2))) {
-              records.put(
-                  line.get(2), Holder.read(line.subList(1, line.size()), columns().others()));
-            }
-          });
-    }
-    ids.forEach(id -> journal.before(id).ifPresent(holder -> records.put(id, holder)));
-    return records;
   }
 
   private static boolean isMembers(List<String> line) {

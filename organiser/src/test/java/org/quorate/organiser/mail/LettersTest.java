@@ -126,6 +126,16 @@ class LettersTest extends MailFixture {
   }
 
   @Test
+  void oneOfTwoAddressesUnderTheSameHeadingsMustBeNamed() throws IOException {
+    columns("Address,Town,Address 2,Town 2");
+    assertHolds(
+        "two addresses",
+        assertThrows(IllegalArgumentException.class, () -> write(true)).getMessage());
+    write(true, "Address 2", "Town 2");
+    assertEquals("c/d", address());
+  }
+
+  @Test
   void eachLetterHasAWholeAddressOfOneKindOrItsMemberIsNamed() throws IOException {
     columns("Address,Town,Postcode,Correspondence address");
     rows.replaceAll(row -> row.replace(",d\n", ",\n"));

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.mail.Mailing.Resend;
 import org.quorate.organiser.mail.Messages.Kind;
 
@@ -156,10 +156,41 @@ class RelayTroubleTest extends MailFixture {
     relay.onRecipient = _ -> "550 no";
     send();
     send();
+    Set<String> offered = ConcurrentHashMap.newKeySet();
+    Set<String> early = ConcurrentHashMap.newKeySet();
+    relay.onRecipient =
+        to -> {
+          if (offered.add(to)) {
+            return "452 Mailbox full";
+          }
+          if (offered.size() < MEMBERS) {
+            early.add(to);
+          }
+          return "250 ok";
+        };
+    assertAllArriveOnce();
+    assertEquals(Set.of(), early);
+  }
+
+  @Test
+  void runsThatTheWaitEndsGiveEachRetryItsTurn() throws IOException {
+    relay.onRecipient = _ -> "550 no";
+    send();
+    send();
     patience = Duration.ZERO;
-    relay.onRecipient = to -> to.startsWith("m29@") ? "250 ok" : "452 Mailbox full";
-    assertHolds("Stopped with 29 to go", send());
-    assertEquals(1, relay.taken.size());
+    List<String> offered = new CopyOnWriteArrayList<>();
+    relay.onRecipient =
+        to -> {
+          offered.add(to);
+          return "452 Mailbox full";
+        };
+    MailServer server = new MailServer(relay.address(), "vote@example.org", null, login);
+    var oneAtATime = new Mailing.Settings(1e6, 1, 1, Resend.NONE, Duration.ofMillis(1), patience);
+    for (int runs = 1; runs <= MEMBERS; runs++) {
+      assertHolds("Stopped with 30 to go", run(new Mailing(merge(Kind.CODE), server, oneAtATime)));
+      assertEquals(runs, offered.size());
+      assertEquals(runs, Set.copyOf(offered).size());
+    }
   }
 
   @Test
@@ -169,7 +200,6 @@ class RelayTroubleTest extends MailFixture {
   }
 
   @Test
-  @KnownBug(id = "B253", failsWith = "it went on past the wait")
   void theWaitEndsARoundOfRetries() throws IOException {
     assertTrue(retriesOfferedPastTheWait() < 30, "it went on past the wait");
   }
