@@ -108,13 +108,18 @@ class WitnessTest {
   @Test
   void aBoardOnSnapshotsDoesNotGoOn() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      goBackAndBeStoppedByACounter(board);
+      castPastSnapshots(board);
+      try (Network _ = counter(board, head(board))) {
+        goBackToSnapshots(board);
+        assertAllWaitToBeRestored(board, "authority-1");
+      }
     }
   }
 
   @Test
   void aRestartDoesNotMakeItForgetAWitnessThatHasGoneDown() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
       goBackAndBeStoppedByACounter(board);
       stopAll(board);
       startAll(board, Clock.systemUTC());
@@ -142,6 +147,7 @@ class WitnessTest {
   @Test
   void aDamagedRecordOfAWitnessIsNotTakenForNone() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
       goBackAndBeStoppedByACounter(board);
       stopAll(board);
       for (int replica = 1; replica <= 4; replica++) {
@@ -166,10 +172,7 @@ class WitnessTest {
       board.startAll();
       Path older = steps.mirror("older", 4);
       board.cast(board.ballots(3, 4), 1, 1);
-      try (Network _ = counter(board, head(board))) {
-        goBackToSnapshots(board);
-        assertAllWaitToBeRestored(board, "authority-1");
-      }
+      goBackAndBeStoppedByACounter(board);
       String why =
           assertThrows(IllegalArgumentException.class, () -> steps.restore(1, older, 0))
               .getMessage();
@@ -277,11 +280,11 @@ class WitnessTest {
     }
   }
 
-  /** The counter is down afterwards. */
+  /** However late its answer comes. The counter is down afterwards. */
   private void goBackAndBeStoppedByACounter(TestBoard board) throws IOException {
-    castPastSnapshots(board);
     try (Network _ = counter(board, head(board))) {
       goBackToSnapshots(board);
+      awaitAllNameTheWitness(board);
       assertAllWaitToBeRestored(board, "authority-1");
     }
   }
