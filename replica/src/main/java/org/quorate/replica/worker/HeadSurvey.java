@@ -50,7 +50,8 @@ public final class HeadSurvey {
     boolean isAnswer(String node, Response reply) throws IOException;
   }
 
-  private record Try(Endpoint process, String node, CompletableFuture<Response> reply) {}
+  private record Try(
+      Endpoint process, String address, String node, CompletableFuture<Response> reply) {}
 
   private final Manifest manifest;
   private final Network network;
@@ -136,15 +137,16 @@ public final class HeadSurvey {
     Duration limit = patience.plus(BETWEEN_TRIES);
     List<Try> open = new ArrayList<>();
     while (true) {
-      Map<Endpoint, CompletableFuture<Response>> replies = new LinkedHashMap<>();
+      Map<Endpoint, Try> latest = new LinkedHashMap<>();
       silent.forEach(
           (process, node) -> {
-            open.add(new Try(process, node, network.send(process, question.get(), limit)));
-            replies.put(process, open.getLast().reply());
+            String address = Directory.addressOf(network, process);
+            open.add(new Try(process, address, node, network.send(process, question.get(), limit)));
+            latest.put(process, open.getLast());
           });
       // Copies, since the wait cancels what is still open.
       Futures.awaitAll(
-          replies.values().stream().map(CompletableFuture::copy).toList(), BETWEEN_TRIES);
+          latest.values().stream().map(one -> one.reply().copy()).toList(), BETWEEN_TRIES);
       for (Try ended : open.stream().filter(one -> one.reply().isDone()).toList()) {
         open.remove(ended);
         Optional<Response> reply = Futures.answer(ended.reply());
@@ -156,11 +158,14 @@ public final class HeadSurvey {
       }
       silent = new LinkedHashMap<>(processes.get());
       silent.keySet().removeAll(heard);
-      if (!replies.keySet().containsAll(silent.keySet())) {
+      // Those answers may have brought notices that add a process, or move one.
+      if (!latest.keySet().containsAll(silent.keySet())
+          || silent.keySet().stream().map(latest::get).anyMatch(this::hasMoved)) {
         continue;
       }
       boolean late = System.nanoTime() - giveUpAt > 0;
-      boolean gone = silent.keySet().stream().map(replies::get).allMatch(HeadSurvey::wasRefused);
+      boolean gone =
+          silent.keySet().stream().map(latest::get).allMatch(one -> wasRefused(one.reply()));
       if (without.containsAll(silent.values()) && (gone || late)) {
         return;
       }
@@ -169,6 +174,10 @@ public final class HeadSurvey {
       }
       LockSupport.parkNanos(RETRY.toNanos());
     }
+  }
+
+  private boolean hasMoved(Try tried) {
+    return !tried.address().equals(Directory.addressOf(network, tried.process()));
   }
 
   /** Whether a request has failed because no such process runs, and not because one is slow. */
