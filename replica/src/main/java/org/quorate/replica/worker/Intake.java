@@ -123,7 +123,7 @@ final class Intake implements AutoCloseable {
     if (log.decided(item) || sender.carries(item)) {
       return outcome(item);
     }
-    if (!sender.hasRoom(queue.ownWaiting())) {
+    if (!sender.hasRoom(item.kind(), queue.ownWaiting())) {
       return Response.busy(RETRY, "this replica has more ballots than are being ordered").now();
     }
     return verify(candidate, account)

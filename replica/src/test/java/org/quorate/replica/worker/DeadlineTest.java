@@ -311,6 +311,32 @@ class DeadlineTest {
     }
   }
 
+  /** Peers ack no ballot past the grace, so one that was on its way then stays so. */
+  @Test
+  void ballotsThatGoUnorderedDoNotKeepTheOfficersOrderOut() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      start(board);
+      List<byte[]> ballots = board.ballots(0, 4);
+      board.lost =
+          request ->
+              List.of(PeerProtocol.VERIFY, PeerProtocol.STORE).contains(request.path())
+                  && request.body().length >= ballots.getFirst().length;
+      for (int r = 1; r <= 4; r++) {
+        int replica = r;
+        TestBoard.eventually(
+            "its ballot is stuck",
+            () -> {
+              var _ = board.send(replica, 1, Request.post("/ballots", ballots.get(replica - 1)));
+              Response health = board.send(replica, 1, Request.get("/health")).join();
+              return health.text().contains("unordered");
+            });
+      }
+      var officer = board.election.officerKeys().signing();
+      assertEquals(
+          1, new ClosingOrder(board.manifest, officer, board.client).post(TestBoard.PATIENCE));
+    }
+  }
+
   /** To the command, which gets a replica's very answer, that is no refusal. */
   @Test
   void anOrderForAHeadThatReplicasHaveYetToReachIsNotSaidToBeRefused() throws Exception {
