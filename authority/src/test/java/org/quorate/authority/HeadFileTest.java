@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.Syncs;
 import org.quorate.client.reading.HeadFile;
 import org.quorate.tlog.SignedHead;
 
@@ -18,6 +19,15 @@ class HeadFileTest {
 
   private HeadFile open(Fixture fixture) throws IOException {
     return new HeadFile(folder, "head", fixture.manifest.policy());
+  }
+
+  /** Its last writer may have been killed before the sync. */
+  @Test
+  void aHeadThatIsReadIsSynced() throws Exception {
+    Fixture fixture = new Fixture(folder.resolve("set-up"), 5);
+    open(fixture).raise(new MockBoard(fixture.election).head());
+    Syncs syncs = Syncs.during(() -> open(fixture));
+    assertTrue(syncs.synced().contains(folder.resolve("head")), "the head is not synced");
   }
 
   @Test

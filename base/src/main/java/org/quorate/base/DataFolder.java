@@ -47,6 +47,8 @@ public final class DataFolder implements AutoCloseable {
         FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
         if (lock.tryLock() != null) {
           PendingFile.sweep(path);
+          // Its last holder may have been killed between a rename and this sync.
+          PendingFile.syncFolder(path);
           opened = new DataFolder(path, lock);
           return opened;
         }

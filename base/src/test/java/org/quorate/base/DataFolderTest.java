@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.Syncs;
 
 class DataFolderTest {
   @Test
@@ -27,6 +28,14 @@ class DataFolderTest {
               .getMessage()
               .contains("authority 1 of the election aa"));
     }
+  }
+
+  /** Its last holder may have been killed between a rename and the folder's sync. */
+  @Test
+  void theNamesThatAnEarlierHolderLeftAreSynced(@TempDir Path path) throws Exception {
+    Files.write(path.resolve("ballot"), new byte[1]);
+    Syncs syncs = Syncs.during(() -> DataFolder.open(path).close());
+    assertTrue(syncs.synced().contains(path.toRealPath()), "the folder is not synced");
   }
 
   @Test

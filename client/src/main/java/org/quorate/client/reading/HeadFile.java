@@ -38,7 +38,10 @@ public final class HeadFile {
   /** Reads the file, and creates it if it is absent. */
   public HeadFile(Path folder, String name, Policy policy) throws IOException {
     file = folder.resolve(name);
-    FileChannel.open(file, CREATE, WRITE).close();
+    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+      // Its last writer may have been killed before the sync.
+      channel.force(false);
+    }
     PendingFile.syncFolder(folder);
     written = Files.size(file) > 0;
     try (InputStream in = new ByteArrayInputStream(read(file))) {
