@@ -151,8 +151,8 @@ final class OldBoard {
     long ready = all.stream().filter(SequencerStanding::ready).count();
     if (ready >= definition.quorum()) {
       throw new IllegalStateException(
-          "%d replicas are ready, so the board can still take ballots, and a restore would lose them. Start this replica on an empty folder: it rebuilds from the others. If the board has gone back, stop its replicas first."
-              .formatted(ready));
+          "%d replicas are ready, so the board can still take ballots, and a restore would lose them. Start this replica on an empty folder: it rebuilds from the others. If the board has gone back, or no worker has some of its ballots, stop the sequencers of %d replicas first. Then bring the copy up to date, and name those in --without."
+              .formatted(ready, definition.faults() + 1));
     }
   }
 
