@@ -182,6 +182,8 @@ final class LocalSequencer implements Ordering, AutoCloseable {
             }));
     routes.get(
         paths.of(SequencerPaths.STANDING), _ -> Response.ok(sequencer.standing().encode()).now());
+    routes.get(
+        paths.of(SequencerPaths.WITNESSED), _ -> WitnessPoll.passOn(sequencer.witnessed()).now());
     routes.post(paths.of(SequencerPaths.RETIRE), own(_ -> sequencer.retire().thenApply(_ -> DONE)));
   }
 
@@ -199,7 +201,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   /** The sequencer is not ready until this poll has run. */
   WitnessPoll witnessPoll(Manifest manifest, Directory network, Map<Endpoint, Handler> local) {
-    return new WitnessPoll(manifest, network, local, witnesses, sequencer::isUnderWay);
+    return new WitnessPoll(manifest, network, peers, local, witnesses, sequencer::isUnderWay);
   }
 
   /** What its workers cannot tell for themselves. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,9 +21,13 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.sequencer.Witnesses;
 import org.quorate.replica.worker.HeadSurvey;
+import org.quorate.replica.worker.PeerPorts;
+import org.quorate.replica.worker.SequencerPaths;
+import org.quorate.tlog.SignedHead;
 
 /**
- * Asks every counter and worker for its saved head, for a sequencer that has just started. It waits
+ * Asks every counter and worker for its saved head, for a sequencer that has just started, and the
+ * other sequencers for any that they have heard and lack, since its witness may be down. It waits
  * until each has answered, has refused the connection or has had its time. Those that gave no
  * answer are asked again, and those that a notice adds are asked too, until something new is
  * logged. A board that had gone back has forked by then, and no answer could prevent that.
@@ -37,25 +42,34 @@ final class WitnessPoll implements AutoCloseable {
 
   private static final Duration RETRY = Duration.ofMillis(500);
 
+  /** A header of a head that is passed on. */
+  private static final String WITNESS = "witness";
+
+  /** One process may be both a worker and a sequencer. */
+  private record Question(Endpoint process, String path) {}
+
   private final Manifest manifest;
   private final Directory network;
+  private final PeerPorts peers;
   private final Map<Endpoint, Handler> local;
   private final Witnesses witnesses;
   private final BooleanSupplier underWay;
-  private final Set<Endpoint> asked = new HashSet<>();
-  private final Set<Endpoint> awaited = new HashSet<>();
-  private final Set<Endpoint> heard = ConcurrentHashMap.newKeySet();
+  private final Set<Question> asked = new HashSet<>();
+  private final Set<Question> awaited = new HashSet<>();
+  private final Set<Question> heard = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
   /** {@code local} has this process's own peer ports, which it need not dial. */
   WitnessPoll(
       Manifest manifest,
       Directory network,
+      PeerPorts peers,
       Map<Endpoint, Handler> local,
       Witnesses witnesses,
       BooleanSupplier underWay) {
     this.manifest = manifest;
     this.network = network;
+    this.peers = peers;
     this.local = local;
     this.witnesses = witnesses;
     this.underWay = underWay;
@@ -76,14 +90,18 @@ final class WitnessPoll implements AutoCloseable {
 
   private void askTheUnasked() {
     Definition definition = manifest.definition();
-    Map<Endpoint, String> all = new LinkedHashMap<>();
+    Map<Question, String> all = new LinkedHashMap<>();
     for (int j = 1; j <= definition.authorities().size(); j++) {
-      all.put(Endpoints.counter(definition, j), "authority-" + j);
+      all.put(new Question(Endpoints.counter(definition, j), PATH), "authority-" + j);
     }
     for (int r = 1; r <= definition.replicas().size(); r++) {
       // A crowd of members cannot keep it from a peer port.
       for (Endpoint worker : network.book().peerPorts(r)) {
-        all.put(worker, "replica-" + r);
+        all.put(new Question(worker, PATH), "replica-" + r);
+      }
+      if (r != peers.self()) {
+        String path = new SequencerPaths(manifest).of(SequencerPaths.WITNESSED);
+        all.put(new Question(peers.sequencer(r), path), "replica-" + r);
       }
     }
     synchronized (this) {
@@ -94,17 +112,18 @@ final class WitnessPoll implements AutoCloseable {
     all.forEach(this::ask);
   }
 
-  private synchronized void stopAwaiting(Endpoint process) {
-    if (awaited.remove(process) && awaited.isEmpty()) {
+  private synchronized void stopAwaiting(Question question) {
+    if (awaited.remove(question) && awaited.isEmpty()) {
       witnesses.stopWaiting();
     }
   }
 
-  private void ask(Endpoint process, String node) {
-    if (closed || underWay.getAsBoolean() || heard.contains(process)) {
+  private void ask(Question question, String node) {
+    if (closed || underWay.getAsBoolean() || heard.contains(question)) {
       return;
     }
-    Request request = Request.get(PATH);
+    Endpoint process = question.process();
+    Request request = Request.get(question.path());
     Handler here = local.get(process);
     var sent = here == null ? network.send(process, request, LATEST_ANSWER) : here.handle(request);
     CompletableFuture<Void> over = new CompletableFuture<>();
@@ -112,8 +131,8 @@ final class WitnessPoll implements AutoCloseable {
     Futures.then(
         over,
         (_, _) -> {
-          if (!closed && !heard.contains(process)) {
-            network.after(RETRY, () -> ask(process, node));
+          if (!closed && !heard.contains(question)) {
+            network.after(RETRY, () -> ask(question, node));
           }
         });
     Futures.then(
@@ -126,26 +145,39 @@ final class WitnessPoll implements AutoCloseable {
           if (answered || HeadSurvey.wasRefused(sent)) {
             // Its answer may have added workers, which must be awaited first.
             askTheUnasked();
-            stopAwaiting(process);
+            stopAwaiting(question);
           }
           if (answered) {
-            heard.add(process);
+            heard.add(question);
           }
           over.complete(null);
         });
   }
 
   /** Whether the reply is a certified head, or says that the process has saved none. */
-  private boolean take(String node, Response reply) {
+  private boolean take(String answerer, Response reply) {
     if (reply.status() != 200) {
       return reply.status() == 404;
     }
+    String witness = reply.headers().getOrDefault(WITNESS, "");
+    String node =
+        witness.matches("(authority|replica)-[0-9]{1,2}")
+            ? "%s, as %s says,".formatted(witness, answerer)
+            : answerer;
     try {
-      witnesses.show(node, manifest.policy().verify(reply.body()).head());
+      SignedHead head = manifest.policy().verify(reply.body());
+      witnesses.show(node, head.head(), head.note());
       return true;
     } catch (IllegalArgumentException notCertified) {
       return false;
     }
+  }
+
+  /** A sequencer's answer to another's poll. It names the first witness alone. */
+  static Response passOn(Optional<Witnesses.Saved> kept) {
+    return kept.map(
+            one -> Response.ok(one.note()).withHeader(WITNESS, one.node().split(",", -1)[0]))
+        .orElseGet(() -> Response.text(404, "it lacks no witness's head"));
   }
 
   @Override

@@ -256,6 +256,11 @@ public final class Sequencer implements AutoCloseable {
     return Optional.ofNullable(core.lacking());
   }
 
+  /** The witness's head that its folder keeps, which it does even before a quorum is up. */
+  public Optional<Witnesses.Saved> witnessed() {
+    return core.witnessedNote();
+  }
+
   /** Tells whether the log has grown since this run first voted for new entries. */
   public boolean isUnderWay() {
     return core.isUnderWay();

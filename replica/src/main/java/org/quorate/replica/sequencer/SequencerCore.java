@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -279,6 +280,11 @@ final class SequencerCore implements AutoCloseable {
   /** The witness's head that this folder lacks, or else its own. Any thread may ask. */
   TreeHead witnessed() {
     return witnessed.head().orElse(committed);
+  }
+
+  /** The same with its proof, if there is such a head. Any thread may ask. */
+  Optional<Witnesses.Saved> witnessedNote() {
+    return witnessed.saved();
   }
 
   View view() {

@@ -9,6 +9,7 @@ import org.quorate.base.ByteWriter;
 import org.quorate.base.Disk;
 import org.quorate.base.RecordLog;
 import org.quorate.tlog.Hash;
+import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.TreeHead;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,8 @@ final class WitnessedHead {
       Joining.begin(disk);
       disk.replace(NAME, new byte[0]);
     }
-    Optional.ofNullable(kept).ifPresent(saved -> witnesses.show(saved.node(), saved.head()));
+    Optional.ofNullable(kept)
+        .ifPresent(saved -> witnesses.show(saved.node(), saved.head(), saved.note()));
   }
 
   /** Call it when the log is durable. */
@@ -53,8 +55,12 @@ final class WitnessedHead {
   }
 
   /** Any thread may ask. */
+  Optional<Witnesses.Saved> saved() {
+    return Optional.ofNullable(kept);
+  }
+
   Optional<TreeHead> head() {
-    return Optional.ofNullable(kept).map(Witnesses.Saved::head);
+    return saved().map(Witnesses.Saved::head);
   }
 
   /** Returns once it is durable. */
@@ -62,13 +68,19 @@ final class WitnessedHead {
     if (!head().equals(Optional.of(lacked.head()))) {
       TreeHead head = lacked.head();
       ByteWriter out = new ByteWriter().text(lacked.node()).u64(head.size());
-      RecordLog.rewrite(disk, NAME, title, List.of(out.raw(head.root().bytes()).bytes())).close();
+      out.raw(head.root().bytes()).countedBytes(lacked.note());
+      RecordLog.rewrite(disk, NAME, title, List.of(out.bytes())).close();
       kept = lacked;
     }
   }
 
   private static Witnesses.Saved decode(byte[] bytes) {
     return ByteReader.whole(
-        bytes, in -> new Witnesses.Saved(in.text(), new TreeHead(in.u64(), Hash.of(in.bytes32()))));
+        bytes,
+        in ->
+            new Witnesses.Saved(
+                in.text(),
+                new TreeHead(in.u64(), Hash.of(in.bytes32())),
+                in.countedBytes(SignedHead.MAX_BYTES)));
   }
 }

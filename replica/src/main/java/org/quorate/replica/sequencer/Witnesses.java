@@ -13,15 +13,15 @@ import org.quorate.tlog.TreeHead;
  * a head is on f + 1 honest disks, so a liar can only make it catch up. Thread-safe.
  */
 public final class Witnesses {
-  /** What a node, such as {@code authority-1}, has saved. */
-  public record Saved(String node, TreeHead head) {}
+  /** What a node, such as {@code authority-1}, has saved, and the note that certifies it. */
+  public record Saved(String node, TreeHead head, byte[] note) {}
 
   private final Queue<Saved> unmatched = new ConcurrentLinkedQueue<>();
   private volatile boolean awaited = true;
 
   /** Takes a head whose signatures have been checked. */
-  public void show(String node, TreeHead head) {
-    unmatched.add(new Saved(node, head));
+  public void show(String node, TreeHead head, byte[] note) {
+    unmatched.add(new Saved(node, head, note));
   }
 
   /** Says that each witness has answered, or has had its time. */

@@ -17,6 +17,9 @@ public final class SequencerPaths {
   /** Sequencer or operator to any sequencer: the answer is how far it has come. */
   public static final String STANDING = "/peer/1/standing";
 
+  /** Sequencer to sequencer: the answer is a witness's certified head that it lacks, or 404. */
+  public static final String WITNESSED = "/peer/1/witnessed";
+
   /** Operator to her own sequencer: the answer comes once it is durably retired. */
   public static final String RETIRE = "/own/1/retire";
 

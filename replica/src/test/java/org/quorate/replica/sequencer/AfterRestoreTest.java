@@ -80,7 +80,7 @@ class AfterRestoreTest {
   void aWitnessedHeadIsDroppedOnceTheLogHoldsIt() {
     SimDisk disk = new SimDisk();
     WitnessedHead kept = new WitnessedHead(disk, "test", new Witnesses());
-    kept.keep(new Witnesses.Saved("authority-1", new TreeHead(9, Merkle.EMPTY)));
+    kept.keep(new Witnesses.Saved("authority-1", new TreeHead(9, Merkle.EMPTY), new byte[1]));
     kept.dropIfHeld(_ -> false);
     assertTrue(new WitnessedHead(disk, "test", new Witnesses()).head().isPresent());
     kept.dropIfHeld(_ -> true);
@@ -97,7 +97,7 @@ class AfterRestoreTest {
         LocalBoard.ballots(0, size - 1).forEach(item -> tree.append(Hash.of(item.leafHash())));
         for (Hash root : List.of(tree.root(), Merkle.EMPTY)) {
           Witnesses witnesses = LocalBoard.noWitnesses();
-          witnesses.show("authority-1", new TreeHead(size, root));
+          witnesses.show("authority-1", new TreeHead(size, root), new byte[1]);
           board.witnesses = () -> witnesses;
           try (var core =
               new SequencerCore(board.config(1).setup(), new FolderDisk(board.data(1)))) {

@@ -145,6 +145,22 @@ class WitnessTest {
   }
 
   @Test
+  void oneReplicaThatHasHeardAWitnessStopsThoseThatStartLater() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      try (Network _ = counter(board, head(board))) {
+        putBackSnapshots(board);
+        board.start(1, Clock.systemUTC());
+        TestBoard.eventually("it keeps the head", () -> witnessed(board, 1).toFile().length() > 0);
+      }
+      board.stop(1);
+      startAll(board, Clock.systemUTC());
+      awaitAllNameTheWitness(board);
+      assertAllWaitToBeRestored(board, "authority-1");
+    }
+  }
+
+  @Test
   void aDamagedRecordOfAWitnessIsNotTakenForNone() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       castPastSnapshots(board);
