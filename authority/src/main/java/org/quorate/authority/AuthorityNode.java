@@ -368,7 +368,9 @@ public final class AuthorityNode implements AutoCloseable {
     casting.addTo(routes);
     repeat(Duration.ofMillis(CastingLimits.TICK), casting::tick);
     repeat(CHORES_EVERY, casting::doChores);
-    repeat(CHORES_EVERY, new CloseWatch(self, network, hours)::poll);
+    CloseWatch watch = new CloseWatch(self, network, hours);
+    watch.addTo(routes);
+    repeat(CHORES_EVERY, watch::poll);
     return casting;
   }
 

@@ -125,17 +125,34 @@ class ExtendingTest extends AroundADeadline {
         Thread.sleep(50);
       }
     }
+    awaitProof("/extension");
     toggleBoard();
     passTheGrace();
     return logged;
   }
 
+  /** A server hears of the log apart from its counter. */
+  private void awaitProof(String path) throws InterruptedException {
+    while (askCounter(2, Request.get(path)).status() != 200) {
+      Thread.sleep(50);
+    }
+  }
+
   @Test
-  @KnownBug(id = "B213", failsWith = "no \"can only be moved later\"")
-  void withItsCounterOffTooItGoesByTheDeadlineThatOtherAuthoritiesKnow() throws Exception {
+  void withItsCounterOffTooItGoesByTheLogThatOtherAuthoritiesProve() throws Exception {
     extendAndLoseTheBoard();
     toggleCounter(1);
     assertHolds("can only be moved later", extend(1, times.getLast()));
+  }
+
+  @Test
+  void withTheBoardAndItsCounterOffItHearsOfTheClose() throws Exception {
+    start();
+    passTheGrace();
+    awaitProof("/close");
+    toggleBoard();
+    toggleCounter(1);
+    assertHolds("has closed", extend(1, times.getLast()));
   }
 
   @Test

@@ -14,12 +14,13 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Asks the replicas in turn for the close entry and the latest extension, to keep {@link
- * VotingHours}.
+ * VotingHours}. It serves their proofs as a replica does, for when the board is off.
  */
 public final class CloseWatch {
   private static final Logger LOG = LoggerFactory.getLogger(CloseWatch.class);
@@ -39,6 +40,22 @@ public final class CloseWatch {
     this.hours = hours;
     this.board = new BoardQuery(self.manifest(), network);
     this.turn = self.number();
+  }
+
+  public void addTo(Routes routes) {
+    routes.get("/extension", _ -> proof(hours.extension()).now());
+    routes.get(
+        "/close",
+        _ -> {
+          Response closed = hours.closed();
+          return proof(closed == null ? new byte[0] : closed.body()).now();
+        });
+  }
+
+  private static Response proof(byte[] proven) {
+    return proven.length == 0
+        ? Response.text(404, "this server knows of none")
+        : Response.ok(proven);
   }
 
   /**

@@ -7,16 +7,13 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.quorate.base.Futures;
-import org.quorate.base.Json;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ClosingState;
-import org.quorate.client.orders.SignatureList;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
@@ -97,14 +94,7 @@ public final class LaterClose {
       throw new IllegalStateException(
           "this election was defined by release 0.2.0, whose deadline cannot be moved.");
     }
-    var own = toOwnCounter(Request.get(SignatureList.PATH), replyTime);
-    var counted = toOwnCounter(Request.get(ClosingState.DEADLINE), replyTime);
-    Optional<Instant> proven = provenDeadline();
-    Futures.awaitAll(List.of(own, counted), replyTime);
-    requireOpen(Futures.answer(own).filter(reply -> reply.status() == 410).isEmpty());
-    Optional<Instant> logged =
-        Stream.concat(proven.stream(), extensionIn(Futures.answer(counted)).stream())
-            .max(Comparator.naturalOrder());
+    Optional<Instant> logged = deadlineIfOpen(new KnownLog(board, self, replyTime).ask(PATIENCE));
     if (logged.equals(Optional.of(deadline))) {
       return false;
     }
@@ -126,25 +116,12 @@ public final class LaterClose {
     return true;
   }
 
-  /** That of the latest extension which its own counter has counted. */
-  private Optional<Instant> extensionIn(Optional<Response> answer) {
-    return answer
-        .filter(reply -> reply.status() == 200)
-        .map(reply -> Json.read(reply.body(), Instant.class))
-        .filter(definition.closes()::isBefore);
-  }
-
-  /** That of the latest extension which a replica proves. Throws if one proves the close. */
-  private Optional<Instant> provenDeadline() throws IOException {
-    BoardQuery.Standing log = board.standing(PATIENCE);
-    requireOpen(!log.closed());
-    return log.deadline();
-  }
-
-  private static void requireOpen(boolean open) {
-    if (!open) {
+  /** That of the log's latest extension. Throws if the log is closed. */
+  private static Optional<Instant> deadlineIfOpen(BoardQuery.Standing log) {
+    if (log.closed()) {
       throw new IllegalStateException("the election has closed, and cannot be reopened.");
     }
+    return log.deadline();
   }
 
   /**
@@ -289,7 +266,7 @@ public final class LaterClose {
   private boolean awaitLogged(Instant deadline, Duration limit)
       throws IOException, InterruptedException {
     for (long end = System.nanoTime() + limit.toNanos(); ; Thread.sleep(POLL)) {
-      current = provenDeadline().filter(current::isBefore).orElse(current);
+      current = deadlineIfOpen(board.standing(PATIENCE)).filter(current::isBefore).orElse(current);
       if (!current.isBefore(deadline) || System.nanoTime() - end >= 0) {
         return !current.isBefore(deadline);
       }
@@ -297,13 +274,10 @@ public final class LaterClose {
   }
 
   private Optional<Response> askOwnCounter(Request request, Duration limit) throws IOException {
-    CompletableFuture<Response> reply = toOwnCounter(request, limit);
+    CompletableFuture<Response> reply =
+        network.send(Endpoints.counter(definition, self), request, limit);
     Futures.awaitAll(List.of(reply), limit);
     return Futures.answer(reply);
-  }
-
-  private CompletableFuture<Response> toOwnCounter(Request request, Duration limit) {
-    return network.send(Endpoints.counter(definition, self), request, limit);
   }
 
   public String text(Instant time) {
