@@ -193,12 +193,13 @@ final class CounterWitnesses {
    * is not ready, and so serves no head but its saved one.
    */
   private CompletableFuture<Void> ask(Endpoint node, Duration timeout) {
+    Consumer<byte[]> takeHead = note -> heads.takeHead(node, note);
     return counters.contains(node)
         ? CompletableFuture.allOf(
-            fetch(node, "/checkpoint", timeout, heads::takeHead),
+            fetch(node, "/checkpoint", timeout, takeHead),
             fetch(node, "/evidence", timeout, heads::takeEvidence),
             fetch(node, SignatureList.PATH, timeout, later::takeList))
-        : fetch(node, "/" + SavedRecord.CHECKPOINT, timeout, heads::takeHead);
+        : fetch(node, "/" + SavedRecord.CHECKPOINT, timeout, takeHead);
   }
 
   private CompletableFuture<Void> fetch(

@@ -139,13 +139,14 @@ final class GoneBackWatch implements AutoCloseable {
     return clocks.hasPassed(Instant.EPOCH);
   }
 
-  /** It reads all the leaves, so it takes each head once for each head that is saved. */
+  /** It reads all the leaves, so it takes a head that stays once for each that is saved. */
   private void lookForFork(List<SignedHead> heads) {
     long saved = memory.head().map(SignedHead::size).orElse(0L);
     if (saved != comparedAtSize) {
       comparedAtSize = saved;
       compared.clear();
     }
+    compared.retainAll(heads.stream().map(SignedHead::head).toList());
     List<SignedHead> fresh = heads.stream().filter(one -> compared.add(one.head())).toList();
     try {
       if (fork == null) {

@@ -1,12 +1,14 @@
 package org.quorate.authority.counting;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.HeadTracker;
+import org.quorate.net.Endpoint;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
@@ -20,8 +22,11 @@ final class HeadComparer {
   private final HeadTracker heads;
   private final Policy policy;
 
-  /** Certified heads not yet proven consistent with ours. Kept even if their source dies. */
-  private final Map<TreeHead, SignedHead> unsettled = new ConcurrentHashMap<>();
+  /**
+   * The certified heads that each node has shown and that are not yet proven consistent with ours,
+   * in that order. Kept even if their source dies.
+   */
+  private final Map<Endpoint, List<SignedHead>> unsettled = new HashMap<>();
 
   private volatile @Nullable ForkEvidence fork;
 
@@ -36,8 +41,14 @@ final class HeadComparer {
   }
 
   /** The heads that the board has not explained yet. */
-  List<SignedHead> unsettled() {
-    return List.copyOf(unsettled.values());
+  synchronized List<SignedHead> unsettled() {
+    Map<TreeHead, SignedHead> distinct = new HashMap<>();
+    unsettled.values().forEach(shown -> shown.forEach(one -> distinct.put(one.head(), one)));
+    return List.copyOf(distinct.values());
+  }
+
+  private synchronized void forget(TreeHead settled) {
+    unsettled.values().forEach(shown -> shown.removeIf(one -> one.head().equals(settled)));
   }
 
   /** Offers the tracker every head heard so far; throws if one cannot be compared yet. */
@@ -46,7 +57,7 @@ final class HeadComparer {
     for (SignedHead head : unsettled()) {
       try {
         heads.offer(head);
-        unsettled.remove(head.head());
+        forget(head.head());
       } catch (IOException e) {
         failure = e; // Another head may still prove a fork.
       }
@@ -62,9 +73,22 @@ final class HeadComparer {
     return heads.fork().or(() -> Optional.ofNullable(fork));
   }
 
-  void takeHead(byte[] note) {
-    SignedHead head = policy.verify(note);
-    unsettled.put(head.head(), head);
+  void takeHead(Endpoint node, byte[] note) {
+    keep(node, policy.verify(note));
+  }
+
+  /**
+   * A node's latest head extends its earlier ones, unless it has lost its disk or lies. Against
+   * that it also keeps the first, and the largest of those between.
+   */
+  private synchronized void keep(Endpoint node, SignedHead head) {
+    List<SignedHead> shown = unsettled.computeIfAbsent(node, _ -> new ArrayList<>());
+    if (shown.stream().noneMatch(one -> one.head().equals(head.head()))) {
+      if (shown.size() == 3) {
+        shown.remove(shown.get(1).size() < shown.get(2).size() ? 1 : 2);
+      }
+      shown.add(head);
+    }
   }
 
   void takeEvidence(byte[] file) {
