@@ -4,9 +4,20 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/** Whether a process can do its job now, and if not, why, in words for its operator. */
-public record Health(State state, String cause) {
+/**
+ * Whether a process can do its job now, and if not, why, in words for its operator.
+ *
+ * @param contact {@code JOINING} or {@code CUT_OFF} if it is that, even under a worse state, and
+ *     otherwise {@code READY}
+ */
+public record Health(State state, String cause, State contact) {
   public static final Health READY = new Health(State.READY, "");
+
+  private static final String CONTACT_HEADER = "quorate-contact";
+
+  public Health(State state, String cause) {
+    this(state, cause, state == State.JOINING || state == State.CUT_OFF ? state : State.READY);
+  }
 
   /** From well to worst. */
   public enum State {
@@ -63,25 +74,35 @@ public record Health(State state, String cause) {
 
   /** The worse of the two. */
   public Health and(Health other) {
-    return other.state.compareTo(state) > 0 ? other : this;
+    Health worse = other.state.compareTo(state) > 0 ? other : this;
+    return new Health(
+        worse.state, worse.cause, other.contact.compareTo(contact) > 0 ? other.contact : contact);
   }
 
   /** The answer to {@code GET /health}. */
   public Response response() {
     return ready()
         ? Response.text(200, cause.isEmpty() ? "ok\n" : "ok\n" + cause + "\n")
-        : Response.text(503, state.label() + ": " + cause + "\n");
+        : Response.text(503, state.label() + ": " + cause + "\n")
+            .withHeader(CONTACT_HEADER, contact.label());
   }
 
   /** Reads such an answer. A 503 in other words is from a process that is not serving yet. */
   public static Health of(Response response) {
+    if (response.status() == 200) {
+      return READY;
+    }
     String text = response.text().strip();
-    return response.status() == 200
-        ? READY
-        : Stream.of(State.values())
+    Health said =
+        Stream.of(State.values())
             .filter(state -> state != State.READY && text.startsWith(state.label() + ": "))
             .map(state -> new Health(state, text.substring(state.label().length() + 2)))
             .findFirst()
             .orElse(starting(""));
+    return Stream.of(State.JOINING, State.CUT_OFF)
+        .filter(contact -> contact.label().equals(response.headers().get(CONTACT_HEADER)))
+        .map(contact -> new Health(said.state, said.cause, contact))
+        .findFirst()
+        .orElse(said);
   }
 }

@@ -26,4 +26,17 @@ class HealthRouteTest {
       }
     }
   }
+
+  @Test
+  void aWorseStateDoesNotHideThatItIsCutOff() {
+    try (HttpNetwork network = HttpNetwork.node(identity, 1)) {
+      Routes routes = new Routes().observed(new Metrics(), "e", health::get);
+      int port = network.listen(ListenOptions.open("127.0.0.1:0", identity, 0), routes).port();
+      Endpoint node = new Endpoint("127.0.0.1:" + port, identity.pin());
+      health.set(Health.cutOff("alone").and(Health.damaged("rot")).and(Health.starting("late")));
+      assertEquals(
+          new Health(Health.State.DAMAGED, "rot", Health.State.CUT_OFF),
+          Health.of(network.send(node, Request.get("/health"), Duration.ofSeconds(30)).join()));
+    }
+  }
 }

@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A worker's answer to {@link Willingness}, in the numbers that it gives to calls.
+ * A replica's answer to {@link Willingness}, in the numbers that it gives to calls.
  *
  * @param own from the caller's first call to this one
  * @param others by authority

@@ -26,15 +26,17 @@ public final class Willingness {
   /** Followed by the deadline in milliseconds, a slash, and {@link WillingSpans#next}. */
   public static final String PATH = "/close/willing/";
 
-  /** In place of what a worker's last answer gave. */
+  /** In place of what a replica's last answer gave. */
   public static final String FIRST_CALL = "0/0";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** About two minutes of calls to one worker. Others' spans are placed among these. */
+  /**
+   * About two minutes of calls, for each worker of a replica. Others' spans are placed among these.
+   */
   private static final int CALLS_KEPT = 256;
 
-  /** A call of its own, by a worker's number, and the rounds in which it left and was answered. */
+  /** A call of its own, by a replica's number, and the rounds in which it left and was answered. */
   private record Call(long number, long sent, long answered) {}
 
   /** By a replica's word, an authority was willing as each of these rounds began. */
@@ -51,7 +53,7 @@ public final class Willingness {
   private final Supplier<AddressBook> books;
   private final Network network;
   private final Instant deadline;
-  private final Map<Endpoint, Contact> contacts = new HashMap<>();
+  private final Map<Integer, Contact> contacts = new HashMap<>();
   private long round;
   private boolean shared;
 
@@ -78,9 +80,9 @@ public final class Willingness {
     long sent = ++round;
     for (int r = 1; r <= definition.replicas().size(); r++) {
       int replica = r;
+      Contact contact = contacts.computeIfAbsent(replica, _ -> new Contact());
+      String path = PATH + deadline.toEpochMilli() + "/" + contact.next;
       for (Endpoint worker : books.get().publicPorts(r)) {
-        Contact contact = contacts.computeIfAbsent(worker, _ -> new Contact());
-        String path = PATH + deadline.toEpochMilli() + "/" + contact.next;
         Futures.then(
             network.send(worker, Request.post(path, new byte[0]), TIMEOUT),
             (reply, _) -> {
@@ -96,14 +98,14 @@ public final class Willingness {
   private synchronized void take(int replica, Contact contact, long sent, WillingSpans said) {
     contact.next = said.next();
     contact.calls.addLast(new Call(said.own().to(), sent, round));
-    if (contact.calls.size() > CALLS_KEPT) {
+    if (contact.calls.size() > CALLS_KEPT * books.get().publicPorts(replica).size()) {
       contact.calls.removeFirst();
     }
     List<Word> words = new ArrayList<>();
     said.others()
         .forEach(
             (authority, span) -> {
-              // A call outside its own span may have been to an earlier run of that worker.
+              // A call outside its own span may have been to an earlier run of that replica.
               List<Call> within =
                   contact.calls.stream()
                       .filter(call -> said.own().covers(call.number) && span.covers(call.number))

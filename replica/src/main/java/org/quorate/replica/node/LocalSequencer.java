@@ -11,6 +11,7 @@ import org.quorate.base.DiskWatch;
 import org.quorate.base.Futures;
 import org.quorate.base.Overloaded;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.orders.WillingSpans;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -59,6 +60,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final StartPermit permit;
   private final Witnesses witnesses = new Witnesses();
   private final StretchesUnderWay stretchesUnderWay = new StretchesUnderWay();
+  private final WillingAuthorities willing = new WillingAuthorities();
   private final Sequencer sequencer;
   private final SharedCall<Long> sizePoll;
 
@@ -174,6 +176,15 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                 (_, asked) -> feed(asked[0], asked[1]).thenApply(this::answer))));
     routes.get(paths.of(PeerProtocol.STATUS), own(_ -> status().thenApply(Response::json)));
     routes.post(
+        SequencerPaths.WILLING,
+        own(
+            paths.withNumbers(
+                SequencerPaths.WILLING,
+                4,
+                (_, call) ->
+                    willing((int) call[0], call[1], new WillingSpans.Span(call[2], call[3]))
+                        .thenApply(spans -> Response.text(200, spans.text())))));
+    routes.post(
         paths.of(PeerProtocol.START),
         own(
             _ -> {
@@ -262,6 +273,12 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   @Override
   public CompletableFuture<Long> confirmedSize() {
     return sizePoll.call();
+  }
+
+  @Override
+  public CompletableFuture<WillingSpans> willing(
+      int authority, long deadline, WillingSpans.Span span) {
+    return CompletableFuture.completedFuture(willing.answer(authority, deadline, span));
   }
 
   @Override

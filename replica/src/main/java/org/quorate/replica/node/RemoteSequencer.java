@@ -1,8 +1,11 @@
 package org.quorate.replica.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.base.Json;
+import org.quorate.client.orders.WillingSpans;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -68,6 +71,14 @@ final class RemoteSequencer implements Ordering {
   public CompletableFuture<Sequencer.Status> status() {
     return call(Request.get(paths.of(PeerProtocol.STATUS)))
         .thenApply(json -> Json.read(json, Sequencer.Status.class));
+  }
+
+  @Override
+  public CompletableFuture<WillingSpans> willing(
+      int authority, long deadline, WillingSpans.Span span) {
+    String numbers = authority + "/" + deadline + "/" + span.from() + "/" + span.to();
+    return call(Request.post(paths.of(SequencerPaths.WILLING + numbers), new byte[0]))
+        .thenApply(text -> WillingSpans.parse(new String(text, US_ASCII)).orElseThrow());
   }
 
   private CompletableFuture<byte[]> call(Request request) {

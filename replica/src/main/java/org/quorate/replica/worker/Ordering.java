@@ -1,6 +1,7 @@
 package org.quorate.replica.worker;
 
 import java.util.concurrent.CompletableFuture;
+import org.quorate.client.orders.WillingSpans;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
@@ -20,4 +21,7 @@ public interface Ordering {
 
   /** A size of this replica's log that holds every entry with a receipt. See {@code SizePoll}. */
   CompletableFuture<Long> confirmedSize();
+
+  /** See {@link WillingCalls}. */
+  CompletableFuture<WillingSpans> willing(int authority, long deadline, WillingSpans.Span span);
 }

@@ -23,6 +23,12 @@ public final class SequencerPaths {
   /** Operator to her own sequencer: the answer comes once it is durably retired. */
   public static final String RETIRE = "/own/1/retire";
 
+  /**
+   * Worker to its sequencer: an authority's number, and then those of its {@link WillingCalls
+   * call}.
+   */
+  public static final String WILLING = "/own/1/willing/";
+
   /** A header of a feed: the round of the latest restore, or 0. */
   public static final String RESTORED = "restored-round";
 

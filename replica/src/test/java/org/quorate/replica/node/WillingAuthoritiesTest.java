@@ -1,4 +1,4 @@
-package org.quorate.replica.worker;
+package org.quorate.replica.node;
 
 import static java.time.Instant.EPOCH;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -26,7 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.orders.Willingness;
 import org.quorate.election.AuthorityAddresses;
@@ -41,12 +39,13 @@ import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.replica.worker.WillingCalls;
 
 class WillingAuthoritiesTest {
   private static Definition definition;
 
-  private final List<WillingAuthorities> workers =
-      new ArrayList<>(Stream.generate(() -> new WillingAuthorities(definition)).limit(4).toList());
+  private final List<WillingAuthorities> replicas =
+      new ArrayList<>(Stream.generate(WillingAuthorities::new).limit(4).toList());
 
   /** Calls and answers that have left, and not arrived. */
   private final List<Runnable> onTheirWay = new ArrayList<>();
@@ -59,9 +58,20 @@ class WillingAuthoritiesTest {
   }
 
   private Response call(int replica, Pin caller, String path) {
-    return workers
-        .get(replica - 1)
-        .answer(new Request("POST", path, new byte[0], Map.of(), new Caller(0, caller)));
+    return call(definition, replica, caller, path);
+  }
+
+  /** Through a new worker, since one keeps nothing. */
+  private Response call(Definition election, int replica, Pin caller, String path) {
+    WillingCalls worker =
+        new WillingCalls(
+            election,
+            (authority, deadline, span) ->
+                CompletableFuture.completedFuture(
+                    replicas.get(replica - 1).answer(authority, deadline, span)));
+    return worker
+        .handle(new Request("POST", path, new byte[0], Map.of(), new Caller(0, caller)))
+        .join();
   }
 
   private Willingness begin(int authority, long deadline) {
@@ -99,7 +109,7 @@ class WillingAuthoritiesTest {
     four.forEach(one -> assertTrue(one.isShared()));
   }
 
-  /** Calls and answers are delayed and reordered, and workers restart. */
+  /** Calls and answers are delayed and reordered, and replicas restart. */
   @Test
   void onlyOneOfFourThatWereWillingAtOnceLearnsThatAndInTheEndAllOfThem() {
     int learned = 0;
@@ -111,7 +121,7 @@ class WillingAuthoritiesTest {
         int j = 1 + random.nextInt(5);
         int what = random.nextInt(1000);
         if (what < 1) {
-          workers.set(random.nextInt(4), new WillingAuthorities(definition));
+          replicas.set(random.nextInt(4), new WillingAuthorities());
         } else if (what < 12) {
           willing.compute(j, (_, was) -> was == null ? begin(j, random.nextInt(10) / 9) : null);
           var now = willing.values().stream().filter(one -> one.deadline().equals(EPOCH)).toList();
@@ -141,7 +151,6 @@ class WillingAuthoritiesTest {
 
   /** Two of three suffice. Both call replica 4's workers, and each its own one of the others'. */
   @Test
-  @KnownBug(id = "B214", failsWith = "each reaches every replica")
   void itIsEnoughThatEachReachesSomeWorkerOfEveryReplica(@TempDir Path dir) throws IOException {
     Iterator<String> free = IntStream.range(100, 200).mapToObj(p -> "127.0.0.1:" + p).iterator();
     Supplier<WorkerAddresses> worker = () -> new WorkerAddresses(free.next(), free.next());
@@ -158,21 +167,23 @@ class WillingAuthoritiesTest {
             .folder()
             .definition();
     AddressBook book = new AddressBook(split);
-    Map<Endpoint, WillingAuthorities> all = new HashMap<>();
     List<Willingness> two = new ArrayList<>();
     for (int j = 1; j <= 2; j++) {
       int lost = j - 1;
       List<Endpoint> cut = Stream.of(1, 2, 3).map(r -> book.publicPort(r, lost)).toList();
-      Caller own = new Caller(0, Pin.of(split.authority(j).pin()));
+      Pin own = Pin.of(split.authority(j).pin());
       Network network =
           new ForwardingNetwork(null) {
             @Override
             public CompletableFuture<Response> send(Endpoint to, Request post, Duration timeout) {
+              int replica =
+                  IntStream.rangeClosed(1, 4)
+                      .filter(r -> book.publicPorts(r).contains(to))
+                      .findAny()
+                      .orElseThrow();
               return cut.contains(to)
                   ? new CompletableFuture<>()
-                  : all.computeIfAbsent(to, _ -> new WillingAuthorities(split))
-                      .answer(new Request("POST", post.path(), post.body(), Map.of(), own))
-                      .now();
+                  : call(split, replica, own, post.path()).now();
             }
           };
       two.add(new Willingness(split, j, () -> book, network, EPOCH));
