@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -81,6 +82,9 @@ public final class Counter implements AutoCloseable {
   private long savedSize;
   private long outcomeSize;
   private boolean caughtUp;
+
+  /** Operators go by its disk while the board is off, so a change of this is saved at once. */
+  private @Nullable Instant savedCloseDue;
 
   /** The size of log that its disk and the board's first head show to exist; 0 before that head. */
   private long knownSize;
@@ -322,7 +326,7 @@ public final class Counter implements AutoCloseable {
     deadline.advance(ledger, log);
     opener.advance(ledger);
     publishStatus();
-    if (checkpoints.isDue() || isFinal(outcome)) {
+    if (checkpoints.isDue() || isFinal(outcome) || !Objects.equals(closeDue, savedCloseDue)) {
       saveCheckpoint();
     }
     headComparer.settle();
@@ -405,6 +409,7 @@ public final class Counter implements AutoCloseable {
       counterFiles.saveCheckpoint(
           new CounterFiles.Checkpoint(ledger, log.root(ledger.size()), log.head()));
       savedSize = ledger.size();
+      savedCloseDue = closeDue;
     }
   }
 

@@ -87,20 +87,23 @@ final class OwnHold {
   /** Takes in what the command has written, which it can do while the counter is down. */
   synchronized void load() {
     CloseHold written = written();
-    if (written != null) {
-      take(inOrder(written), nowOrAfter(written));
+    if (written == null) {
+      return;
+    }
+    CloseHold known = latest;
+    if (known != null && cameAfter(known, written)) {
+      take(sign(known.givenAt().plusMillis(1), written.until()), nowOrAfter(written));
+    } else {
+      take(written, nowOrAfter(known != null ? known : doubted));
     }
   }
 
   /** A word given after the latest came here is the later one, and is dated so for good. */
-  private CloseHold inOrder(CloseHold written) {
-    CloseHold known = latest;
-    return known != null
-            && arrivedAt != null
-            && written.givenAt().isAfter(arrivedAt)
-            && !written.givenAt().isAfter(known.givenAt())
-        ? sign(known.givenAt().plusMillis(1), written.until())
-        : written;
+  private boolean cameAfter(CloseHold known, CloseHold written) {
+    return arrivedAt != null
+        && written.givenAt().isAfter(arrivedAt)
+        && !written.givenAt().isAfter(known.givenAt())
+        && !written.until().equals(known.until());
   }
 
   private CloseHold sign(Instant givenAt, Instant until) {
@@ -128,10 +131,12 @@ final class OwnHold {
         && latest().filter(word -> word.until().equals(hold.until())).isPresent();
   }
 
-  /** An arrival is dated no earlier than the written word, even if this clock is slow. */
-  private Instant nowOrAfter(@Nullable CloseHold written) {
+  /**
+   * An arrival is dated no earlier than a word that must not return, even if this clock is slow.
+   */
+  private Instant nowOrAfter(@Nullable CloseHold earlier) {
     Instant now = clock.instant();
-    return written != null && written.givenAt().isAfter(now) ? written.givenAt() : now;
+    return earlier != null && earlier.givenAt().isAfter(now) ? earlier.givenAt() : now;
   }
 
   private void take(CloseHold hold, Instant came) {
