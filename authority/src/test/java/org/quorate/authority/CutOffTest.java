@@ -14,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.DiskWatch;
+import org.quorate.client.health.ReplicaStatus;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
@@ -94,9 +95,21 @@ class CutOffTest extends CounterHarness {
   }
 
   @Test
-  void workersThatAreCutOffCountWhileMoreThanMayLieAreReady() throws IOException {
+  void aReplicaThatIsDamagedTooIsStillCutOffOrJoining() throws IOException {
     startFour();
-    board.health = Health.cutOff("it reaches 2 replicas");
+    Health damaged = Health.damaged("a ballot is missing");
+    for (Health hidden : List.of(Health.cutOff("no quorum"), Health.joining("no log"))) {
+      board.health = damaged;
+      eventually("health", () -> get(1, "/health").status() == 200);
+      board.health = damaged.and(hidden);
+      eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
+    }
+  }
+
+  @Test
+  void workersThatOnlyCannotCallCountWhileMoreThanMayLieAreReady() throws IOException {
+    startFour();
+    board.health = ReplicaStatus.onlyCannotCall("it reaches 2 replicas");
     eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
     Response ready =
         Health.READY
@@ -109,6 +122,9 @@ class CutOffTest extends CounterHarness {
     eventually("one replica", () -> get(1, "/health").text().contains("reaches 1 replicas"));
     network.handlers.put(workerAddress(3), well);
     eventually("health", () -> get(1, "/health").status() == 200);
+
+    board.health = Health.cutOff("it reaches 2 replicas");
+    eventually("their sequencers", () -> get(1, "/health").text().contains("reaches 2 replicas"));
   }
 
   /** It asks a replica again only once it has taken in the last answer. */

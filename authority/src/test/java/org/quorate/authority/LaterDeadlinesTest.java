@@ -10,12 +10,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Json;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.ClosingState;
+import org.quorate.client.health.CountedDeadline;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.election.HoldFile;
 import org.quorate.net.Handler;
@@ -23,6 +26,7 @@ import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.entries.CloseHold;
+import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 
 /** Nothing that signers do afterwards, and no damaged file, loses an extension. */
@@ -281,6 +285,58 @@ class LaterDeadlinesTest extends OneAuthority {
     assertEquals(200, post(hold(86_401, fast.until())));
     restart();
     assertEquals(withdraws ? LATER : null, holdsUntil());
+  }
+
+  /** A copy of its sums, taken while it runs, stands for what a crash leaves. */
+  @Test
+  void itSavesAnExtensionInTheRoundThatCountsIt() throws IOException {
+    Supplier<Instant> counted =
+        () ->
+            Json.read(ask(Request.get(CountedDeadline.PATH)).body(), CountedDeadline.class)
+                .deadline();
+    eventually("its first checkpoint", () -> Files.exists(file("sums")));
+    var signatures =
+        IntStream.rangeClosed(2, 5).mapToObj(j -> fixture.election.extension(j, LATER)).toList();
+    board.append(Extension.of(fixture.manifest, signatures).encode());
+    eventually("it has counted", () -> counted.get().equals(LATER));
+    awaitMoreRounds();
+    byte[] left = Files.readAllBytes(file("sums"));
+    connect(0);
+    node.close();
+    Files.write(file("sums"), left);
+    start();
+    assertEquals(LATER, counted.get());
+  }
+
+  private void copyInAndRestart(CloseHold word) throws IOException {
+    node.close();
+    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1).write(word);
+    start();
+  }
+
+  @Test
+  void aWordThatAFastClockDatedInItsOwnFolderGivesWayToOneThatIsCopiedIn() throws IOException {
+    copyInAndRestart(hold(86_400, LATER));
+    copyInAndRestart(hold(60, CloseHold.NONE));
+    assertEquals(null, holdsUntil());
+  }
+
+  /** Its own clock is behind both. */
+  @Test
+  void anOldElectionFolderDoesNotBringAnEarlierWordBack() throws IOException {
+    copyInAndRestart(hold(1, CloseHold.NONE));
+    copyInAndRestart(hold(2, LATER));
+    copyInAndRestart(hold(1, CloseHold.NONE));
+    assertEquals(LATER, holdsUntil());
+  }
+
+  @Test
+  @KnownBug(id = "B335", failsWith = "the word that was copied in")
+  void twoWordsThatAFastClockDatedGiveWayToo() throws IOException {
+    copyInAndRestart(hold(86_400, LATER.plusSeconds(60)));
+    copyInAndRestart(hold(86_401, LATER));
+    copyInAndRestart(hold(60, CloseHold.NONE));
+    assertEquals(null, holdsUntil(), "the word that was copied in");
   }
 
   /** The same, where the data folder is lost before the second is written. */

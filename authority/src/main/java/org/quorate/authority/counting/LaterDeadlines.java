@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.client.health.ClosingState;
+import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.orders.SignatureList;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
@@ -57,7 +58,11 @@ final class LaterDeadlines {
     routes.post(
         SignatureList.WHOLE,
         post -> answer(() -> keep(Extension.decode(self.manifest(), post.body()).signatures())));
-    routes.get(ClosingState.DEADLINE, _ -> Response.json(logsDeadline).now());
+    routes.get(
+        CountedDeadline.PATH,
+        _ ->
+            Response.json(new CountedDeadline(self.manifest().idHex(), logsDeadline, closed))
+                .now());
     routes.get(
         ClosingState.HOLD,
         _ ->

@@ -39,6 +39,8 @@ public final class BoardWatch implements AutoCloseable {
 
   private record Answer(long at, String election, boolean ready) {}
 
+  private record Vote(long at, int replica) {}
+
   private final Network network;
   private final String election;
   private final Definition definition;
@@ -50,8 +52,8 @@ public final class BoardWatch implements AutoCloseable {
 
   private final Map<Integer, Answer> answers = new ConcurrentHashMap<>();
 
-  /** When each replica last said that it is cut off, where that does not count as an answer. */
-  private final Map<Integer, Long> cutOffAt = new ConcurrentHashMap<>();
+  /** The workers whose last answer was that they are cut off, and that their replica votes. */
+  private final Map<Endpoint, Vote> votes = new ConcurrentHashMap<>();
 
   private Health.State logged = Health.State.READY;
   private volatile boolean closed;
@@ -101,17 +103,22 @@ public final class BoardWatch implements AutoCloseable {
     if (closed) {
       return;
     }
+    Endpoint asked = place.of(replica, turn);
     Futures.then(
-        network.send(place.of(replica, turn), Request.get("/health"), TIMEOUT),
+        network.send(asked, Request.get("/health"), TIMEOUT),
         (response, _) -> {
           String named = response == null ? null : electionServed(response);
-          Health.State said = response == null ? null : Health.of(response).state();
+          Health.State said = response == null ? null : stateOf(response);
+          if (named == null
+              && response != null
+              && ReplicaStatus.votesDespite(Health.of(response).cause())) {
+            votes.put(asked, new Vote(System.nanoTime(), replica));
+          } else {
+            votes.remove(asked);
+          }
           if (named != null) {
             answers.put(replica, new Answer(System.nanoTime(), named, said == Health.State.READY));
           } else if (said != null && uncounted.contains(said)) {
-            if (said == Health.State.CUT_OFF) {
-              cutOffAt.put(replica, System.nanoTime());
-            }
             // A worker is asked until it fails, so this replaces that same worker's last answer.
             answers.remove(replica);
           }
@@ -125,7 +132,15 @@ public final class BoardWatch implements AutoCloseable {
   /** Null if the answer counts for nothing. Another election's always counts against it. */
   private @Nullable String electionServed(Response health) {
     String named = health.headers().get(Routes.ELECTION_HEADER);
-    return election.equals(named) && uncounted.contains(Health.of(health).state()) ? null : named;
+    return election.equals(named) && uncounted.contains(stateOf(health)) ? null : named;
+  }
+
+  /** A damaged disk or a bad certificate leaves a replica in the quorum only if it was in it. */
+  private static Health.State stateOf(Response response) {
+    Health said = Health.of(response);
+    return OUT.contains(said.state()) || said.contact() == Health.State.READY
+        ? said.state()
+        : said.contact();
   }
 
   private synchronized void logChange() {
@@ -146,10 +161,15 @@ public final class BoardWatch implements AutoCloseable {
         answers.values().stream().filter(answer -> now - answer.at < SILENCE.toNanos()).toList();
     long astray = fresh.stream().filter(answer -> !answer.election.equals(election)).count();
     long reached = fresh.size() - astray + (self == 0 ? 0 : 1);
-    // A replica whose workers are cut off may still vote, and one that is ready hears a quorum.
+    // Replicas that only vote are of use while an honest one takes ballots.
     if (fresh.stream().filter(a -> a.ready && a.election.equals(election)).count()
         > definition.faults()) {
-      reached += cutOffAt.keySet().stream().filter(r -> isOnlyCutOff(r, now)).count();
+      reached +=
+          votes.values().stream()
+              .filter(vote -> onlyVotes(vote, now))
+              .map(Vote::replica)
+              .distinct()
+              .count();
     }
     if (astray > definition.faults()) {
       return new Health(
@@ -168,11 +188,9 @@ public final class BoardWatch implements AutoCloseable {
         : Health.READY;
   }
 
-  private boolean isOnlyCutOff(int replica, long now) {
-    Long said = cutOffAt.get(replica);
-    Answer other = answers.get(replica);
-    return said != null
-        && now - said < SILENCE.toNanos()
+  private boolean onlyVotes(Vote vote, long now) {
+    Answer other = answers.get(vote.replica);
+    return now - vote.at < SILENCE.toNanos()
         && (other == null || now - other.at >= SILENCE.toNanos());
   }
 

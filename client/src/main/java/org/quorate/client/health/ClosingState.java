@@ -18,9 +18,6 @@ public record ClosingState(
   /** Takes its own authority's {@link org.quorate.protocol.entries.CloseHold}. */
   public static final String HOLD = "/closing/hold";
 
-  /** Gives the deadline of the log that the counter has counted, as a time in JSON. */
-  public static final String DEADLINE = "/closing/deadline";
-
   public ClosingState {
     if (holdsUntil != null) {
       Claimed.time(holdsUntil);

@@ -43,6 +43,20 @@ public record ReplicaStatus(
   public static final Health CHECKS_BALLOTS =
       Health.starting("it serves, and is checking its ballots and fetching those that it lacks");
 
+  private static final String VOTES = "its replica votes, but ";
+
+  /**
+   * The health of a worker that cannot call the others, while they and its sequencer are in touch.
+   */
+  public static Health onlyCannotCall(String cause) {
+    return Health.cutOff(VOTES + cause);
+  }
+
+  /** Whether a worker that gives this cause helps to order the ballots that other replicas take. */
+  public static boolean votesDespite(String cause) {
+    return cause.startsWith(VOTES);
+  }
+
   /** Whether a worker that gives this cause takes and serves ballots all the same. */
   public static boolean servesDespite(String cause) {
     return cause.startsWith("it serves, ");

@@ -107,7 +107,9 @@ public final class ClosingStatus {
         .toList();
   }
 
-  List<String> problems(Phase phase, Instant now, Instant deadline, List<Integer> opened) {
+  /** Unless it {@code heardBoard}, it cannot tell whether the close is overdue. */
+  List<String> problems(
+      Phase phase, Instant now, Instant deadline, List<Integer> opened, boolean heardBoard) {
     List<String> problems = new ArrayList<>();
     SortedMap<Integer, String> goneBack = said(ClosingState::goneBack);
     if (goneBack.size() >= definition.threshold()) {
@@ -116,7 +118,7 @@ public final class ClosingStatus {
               .formatted(named(goneBack.keySet())));
     }
     Instant graceBegan = now.minus(definition.grace());
-    if (phase == Phase.CLOSING && !graceBegan.isBefore(deadline)) {
+    if (heardBoard && phase == Phase.CLOSING && !graceBegan.isBefore(deadline)) {
       List<Integer> holding =
           laterDeadlines(graceBegan).stream()
               .flatMap(later -> later.authorities().stream())

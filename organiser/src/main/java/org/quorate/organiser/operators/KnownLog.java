@@ -1,23 +1,21 @@
 package org.quorate.organiser.operators;
 
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
+import org.quorate.base.Require;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.health.ClosingState;
-import org.quorate.client.orders.SignatureList;
+import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
@@ -25,49 +23,68 @@ import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
 
 /**
- * What an authority's operator can learn of the log's deadline and close, even with the board off.
- * She believes a proof from any replica or server, her own counter, and t counters that agree. A
- * server that has restarted has no proof, and its counter still has the log on disk.
- *
- * @param replyTime how long an authority gets to answer
+ * What the authorities know of the log's deadline and close, for when the board is off. It believes
+ * a proof from any server, and t counters that agree. A server that has restarted has no proof, and
+ * its counter still has the log on disk.
  */
-record KnownLog(BoardQuery board, int self, Duration replyTime) {
+final class KnownLog {
   /** Stands for the close, which is later news than any deadline. */
   private static final Instant CLOSED = Instant.MAX;
 
-  /** It waits for the other authorities only if no quorum of replicas answers within patience. */
-  BoardQuery.Standing ask(Duration patience) throws IOException {
-    AddressBook book = Directory.books(board.network(), definition()).get();
-    List<List<CompletableFuture<Instant>>> counters = authorities().map(this::askCounter).toList();
-    List<CompletableFuture<Instant>> own = counters.get(self - 1);
-    List<CompletableFuture<Instant>> proofs =
-        authorities().flatMap(j -> book.servers(j).stream()).flatMap(this::askServer).toList();
+  private final BoardQuery board;
+  private final Definition definition;
+  private final Duration replyTime;
+  private final List<CompletableFuture<Instant>> counters = new ArrayList<>();
+  private final List<CompletableFuture<Instant>> proofs = new ArrayList<>();
 
-    BoardQuery.Standing log = board.standing(patience);
-    Futures.awaitAll(own, replyTime);
-    Futures.awaitAll(
-        Stream.concat(proofs.stream(), counters.stream().flatMap(List::stream)).toList(),
+  /** Asks every counter and server, and does not wait. */
+  KnownLog(BoardQuery board, Duration replyTime) {
+    this.board = board;
+    this.definition = board.manifest().definition();
+    this.replyTime = replyTime;
+    AddressBook book = Directory.books(board.network(), definition).get();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      counters.add(get(Endpoints.counter(definition, j), CountedDeadline.PATH, this::readCounter));
+      book.servers(j).stream().flatMap(this::askServer).forEach(proofs::add);
+    }
+  }
+
+  /**
+   * The replicas' word, with what the authorities add if no quorum has given it.
+   *
+   * @param own the authority whose counter is believed by itself and in any case, or 0
+   */
+  BoardQuery.Standing with(BoardQuery.Standing log, int own) {
+    var trusted = counters.subList(Math.max(0, own - 1), own);
+    await(trusted, replyTime);
+    await(
+        Stream.concat(proofs.stream(), counters.stream()).toList(),
         log.byQuorum() ? Duration.ZERO : replyTime);
-
-    List<Instant> words = counters.stream().flatMap(one -> said(one).distinct()).toList();
+    List<Instant> words = said(counters).toList();
     Stream<Instant> vouched =
-        words.stream().filter(one -> Collections.frequency(words, one) >= definition().threshold());
-    Optional<Instant> news =
-        Stream.of(log.deadline().stream(), said(proofs), said(own), vouched)
+        words.stream().filter(one -> Collections.frequency(words, one) >= definition.threshold());
+    List<Instant> news =
+        Stream.of(
+                log.deadline().stream(),
+                said(trusted),
+                log.byQuorum() ? Stream.<Instant>empty() : Stream.concat(said(proofs), vouched))
             .flatMap(Function.identity())
-            .filter(definition().closes()::isBefore)
-            .max(Comparator.naturalOrder());
+            .filter(definition.closes()::isBefore)
+            .toList();
     return new BoardQuery.Standing(
-        log.closed() || news.equals(Optional.of(CLOSED)),
-        news.filter(CLOSED::isAfter),
+        log.closed() || news.contains(CLOSED),
+        news.stream().filter(CLOSED::isAfter).max(Comparator.naturalOrder()),
         log.byQuorum());
   }
 
-  private List<CompletableFuture<Instant>> askCounter(int authority) {
-    Endpoint counter = Endpoints.counter(definition(), authority);
-    return List.of(
-        get(counter, ClosingState.DEADLINE, reply -> Json.read(reply.body(), Instant.class)),
-        get(counter, SignatureList.PATH, reply -> reply.status() == 410 ? CLOSED : Instant.MIN));
+  private static void await(List<CompletableFuture<Instant>> answers, Duration limit) {
+    Futures.join(Futures.gather(answers, limit), limit.plus(StatusProbe.LONGEST));
+  }
+
+  private Instant readCounter(Response reply) {
+    CountedDeadline said = Json.read(reply.body(), CountedDeadline.class);
+    Require.that(board.manifest().idHex().equals(said.election()), "it counts another election");
+    return said.closed() ? CLOSED : said.deadline();
   }
 
   private Stream<CompletableFuture<Instant>> askServer(Endpoint server) {
@@ -90,13 +107,5 @@ record KnownLog(BoardQuery board, int self, Duration replyTime) {
 
   private static Stream<Instant> said(List<CompletableFuture<Instant>> answers) {
     return answers.stream().flatMap(answer -> Futures.answer(answer).stream());
-  }
-
-  private Stream<Integer> authorities() {
-    return IntStream.rangeClosed(1, definition().authorities().size()).boxed();
-  }
-
-  private Definition definition() {
-    return board.manifest().definition();
   }
 }

@@ -94,7 +94,8 @@ public final class LaterClose {
       throw new IllegalStateException(
           "this election was defined by release 0.2.0, whose deadline cannot be moved.");
     }
-    Optional<Instant> logged = deadlineIfOpen(new KnownLog(board, self, replyTime).ask(PATIENCE));
+    KnownLog known = new KnownLog(board, replyTime);
+    Optional<Instant> logged = deadlineIfOpen(known.with(board.standing(PATIENCE), self));
     if (logged.equals(Optional.of(deadline))) {
       return false;
     }
@@ -257,9 +258,13 @@ public final class LaterClose {
   }
 
   private Optional<CloseHold> wordIn(Optional<Response> answer) {
-    return answer
-        .filter(reply -> reply.status() == 200)
-        .map(reply -> CloseHold.decode(manifest, reply.body()));
+    try {
+      return answer
+          .filter(reply -> reply.status() == 200)
+          .map(reply -> CloseHold.decode(manifest, reply.body()));
+    } catch (IllegalArgumentException ofAnotherElection) {
+      return Optional.empty(); // That counter will refuse the new word too, and she is told so.
+    }
   }
 
   /** Whether the log shows this deadline or a later one in time. Throws if it shows the close. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.quorate.client.health.LineStatus;
 import org.quorate.client.health.ReplicaStatus;
@@ -48,10 +49,19 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
       }
     }
     long replicasUp = replicas.stream().filter(Shortfalls::takesBallots).count();
+    // A worker acknowledges the close only once it has itself called a quorum for the time.
+    long voting =
+        replicas.stream()
+            .filter(
+                r ->
+                    takesBallots(r)
+                        || (phase != Phase.CLOSING && says(r, ReplicaStatus::votesDespite)))
+            .count();
+    boolean orders = replicasUp > definition.faults() && voting >= definition.quorum();
     boolean finished =
         phase == Phase.CLOSED
             && opened.stream().filter(j -> !excluded.contains(j)).count() >= definition.threshold();
-    if (replicasUp < definition.quorum() && !(finished && recordIsServed.getAsBoolean())) {
+    if (!orders && !(finished && recordIsServed.getAsBoolean())) {
       problems.add(
           tooFew(
               replicas,
@@ -157,9 +167,13 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   }
 
   private static boolean takesBallots(Node replica) {
-    return anyUp(replica, "worker")
-        || replica.parts().stream()
-            .anyMatch(part -> part.cause() != null && ReplicaStatus.servesDespite(part.cause()));
+    return anyUp(replica, "worker") || says(replica, ReplicaStatus::servesDespite);
+  }
+
+  private static boolean says(Node node, Predicate<String> cause) {
+    return node.parts().stream()
+        .map(ClusterStatus.Part::cause)
+        .anyMatch(said -> said != null && cause.test(said));
   }
 
   /** A counter that is behind keeps no server in its process from members, and has time yet. */

@@ -14,6 +14,7 @@ import java.util.function.LongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
@@ -84,9 +85,10 @@ public final class StatusProbe {
     var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
     var asked = numbers(definition.authorities()).mapToObj(this::askAuthority).toList();
     ClosingStatus closing = new ClosingStatus(definition, network, knocking.timeout());
+    KnownLog known = new KnownLog(new BoardQuery(manifest, network), knocking.timeout());
 
-    List<ReplicaStatus> board =
-        withoutStale(workers.stream().flatMap(own -> furthest(own).stream()).toList());
+    List<ReplicaStatus> answered = workers.stream().flatMap(own -> furthest(own).stream()).toList();
+    List<ReplicaStatus> board = withoutMissedOpenings(withoutMissedClose(answered));
     long size = vouched(board, ReplicaStatus::size);
     List<Node> replicas = new ArrayList<>();
     for (int r = 1; r <= workers.size(); r++) {
@@ -104,11 +106,17 @@ public final class StatusProbe {
     }
     StatusLines lines = new StatusLines(asTheySay);
     List<Node> authorities = asTheySay.stream().map(a -> asPeersSee(a, lines)).toList();
-    Instant deadline =
-        board.isEmpty()
-            ? definition.closes()
-            : Instant.ofEpochMilli(vouched(board, status -> status.deadline().toEpochMilli()));
-    Phase phase = phase(now, deadline, vouched(board, status -> status.closed() ? 1 : 0) == 1);
+    BoardQuery.Standing log =
+        known.with(
+            new BoardQuery.Standing(
+                vouched(board, status -> status.closed() ? 1 : 0) == 1,
+                Optional.of(vouched(board, status -> status.deadline().toEpochMilli()))
+                    .filter(_ -> !board.isEmpty())
+                    .map(Instant::ofEpochMilli),
+                answered.size() >= definition.quorum()),
+            0);
+    Instant deadline = log.deadline().orElse(definition.closes());
+    Phase phase = phase(now, deadline, log.closed());
     List<Integer> opened =
         numbers(authorities)
             .filter(j -> vouched(board, status -> hasOpening(status, j) ? 1 : 0) == 1)
@@ -118,7 +126,7 @@ public final class StatusProbe {
     List<String> problems =
         shortfalls.in(phase, opened, closing.excluded(), () -> anyReplicaServes(size));
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
-    problems.addAll(closing.problems(phase, now, deadline, opened));
+    problems.addAll(closing.problems(phase, now, deadline, opened, !board.isEmpty()));
     List<String> claims = shortfalls.claims();
     claims.addAll(closing.claims());
     if (!board.isEmpty() && board.size() <= definition.faults()) {
@@ -142,20 +150,45 @@ public final class StatusProbe {
   }
 
   /** Where too few replicas say that voting has closed, a certified close settles it. */
-  private List<ReplicaStatus> withoutStale(List<ReplicaStatus> board) {
+  private List<ReplicaStatus> withoutMissedClose(List<ReplicaStatus> board) {
     List<ReplicaStatus> closed = board.stream().filter(ReplicaStatus::closed).toList();
     if (closed.isEmpty() || closed.size() > definition.faults() || closed.size() == board.size()) {
       return board;
     }
     BoardQuery query = new BoardQuery(manifest, network);
     List<CompletableFuture<Boolean>> proofs =
-        numbers(definition.replicas())
-            .boxed()
-            .flatMap(replica -> network.book().publicPorts(replica).stream())
+        allWorkers()
             .map(worker -> knocking.get(worker, "/close").thenApplyAsync(query::readClose))
             .map(close -> close.handle((_, failure) -> failure == null))
             .toList();
     return proofs.stream().anyMatch(proven -> Futures.join(proven, LONGEST)) ? closed : board;
+  }
+
+  /** Where a closed board has no quorum, a certified head settles who lacks the end of its log. */
+  private List<ReplicaStatus> withoutMissedOpenings(List<ReplicaStatus> board) {
+    if (!board.stream().allMatch(ReplicaStatus::closed)
+        || board.stream().filter(ReplicaStatus::serves).count() >= definition.quorum()
+        || board.stream().map(ReplicaStatus::size).distinct().count() < 2) {
+      return board;
+    }
+    var heads = allWorkers().map(this::certifiedSize).toList();
+    long certified = heads.stream().mapToLong(head -> Futures.join(head, LONGEST)).max().orElse(0);
+    List<ReplicaStatus> whole = board.stream().filter(one -> one.size() >= certified).toList();
+    return whole.isEmpty() ? board : whole;
+  }
+
+  private Stream<Endpoint> allWorkers() {
+    return numbers(definition.replicas())
+        .boxed()
+        .flatMap(replica -> network.book().publicPorts(replica).stream());
+  }
+
+  /** That of the head which a worker serves, or -1. */
+  private CompletableFuture<Long> certifiedSize(Endpoint worker) {
+    return knocking
+        .get(worker, "/checkpoint")
+        .thenApplyAsync(reply -> manifest.policy().verify(reply.body()).size())
+        .exceptionally(_ -> -1L);
   }
 
   /**
@@ -171,11 +204,7 @@ public final class StatusProbe {
   private List<CompletableFuture<Boolean>> keepersServe(int replica, long size) {
     return network.book().publicPorts(replica).stream()
         .limit(network.book().keepers(replica))
-        .map(worker -> knocking.get(worker, "/checkpoint"))
-        .map(
-            head ->
-                head.thenApplyAsync(reply -> manifest.policy().verify(reply.body()).size() >= size)
-                    .exceptionally(_ -> false))
+        .map(worker -> certifiedSize(worker).thenApply(served -> served >= size))
         .toList();
   }
 

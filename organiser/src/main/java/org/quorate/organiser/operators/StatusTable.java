@@ -55,8 +55,10 @@ public final class StatusTable {
           "Closing: the board closes from "
               + DisplayText.time(status.deadline().plus(d.grace()), d.zone());
       case CLOSED ->
-          "Closed: %d of %d authorities have opened, and the result needs %d right openings"
-              .formatted(status.opened().size(), d.authorities().size(), d.threshold());
+          status.size() == 0
+              ? "Closed"
+              : "Closed: %d of %d authorities have opened, and the result needs %d right openings"
+                  .formatted(status.opened().size(), d.authorities().size(), d.threshold());
     };
   }
 

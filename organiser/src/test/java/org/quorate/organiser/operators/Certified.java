@@ -2,6 +2,7 @@ package org.quorate.organiser.operators;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.client.reading.Proven;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.tlog.Hash;
@@ -35,5 +36,10 @@ final class Certified {
     Hash first = Merkle.leaf(election.folder().manifest().encode());
     TreeHead head = new TreeHead(2, Merkle.node(first, Merkle.leaf(entry)));
     return new Receipt(1, List.of(first), head(election, head, signers)).encode();
+  }
+
+  /** The entry with such a receipt, as nodes serve it. */
+  static byte[] proof(LocalElection election, byte[] entry, int signers) {
+    return new Proven(entry, receipt(election, entry, signers)).encode();
   }
 }

@@ -10,14 +10,14 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.reading.BoardQuery;
-import org.quorate.client.reading.Proven;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.entries.Extension;
 
-/** What authority 1 believes of the log while the board and its own counter are off. */
+/** What authority 1 believes of the log while the board is off. */
 class KnownLogTest {
   private final LocalElection election;
   private final Definition definition;
@@ -34,33 +34,49 @@ class KnownLogTest {
     nodes.replies.put(definition.authority(authority).counter(), reply);
   }
 
-  private void assertKnows(boolean closed, Optional<Instant> deadline) throws IOException {
+  private void counted(int authority, Instant deadline, boolean closed) {
+    String id = election.folder().manifest().idHex();
+    says(authority, Response.json(new CountedDeadline(id, deadline, closed)));
+  }
+
+  private void assertKnows(boolean closed, Optional<Instant> deadline) {
     BoardQuery board = new BoardQuery(election.folder().manifest(), nodes);
     assertEquals(
         new BoardQuery.Standing(closed, deadline, false),
-        new KnownLog(board, 1, Duration.ofSeconds(60)).ask(Duration.ZERO));
+        new KnownLog(board, Duration.ofSeconds(60))
+            .with(new BoardQuery.Standing(false, Optional.empty(), false), 1));
   }
 
   @Test
-  void itBelievesADeadlineFromMoreCountersThanMayLie() throws IOException {
-    says(2, Response.json(later));
-    says(3, Response.json(later.minusSeconds(1)));
+  void itBelievesADeadlineFromMoreCountersThanMayLie() {
+    counted(2, later, false);
+    counted(3, later.minusSeconds(1), false);
     assertKnows(false, Optional.empty());
-    says(3, Response.json(later));
+    counted(3, later, false);
     assertKnows(false, Optional.of(later));
   }
 
   @Test
-  void itBelievesTheCloseFromMoreCountersThanMayLie() throws IOException {
-    says(2, Response.text(410, "closed"));
-    says(3, Response.json(later));
+  void itBelievesTheCloseFromMoreCountersThanMayLie() {
+    counted(2, definition.closes(), true);
+    counted(3, later, false);
     assertKnows(false, Optional.empty());
-    says(3, Response.text(410, "closed"));
+    counted(3, definition.closes(), true);
     assertKnows(true, Optional.empty());
   }
 
   @Test
-  void itBelievesOneServerOnlyWithAQuorumsProof() throws IOException {
+  void itBelievesItsOwnCounterAndNoneThatCountsAnotherElection() {
+    for (int j = 1; j <= 3; j++) {
+      says(j, Response.json(new CountedDeadline("ab".repeat(32), later, j > 1)));
+    }
+    assertKnows(false, Optional.empty());
+    counted(1, later, false);
+    assertKnows(false, Optional.of(later));
+  }
+
+  @Test
+  void itBelievesOneServerOnlyWithAQuorumsProof() {
     byte[] extension =
         Extension.of(
                 election.folder().manifest(),
@@ -74,6 +90,6 @@ class KnownLogTest {
   }
 
   private Response proof(byte[] entry, int signers) {
-    return Response.ok(new Proven(entry, Certified.receipt(election, entry, signers)).encode());
+    return Response.ok(Certified.proof(election, entry, signers));
   }
 }

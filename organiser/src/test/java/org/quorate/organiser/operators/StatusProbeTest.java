@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.health.ReplicaStatus;
@@ -33,6 +33,7 @@ import org.quorate.net.Response;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Part;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Extension;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
@@ -362,12 +363,23 @@ class StatusProbeTest {
   }
 
   @Test
-  @KnownBug(id = "B285", failsWith = "The board needs 3 replicas and has 2 ready")
   void replicasWhoseWorkersCannotDialOutStillMakeAQuorum() {
     askAll();
-    health = Health.cutOff("it reaches 2 replicas, and a quorum is 3");
+    health = ReplicaStatus.onlyCannotCall("it reaches 2 replicas, and a quorum is 3");
     List.of(1, 2).forEach(r -> replica(r, 10, false));
     assertEquals(List.of(), ask().problems());
+    Instant closes = manifest.definition().closes();
+    assertEquals(1, new StatusProbe(manifest, network).ask(closes).problems().size(), "no close");
+    replica(3, 10, false);
+    assertEquals(1, ask().problems().size(), "only one takes ballots, and it may lie");
+  }
+
+  @Test
+  void replicasThatAreCutOffInAnyOtherWayMakeNoQuorum() {
+    askAll();
+    health = Health.cutOff("1 other replicas reach the peer port");
+    List.of(1, 2).forEach(r -> replica(r, 10, false));
+    assertEquals(1, ask().problems().size());
   }
 
   private void serve(Map<String, byte[]> files) {
@@ -433,6 +445,38 @@ class StatusProbeTest {
     assertEquals(10, status.ballots());
     assertEquals(List.of(), status.problems());
     assertTrue(status.claims().toString().contains("only their own word"));
+  }
+
+  @Test
+  void aCertifiedHeadOutweighsAReplicaThatMissedTheOpenings() {
+    health = Health.cutOff("it hears no quorum");
+    replica(2, 12, true, 1, 2);
+    replica(4, 10, true);
+    serve(Map.of("/checkpoint", head(11)));
+    assertEquals(List.of(), ask().opened());
+
+    serve(Map.of("/checkpoint", head(13)));
+    assertEquals(List.of(1, 2), ask().opened());
+    assertEquals(List.of(), ask().problems());
+  }
+
+  @Test
+  void withTheBoardOffItGoesByWhatTheAuthoritiesKnowOfTheLog() {
+    Instant later = manifest.definition().closes().plus(Duration.ofDays(2));
+    Instant now = later.minus(Duration.ofDays(1));
+    ClusterStatus status = new StatusProbe(manifest, network).ask(now);
+    assertFalse(status.problems().toString().contains("overdue"), "nobody can tell");
+
+    var signatures = List.of(local.extension(1, later), local.extension(2, later));
+    byte[] extension = Extension.of(manifest, signatures).encode();
+    serve(Map.of("/extension", Certified.proof(local, extension, 3)));
+    status = new StatusProbe(manifest, network).ask(now);
+    assertEquals(ClusterStatus.Phase.OPEN, status.phase());
+    assertEquals(later, status.deadline());
+
+    serve(Map.of("/close", Certified.proof(local, local.scheduledClose(), 3)));
+    String table = StatusTable.of(manifest.definition(), ask());
+    assertTrue(table.contains("\nClosed\n"), table);
   }
 
   @Test

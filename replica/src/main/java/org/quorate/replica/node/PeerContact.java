@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.UnaryOperator;
 import org.quorate.base.Futures;
+import org.quorate.client.health.ReplicaStatus;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
@@ -39,6 +40,7 @@ final class PeerContact implements AutoCloseable {
   /** What this replica's sequencer says of its contact and the log, if it is in another process. */
   private volatile Health sequencer = Health.READY;
 
+  private volatile boolean sequencerIsReady;
   private volatile long sequencerHeardAt = System.nanoTime();
   private volatile boolean closed;
 
@@ -89,6 +91,7 @@ final class PeerContact implements AutoCloseable {
         (response, _) -> {
           Health said = response == null ? unanswered(own) : answered(own, Health.of(response));
           sequencer = PASSED_ON.contains(said.state()) ? said : Health.READY;
+          sequencerIsReady = response != null && said.ready();
           peers.after(said.ready() ? EVERY : WHILE_UNWELL, this::followSequencer);
         });
   }
@@ -102,9 +105,22 @@ final class PeerContact implements AutoCloseable {
   private Health answered(Endpoint own, Health said) {
     sequencerHeardAt = System.nanoTime();
     return said.state() == Health.State.DAMAGED
-        ? Health.damaged(
-            "its sequencer at " + place.apply(own.address()) + " says: " + said.cause())
+        ? new Health(
+            said.state(),
+            "its sequencer at " + place.apply(own.address()) + " says: " + said.cause(),
+            said.contact())
         : said;
+  }
+
+  /**
+   * Adds this to what a worker finds by its own calls. One that only cannot call out still
+   * acknowledges the batches that reach it.
+   */
+  Health and(Health own) {
+    Health heard = health();
+    return own.state() == Health.State.CUT_OFF && heard.ready() && sequencerIsReady
+        ? ReplicaStatus.onlyCannotCall(own.cause())
+        : own.and(heard);
   }
 
   Health health() {

@@ -170,13 +170,11 @@ public final class ReplicaNode implements AutoCloseable {
       Routes peerRoutes = peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes());
       own(worker).routePeers(peerRoutes);
       BranchWatch branch = own(new BranchWatch(manifest, network, self));
+      Supplier<Health> outside =
+          HealthChecks.of(published, config.certificate(), board, replica.metrics());
       Routes publicRoutes =
           worker.publicRoutes(
-              both(
-                  both(storage, branch::health),
-                  both(
-                      HealthChecks.of(published, config.certificate(), board, replica.metrics()),
-                      contact::health)));
+              both(both(storage, branch::health), () -> contact.and(outside.get())));
       branch.start(publicRoutes);
       peerRoutes.get(WitnessPoll.PATH, publicRoutes);
       ownWorkers.put(network.book().peerPorts(self).get(index), publicRoutes);

@@ -2,17 +2,21 @@ package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.net.Health;
+import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
@@ -77,6 +81,42 @@ class HealthTest {
       TestBoard.eventually("it notices", () -> health.get().cause().contains("gone unordered"));
       board.lost = _ -> false;
       assertEquals(200, posted.join().status());
+    }
+  }
+
+  @Test
+  void aWorkerThatOnlyCannotDialOutSaysThatItsReplicaVotes() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      Pin own = Pin.of(board.manifest.definition().replica(1).pin());
+      board.wrapper =
+          wire -> new WatchedNetwork(wire, to -> !to.pin().equals(own), new AtomicLong());
+      board.stop(1, 1);
+      board.start(1, 1, Clock.systemUTC());
+      Supplier<Health> health = () -> Health.of(board.send(1, 1, Request.get("/health")).join());
+      TestBoard.eventually("it says so", () -> ReplicaStatus.votesDespite(health.get().cause()));
+      board.stop(2);
+      board.cast(List.of(board.ballot(0)), 1, 3);
+      board.stop(3);
+      TestBoard.eventually(
+          "its replica is out", () -> health.get().cause().startsWith("it reaches"));
+    }
+  }
+
+  @Test
+  @KnownBug(id = "B285", failsWith = "a ballot was ordered through it")
+  void soDoesOneThatOnlyCannotCallItsOwnSequencer() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      String own = board.manifest.definition().replica(1).sequencer();
+      board.wrapper =
+          wire -> new WatchedNetwork(wire, to -> to.address().equals(own), new AtomicLong());
+      board.stop(1, 1);
+      board.start(1, 1, Clock.systemUTC());
+      Supplier<Health> health = () -> Health.of(board.send(1, 1, Request.get("/health")).join());
+      TestBoard.eventually("it names its sequencer", () -> health.get().cause().contains(own));
+      board.stop(2);
+      board.cast(List.of(board.ballot(0)), 1, 3);
+      assertTrue(
+          ReplicaStatus.votesDespite(health.get().cause()), "a ballot was ordered through it");
     }
   }
 
