@@ -126,6 +126,44 @@ class CorrectedAddressTest extends DeskFixture {
   }
 
   @Test
+  void correctionsThatOnlyLettersWentByCountToo() throws Exception {
+    open(
+        1,
+        10,
+        """
+        id,name,email,Address,Town,Postcode
+        1,Al,a@x.org,1 Ash Rd,Leeds,LS1
+        2,Bo,,2 Oak Rd,Leeds,LS1
+        3,Cy,,3 Elm Rd,Leeds,01234
+        4,Di,,4 Fir Rd,Leeds,LS1
+        5,Ed,,5 Yew Rd,Leeds,LS1
+        """);
+    Path codes = dir.resolve("codes-1");
+    Files.writeString(
+        codes,
+        Files.readString(codes)
+            .replace("a@x.org", "")
+            .replace("2 Oak Rd", "7 New Rd")
+            .replace("\"01234", "\"1234")
+            .replace("4 Fir Rd\",\"Leeds", "4 Fir Rd\",\"York"));
+    small.command(0, "mail", "letters", codes, "--out", dir.resolve("letters"));
+    Object[] out = {SITE, "--out", dir.resolve("new.csv")};
+    refused(DOUBT, with(out, "replace", "1"));
+    refused("another postal address", with(out, "replace", "4"));
+    roll(0, 1, "replace", "2", SITE, "--email=none");
+    refused("another postal address", with(out, "replace", "2"));
+    refused(
+        "another postal address",
+        with(out, "replace", "--list", file("member_id,Address\n2,2 Oak Rd\n")));
+
+    roll(0, 1, "replace", "4", SITE, "--column=Town=Leeds");
+    roll(0, 1, with(out, "replace", "--list", file("member_id,Address\n2,7 New Rd\n3,\n4,\n")));
+    small.command(0, "mail", "letters", dir.resolve("new.csv"), "--out", dir.resolve("more"));
+    roll(0, 1, "replace", "2", SITE, "--out", dir.resolve("third.csv"));
+    assertHolds("7 New Rd", Files.readString(dir.resolve("third.csv")));
+  }
+
+  @Test
   void aNewAddressFromAListIsNoDoubtAtHerNextChange() throws Exception {
     open(1, 10, "");
     mail(dir.resolve("codes-1"));

@@ -59,6 +59,16 @@ class LostChangesTest extends DeskFixture {
   }
 
   @Test
+  void oneWhoseOldCodeHasVotedIsNotAddedAgainUnderHerNewId() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "revoke", "01");
+    roll(0, 1, "add", "250", "--name=Ada", "--email=ada@example.org", SITE);
+    loseTheLog();
+    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
+    assertHolds("\"01\"", roll(1, 1, "add", "250", SITE));
+  }
+
+  @Test
   void twoRegistrarsPostALostChangeAgainTogether() throws Exception {
     open(2, 10, "");
     Object[] revoke = {"revoke", "01", "--request", dir.resolve("request")};

@@ -10,11 +10,13 @@ import com.google.zxing.qrcode.encoder.Encoder;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
@@ -22,6 +24,8 @@ import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.PostalColumns;
+import org.quorate.organiser.registrar.Details;
+import org.quorate.organiser.registrar.MailedAddresses;
 
 /** Writes letters to print: HTML files with a page for each member, and her link as a QR code. */
 public final class Letters {
@@ -43,6 +47,7 @@ public final class Letters {
   private final SomeIds unaddressed = new SomeIds();
   private final SomeIds partlyAddressed = new SomeIds();
   private int written;
+  private boolean areNoted = true;
 
   private Letters(MailMerge merge, Path folder, PostalColumns postal) {
     this.merge = merge;
@@ -66,12 +71,13 @@ public final class Letters {
     Letters letters =
         new Letters(merge, folder, PostalColumns.of(merge.list.headings(), addressLines));
     letters.deleteDraft();
+    letters.noteAddresses(everyone);
     try {
       merge.forEach(
           "Writing the letters",
           progress,
           member -> {
-            if (everyone || MailServer.fault(member.email()).isPresent()) {
+            if (isDue(member, everyone)) {
               letters.add(member);
             }
           });
@@ -83,6 +89,30 @@ public final class Letters {
       letters.deleteDraft();
     }
     return letters.report();
+  }
+
+  private static boolean isDue(Member member, boolean everyone) {
+    return everyone || MailServer.fault(member.email()).isPresent();
+  }
+
+  private void noteAddresses(boolean everyone) throws IOException {
+    List<String> headings = merge.list.headings();
+    try (var notes = MailedAddresses.Notes.beside(merge.list.file(), merge.manifest)) {
+      merge.forEach(
+          "",
+          Progress.NONE,
+          member -> {
+            if (isDue(member, everyone)) {
+              int index = merge.index(member);
+              List<String> cells =
+                  IntStream.range(0, headings.size()).mapToObj(member::cell).toList();
+              notes.add(index, member.email());
+              notes.addPostal(index, new Details(headings, cells));
+            }
+          });
+    } catch (FileSystemException readOnly) {
+      areNoted = false;
+    }
   }
 
   private void deleteDraft() throws IOException {
@@ -107,6 +137,10 @@ public final class Letters {
       lines.add(postal.describe());
       unaddressed.line("Letters with no postal address").ifPresent(lines::add);
       partlyAddressed.line("Letters that seem to have no street or no town").ifPresent(lines::add);
+    }
+    if (!areNoted) {
+      lines.add(
+          "Nothing can be written beside the list, so the help desk will not know of an address that you have corrected in it.");
     }
     lines.addAll(leftOut.lines());
     return String.join("\n", lines);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.tlog.Sha256;
@@ -32,11 +33,13 @@ final class ChangeJournal {
   /** By member id, the indexes of her earlier codes. */
   private final Map<String, List<Integer>> revoked = new HashMap<>();
 
-  /** By member id, how many of her earlier codes had given way when her address was last given. */
-  private final Map<String, Integer> beforeAddress = new HashMap<>();
+  private record Address(AddressKind kind, String id) {}
 
-  /** The ids of those whose pending change gives an address. */
-  private final Set<String> addressing = new HashSet<>();
+  /** How many of its member's earlier codes had given way when it was last given. */
+  private final Map<Address, Integer> codesBefore = new HashMap<>();
+
+  /** Those that a pending change gives. */
+  private final Set<Address> giving = new HashSet<>();
 
   private final List<Change> logged = new ArrayList<>();
   private int revocations;
@@ -64,7 +67,7 @@ final class ChangeJournal {
         promised.add(change.activate());
         // Those formats do not say whether a change gave an address.
         if (kind.equals("begun")) {
-          addressing.add(id);
+          giving.addAll(addressesOf(id));
         }
         marks.put(
             id, kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
@@ -74,13 +77,8 @@ final class ChangeJournal {
           standing.accept(change.holder());
         }
       }
-      case "addressed" -> {
-        if (pending.containsKey(id)) {
-          addressing.add(id);
-        } else {
-          addressed(id);
-        }
-      }
+      case "addressed" -> give(new Address(AddressKind.EMAIL, id));
+      case "moved" -> give(new Address(AddressKind.POSTAL, id));
       // Format 1 has "logged" alone, after which the code may have been handed out.
       case "held", "logged" -> {
         logged.add(change);
@@ -88,8 +86,10 @@ final class ChangeJournal {
         if (change.holder().hasCode()) {
           revoked.computeIfAbsent(id, _ -> new ArrayList<>()).add(change.holder().index());
         }
-        if (addressing.remove(id)) {
-          addressed(id);
+        for (Address address : addressesOf(id)) {
+          if (giving.remove(address)) {
+            give(address);
+          }
         }
         standing.accept(change.holder().at(change.activate()));
         if (change.activate() == Amendment.NONE) {
@@ -102,7 +102,7 @@ final class ChangeJournal {
       case "handing" -> held.remove(change.activate());
       case "refused" -> {
         pending.remove(id);
-        addressing.remove(id);
+        addressesOf(id).forEach(giving::remove);
         promised.remove(change.activate());
         copied.remove(change.activate());
       }
@@ -153,12 +153,21 @@ final class ChangeJournal {
   }
 
   /** Those of them that she has had since the help desk was last given her address. */
-  List<Integer> codesSinceAddress(Holder member) {
-    return codesOf(member).stream().skip(beforeAddress.getOrDefault(member.id(), 0)).toList();
+  List<Integer> codesSince(AddressKind kind, Holder member) {
+    int before = codesBefore.getOrDefault(new Address(kind, member.id()), 0);
+    return codesOf(member).stream().skip(before).toList();
   }
 
-  private void addressed(String id) {
-    beforeAddress.put(id, revoked.getOrDefault(id, List.of()).size());
+  private static List<Address> addressesOf(String id) {
+    return Stream.of(AddressKind.values()).map(kind -> new Address(kind, id)).toList();
+  }
+
+  private void give(Address address) {
+    if (pending.containsKey(address.id)) {
+      giving.add(address);
+    } else {
+      codesBefore.put(address, revoked.getOrDefault(address.id, List.of()).size());
+    }
   }
 
   boolean isPromised(int spare) {

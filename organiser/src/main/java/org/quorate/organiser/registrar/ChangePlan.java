@@ -47,6 +47,7 @@ final class ChangePlan {
   private final Map<String, Change> pending;
   private final List<Holder> corrected = new ArrayList<>();
   private final List<Holder> addressed = new ArrayList<>();
+  private final List<Holder> moved = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
 
   /** By id, a newcomer under each former address: in her row, or of an earlier code of hers. */
@@ -123,7 +124,8 @@ final class ChangePlan {
     notes.forEach(desk.warn());
     register.correct(corrected);
     register.begin(changes);
-    register.addressed(addressed);
+    register.addressed(AddressKind.EMAIL, addressed);
+    register.addressed(AddressKind.POSTAL, moved);
     return refusals;
   }
 
@@ -133,6 +135,14 @@ final class ChangePlan {
     Holder earlier = register.find(asked.id()).orElse(null);
     if (earlier == null) {
       return holder;
+    }
+    if (!holder.details().postalWords().equals(earlier.details().postalWords())
+        || (addresses.typed() && !asked.details().postalWords().isEmpty())) {
+      moved.add(holder);
+    } else if (addresses.forMail() && mailed.outdatesPostal(earlier, register.journal())) {
+      throw new IllegalArgumentException(
+          "a letter to %s had another postal address than this file has for her. Give the right one with --column."
+              .formatted(earlier.describe()));
     }
     if (!holder.email().equalsIgnoreCase(earlier.email())
         || (addresses.typed() && !asked.email().isEmpty())) {

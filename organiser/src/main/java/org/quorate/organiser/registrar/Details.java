@@ -8,12 +8,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.PostalColumns;
+import org.quorate.organiser.members.TypedWords;
 
 /**
  * A member's cells besides her id, name and e-mail address, such as her postal address. The
@@ -27,6 +29,10 @@ public record Details(List<String> headings, List<String> cells) {
 
   private static final Map<List<String>, List<List<Integer>>> NUMBERED_STREETS =
       new ConcurrentHashMap<>();
+
+  private static final Map<List<String>, List<Integer>> POSTAL = new ConcurrentHashMap<>();
+
+  private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
 
   /** Picks the other columns out of a list's rows. */
   record Columns(List<String> headings, List<Integer> places) {
@@ -96,6 +102,15 @@ public record Details(List<String> headings, List<String> cells) {
                 .map(columns -> columns.stream().map(cells::get).collect(Collectors.joining(" ")))
                 .filter(line -> line.chars().anyMatch(Character::isDigit)))
         .distinct();
+  }
+
+  /** The words of her postal address, in a form that a spreadsheet does not change. Or empty. */
+  String postalWords() {
+    return POSTAL.computeIfAbsent(headings, PostalColumns::all).stream()
+        .flatMap(column -> TypedWords.of(cells.get(column)).stream())
+        .map(word -> LEADING_ZEROS.matcher(word).replaceFirst(""))
+        .sorted()
+        .collect(Collectors.joining(" "));
   }
 
   int streetColumn() {

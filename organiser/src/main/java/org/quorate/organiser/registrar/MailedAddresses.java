@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static org.quorate.organiser.registrar.AddressKind.EMAIL;
+import static org.quorate.organiser.registrar.AddressKind.POSTAL;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -28,25 +30,24 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Sha256;
 
 /**
- * The address that each code had when it was mailed, as a hash. The mailer notes that, since in a
- * file of codes an address may have been corrected. The help desk reads it, since its own file
- * knows of no such correction.
+ * The addresses that each code had when it was mailed or printed, as hashes. The mailer notes that,
+ * since in a file of codes an address may have been corrected. The help desk reads it, since its
+ * own file knows of no such correction.
  */
 public final class MailedAddresses {
   private static final String NAME = "mail.addresses";
-  private static final String KIND = "quorate-mailed/1";
 
   private final Manifest manifest;
 
-  /** The first hash of each code, by roll index. It is 0 for a code that was in no mailing. */
+  /** The first hash in each {@link #slot}. It is 0 for a code that was in no mailing. */
   private final long[] addresses;
 
-  /** Any other hashes of a code. */
+  /** Any other hashes in a slot. */
   private final Map<Integer, Set<Long>> further = new HashMap<>();
 
   private MailedAddresses(Manifest manifest) {
     this.manifest = manifest;
-    addresses = new long[manifest.parameters().members()];
+    addresses = new long[2 * manifest.parameters().members()];
   }
 
   static MailedAddresses in(Collection<Path> folders, Manifest manifest) throws IOException {
@@ -65,25 +66,46 @@ public final class MailedAddresses {
   /** Whether a row of hers had another address than this record, since that one was given. */
   boolean outdates(Holder holder, ChangeJournal journal) {
     return !holder.email().isEmpty()
-        && journal.codesSinceAddress(holder).stream()
+        && journal.codesSince(EMAIL, holder).stream()
             .anyMatch(code -> wentElsewhere(code, holder.email()));
+  }
+
+  /** The same for her postal address. */
+  boolean outdatesPostal(Holder holder, ChangeJournal journal) {
+    String words = holder.details().postalWords();
+    return !words.isEmpty()
+        && journal.codesSince(POSTAL, holder).stream()
+            .anyMatch(code -> hasAnother(POSTAL, code, words));
   }
 
   /** Whether this code's row had another address, in any mailing. */
   boolean wentElsewhere(int index, String address) {
-    return addresses[index] != 0 && (further.containsKey(index) || !wentTo(index, address));
+    return hasAnother(EMAIL, index, plain(address));
   }
 
   boolean wentTo(int index, String address) {
-    return addresses[index] != 0 && has(index, hash(index, address));
+    return addresses[slot(EMAIL, index)] != 0
+        && has(slot(EMAIL, index), hash(index, plain(address)));
   }
 
-  private boolean has(int index, long hash) {
-    return addresses[index] == hash || further.getOrDefault(index, Set.of()).contains(hash);
+  private boolean hasAnother(AddressKind kind, int index, String address) {
+    int slot = slot(kind, index);
+    return addresses[slot] != 0 && (further.containsKey(slot) || !has(slot, hash(index, address)));
   }
 
-  private long hash(int index, String cell) {
-    String address = MailAddress.in(cell).orElse("").toLowerCase(Locale.ROOT);
+  private static int slot(AddressKind kind, int index) {
+    return Math.multiplyExact(2, index) + (kind == EMAIL ? 0 : 1);
+  }
+
+  private boolean has(int slot, long hash) {
+    return addresses[slot] == hash || further.getOrDefault(slot, Set.of()).contains(hash);
+  }
+
+  private static String plain(String cell) {
+    return MailAddress.in(cell).orElse("").toLowerCase(Locale.ROOT);
+  }
+
+  private long hash(int index, String address) {
     String text = String.join("\n", manifest.idHex(), String.valueOf(index), address);
     return ByteBuffer.wrap(Sha256.of(text.getBytes(UTF_8))).getLong() | 1;
   }
@@ -97,20 +119,22 @@ public final class MailedAddresses {
     return CheckedLines.read(
         channel,
         (offset, line) -> {
-          if (line.size() != 4 || !line.getFirst().equals(KIND)) {
+          if (line.size() != 4
+              || !(line.getFirst().equals(EMAIL.noted) || line.getFirst().equals(POSTAL.noted))) {
             throw damaged(file, offset);
           }
           try {
             if (line.get(1).equals(election())) {
-              int index = Integer.parseInt(line.get(2));
+              AddressKind kind = line.getFirst().equals(EMAIL.noted) ? EMAIL : POSTAL;
+              int slot = slot(kind, Integer.parseInt(line.get(2)));
               long hash = HexFormat.fromHexDigitsToLong(line.get(3));
-              if (addresses[index] == 0) {
-                addresses[index] = hash;
-              } else if (addresses[index] != hash) {
-                further.computeIfAbsent(index, _ -> new HashSet<>()).add(hash);
+              if (addresses[slot] == 0) {
+                addresses[slot] = hash;
+              } else if (addresses[slot] != hash) {
+                further.computeIfAbsent(slot, _ -> new HashSet<>()).add(hash);
               }
             }
-          } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+          } catch (IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException e) {
             throw damaged(file, offset);
           }
         });
@@ -122,7 +146,10 @@ public final class MailedAddresses {
             .formatted(file, offset));
   }
 
-  /** Adds to the file beside a log of sent mail. All is on disk once it is closed. */
+  /**
+   * Adds to the file beside a log of sent mail, or a file of codes. All is on disk once it is
+   * closed.
+   */
   public static final class Notes implements AutoCloseable {
     private final MailedAddresses known;
     private final FileChannel channel;
@@ -156,11 +183,20 @@ public final class MailedAddresses {
 
     /** {@code index} is her code's. */
     public void add(int index, String address) throws IOException {
+      note(EMAIL, index, plain(address));
+    }
+
+    /** {@code row} has all her cells. */
+    public void addPostal(int index, Details row) throws IOException {
+      note(POSTAL, index, row.postalWords());
+    }
+
+    private void note(AddressKind kind, int index, String address) throws IOException {
       long hash = known.hash(index, address);
-      if (!known.has(index, hash)) {
+      if (!known.has(slot(kind, index), hash)) {
         out.write(
             CheckedLines.encode(
-                KIND,
+                kind.noted,
                 List.of(
                     known.election(), String.valueOf(index), HexFormat.of().toHexDigits(hash))));
       }

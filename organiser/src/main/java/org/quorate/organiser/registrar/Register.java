@@ -249,8 +249,8 @@ final class Register implements AutoCloseable {
   }
 
   /** Their addresses are meant, whatever a file of their earlier codes has. */
-  void addressed(List<Holder> members) throws IOException {
-    append("addressed", members.stream().map(m -> new Change(m, m.index())).toList());
+  void addressed(AddressKind kind, List<Holder> members) throws IOException {
+    append(kind.given, members.stream().map(m -> new Change(m, m.index())).toList());
   }
 
   void logged(List<Change> changes) throws IOException {
