@@ -202,7 +202,8 @@ public final class Amender {
       requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
     }
     ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
-    List<Change> lost = new LostChanges(register.journal(), states).toRepeat(members, action);
+    List<Change> lost =
+        new LostChanges(register.journal(), states).toRepeat(members, action, anotherPerson);
     if (!lost.isEmpty()) {
       if (requestFile != null && proposes) {
         return propose(requestFile, register, states, lost, List.of());

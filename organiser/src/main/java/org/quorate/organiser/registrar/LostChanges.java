@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
@@ -26,13 +27,18 @@ final class LostChanges {
   /** Each member's first, since any later one builds on it. */
   private final Map<String, Change> byId = new LinkedHashMap<>();
 
+  /** Those who have voted since the board lost a change of theirs. */
+  private final Likeness voters = new Likeness(Stream.empty());
+
   LostChanges(ChangeJournal journal, CredentialStates states) {
     for (Change change : states.closed() ? List.<Change>of() : journal.logged()) {
       Holder holder = change.holder();
       boolean shown =
           (holder.hasCode() && states.revoked().get(holder.index()))
               || (change.activate() != Amendment.NONE && states.activated().get(change.activate()));
-      if (!shown && journal.codesOf(holder).stream().noneMatch(states.voted()::get)) {
+      if (!shown && journal.codesOf(holder).stream().anyMatch(states.voted()::get)) {
+        voters.add(holder);
+      } else if (!shown) {
         byId.putIfAbsent(holder.id(), change);
       }
     }
@@ -58,7 +64,7 @@ final class LostChanges {
   }
 
   /** Those of these members, which this command posts again in place of any new change. */
-  List<Change> toRepeat(List<Holder> members, Action action) {
+  List<Change> toRepeat(List<Holder> members, Action action, boolean anotherPerson) {
     for (Change change : byId.values()) {
       if (action == Action.ADD && Action.of(change) == Action.REVOKE) {
         throw new IllegalStateException(
@@ -72,6 +78,9 @@ final class LostChanges {
       String id = change.holder().id();
       if (Action.of(change) != action) {
         throw new IllegalStateException(DisplayText.quoted(id) + about(id).orElseThrow());
+      }
+      if (action == Action.ADD && !anotherPerson) {
+        voters.requireNobodyLike(change.holder());
       }
     }
     return theirs;
