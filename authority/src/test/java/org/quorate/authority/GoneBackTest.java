@@ -1,5 +1,6 @@
 package org.quorate.authority;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -7,7 +8,9 @@ import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +103,31 @@ class GoneBackTest extends CounterHarness {
     assertTrue(evidence.isFork());
     assertEquals(302, evidence.smaller().size());
     assertEquals(1301, evidence.larger().size());
+  }
+
+  @Test
+  void leavesThatCouldNotBeReadOnceAreComparedLater() throws IOException {
+    useBoard(boardWith(9));
+    start(1);
+    awaitSize(1, 10);
+    stop(1);
+    Path away = Files.move(file(1, "leaves"), folder.resolve("away"));
+    useBoard(boardWith(5).append(ballots.subList(9, 10)));
+    AtomicInteger asked = new AtomicInteger();
+    network.handlers.put(
+        workerAddress(1),
+        request -> {
+          if (Thread.currentThread().getName().equals("gone-back-watch")
+              && request.path().equals("/checkpoint")) {
+            asked.incrementAndGet();
+          }
+          return board.handle(request);
+        });
+    start(1);
+    eventually("a second look at the shorter log", () -> asked.get() > 1);
+    assertFalse(Files.exists(file(1, "fork-evidence")), "it needed no leaves");
+    Files.move(away, file(1, "leaves"), REPLACE_EXISTING);
+    eventually("evidence", () -> get(1, "/evidence").status() == 200);
   }
 
   /** Each has counted one log. No replica serves either, as after a restart of a forked board. */

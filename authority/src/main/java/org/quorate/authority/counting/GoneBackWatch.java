@@ -1,6 +1,7 @@
 package org.quorate.authority.counting;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
@@ -56,6 +57,7 @@ final class GoneBackWatch implements AutoCloseable {
   private long sizeAtLastLook;
   private final Set<TreeHead> compared = new HashSet<>();
   private long comparedAtSize;
+  private boolean failing;
 
   /** {@code witnessed} gives other nodes' heads that the board has not explained. */
   GoneBackWatch(
@@ -152,8 +154,13 @@ final class GoneBackWatch implements AutoCloseable {
       if (fork == null) {
         fork = memory.conflictWith(fresh).orElse(null);
       }
-    } catch (IOException e) {
-      LOG.warn("cannot tell whether a shorter log is a fork: {}", e.getMessage());
+      failing = false;
+    } catch (IOException | UncheckedIOException e) {
+      compared.clear();
+      if (!failing) {
+        LOG.warn("cannot tell yet whether a shorter log is a fork: {}", e.getMessage());
+      }
+      failing = true;
     }
   }
 
