@@ -130,14 +130,7 @@ class WitnessTest {
   @Test
   void aWitnessIsRememberedThoughItWasHeardBeforeAQuorumWasUp() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      castPastSnapshots(board);
-      try (Network _ = counter(board, head(board))) {
-        putBackSnapshots(board);
-        board.start(1, Clock.systemUTC());
-        TestBoard.eventually("it keeps the head", () -> witnessed(board, 1).toFile().length() > 0);
-      }
-      board.stop(1);
-      startAll(board, Clock.systemUTC());
+      goBackWithOnlyReplicaOneHearingACounter(board);
       TestBoard.eventually(
           "it names the witness",
           () -> board.send(1, 1, Request.get("/health")).join().text().contains("authority-1"));
@@ -147,14 +140,7 @@ class WitnessTest {
   @Test
   void oneReplicaThatHasHeardAWitnessStopsThoseThatStartLater() throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      castPastSnapshots(board);
-      try (Network _ = counter(board, head(board))) {
-        putBackSnapshots(board);
-        board.start(1, Clock.systemUTC());
-        TestBoard.eventually("it keeps the head", () -> witnessed(board, 1).toFile().length() > 0);
-      }
-      board.stop(1);
-      startAll(board, Clock.systemUTC());
+      goBackWithOnlyReplicaOneHearingACounter(board);
       awaitAllNameTheWitness(board);
       assertAllWaitToBeRestored(board, "authority-1");
     }
@@ -303,6 +289,17 @@ class WitnessTest {
       awaitAllNameTheWitness(board);
       assertAllWaitToBeRestored(board, "authority-1");
     }
+  }
+
+  private void goBackWithOnlyReplicaOneHearingACounter(TestBoard board) throws IOException {
+    castPastSnapshots(board);
+    try (Network _ = counter(board, head(board))) {
+      putBackSnapshots(board);
+      board.start(1, Clock.systemUTC());
+      TestBoard.eventually("it keeps the head", () -> witnessed(board, 1).toFile().length() > 0);
+    }
+    board.stop(1);
+    startAll(board, Clock.systemUTC());
   }
 
   private List<Long> castPastSnapshots(TestBoard board) throws IOException {
