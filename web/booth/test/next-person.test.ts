@@ -76,7 +76,8 @@ test("Back asks for a code, though the browser has kept the whole page", async (
   await page.evaluate(`document.querySelector("input[type=radio]").click();
     document.querySelector("form button").click();
     addEventListener("pageshow", () => (localStorage.restored = document.body.innerText))`);
-  await (await sealed).buffer();
+  // This waits for the whole body, which the browser need not keep.
+  await (await sealed).buffer().catch(() => {});
   await page.goto(`${cluster.site}page.css`);
   await page.evaluate("history.back()");
   const read = async (script: string) => String((await page.evaluate(script)) ?? "");
@@ -178,7 +179,11 @@ test("a reload asks for a typed code again, and says that nothing was cast", asy
 
 test("a reload while she is offline does not hide that nothing was cast", async () => {
   const page = await newDevice(browser);
-  await page.goto(`${cluster.site}#${nextCode()}`);
+  // A page that has never heard a server takes its ballot away.
+  await Promise.all([
+    page.waitForResponse("**/look-up"),
+    page.goto(`${cluster.site}#${nextCode()}`),
+  ]);
   await heading(page, "Your ballot");
   await page.context().setOffline(true);
   await answer(page, () => true);
