@@ -215,8 +215,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B210](B210.md) | `status` fails in a normal close if a counter is silent only to the others | fixed |
 | [B211](B211.md) | Counters prove no fork while no replica serves the log | fixed |
 | [B212](B212.md) | After a lost data folder, a hold that a fast clock dated wins over a later word | fixed |
-| [B213](B213.md) | With the board off, `extend` forgets an extension that the log has | partly fixed |
-| [B214](B214.md) | No close comes if the authorities call different workers of each replica | open |
+| [B213](B213.md) | With the board off, `extend` forgets an extension that the log has | fixed |
+| [B214](B214.md) | No close comes if the authorities call different workers of each replica | fixed |
 | [B215](B215.md) | A hold that a fast clock dated in the counter's own folder outlasts its withdrawal | fixed |
 | [B220](B220.md) | An older copy of another history vouches for a receipt | fixed |
 | [B221](B221.md) | A mirror of a copy leaves its tail behind | fixed |
@@ -244,10 +244,10 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B247](B247.md) | An old and a new address under the same headings are mixed | fixed |
 | [B248](B248.md) | A dash for a name bears out row numbers | fixed |
 | [B249](B249.md) | `--email-column` does not settle the doubt that names it | fixed |
-| [B250](B250.md) | An address that is corrected after her code gave way is lost | open |
+| [B250](B250.md) | An address that is corrected after her code gave way is lost | fixed |
 | [B251](B251.md) | Ditto marks shift the cells of a row that ends with a comma | fixed |
 | [B252](B252.md) | `quorate vote` says that a board is not running after it has started | fixed |
-| [B253](B253.md) | `mail send --wait` lets two whole rounds of retries run | partly fixed |
+| [B253](B253.md) | `mail send --wait` lets two whole rounds of retries run | fixed |
 | [B254](B254.md) | The page tells every authority her roll index | fixed |
 | [B255](B255.md) | A counter misses a board that has gone back while its workers await unordered ballots | fixed |
 | [B256](B256.md) | A replica that catches up waits out a long time-out for a dead peer or a lost question | fixed |
@@ -256,7 +256,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B259](B259.md) | A restart makes a replica forget the witness that stopped it | fixed |
 | [B260](B260.md) | A witness's head is still lost before a quorum is up, through damage, or in a restore | fixed |
 | [B261](B261.md) | A mirror gives up though most replicas are up | fixed |
-| [B262](B262.md) | A sequencer on a link of 1 Mbit/s does not catch up | partly fixed |
+| [B262](B262.md) | A sequencer on a link of 1 Mbit/s does not catch up | fixed |
 | [B263](B263.md) | The scenario `overload` waits for a line that no longer forms | fixed |
 | [B264](B264.md) | A restore never hears a survivor whose answers take over 3 s | fixed |
 | [B265](B265.md) | Authorities stay healthy for seconds after the replicas have said that they are cut off | fixed |
@@ -266,7 +266,35 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B282](B282.md) | `status` says that voting is open after the count | fixed |
 | [B283](B283.md) | Authorities say `cut_off` while members vote | fixed |
 | [B284](B284.md) | `vote` tells a member who holds a receipt that her code is unused | fixed |
-| [B285](B285.md) | `status` exits with 1 while members vote past workers that are cut off | open |
+| [B285](B285.md) | `status` exits with 1 while members vote past workers that are cut off | partly fixed |
+| [B300](B300.md) | A test of the terminal fails now and then, on a failure that no network gives | fixed |
+| [B301](B301.md) | One replica that trickles holds `mirror --saved` for two minutes | fixed |
+| [B302](B302.md) | A mirror cannot go on if the board has lost entries that the mirror holds | fixed |
+| [B310](B310.md) | A starting replica never hears a witness whose answers take over 3 s | fixed |
+| [B311](B311.md) | A counter does not look for a fork again after an I/O error | fixed |
+| [B312](B312.md) | With the workers' disks lost and the sequencers' intact, the manual's steps do not restore the board | fixed |
+| [B313](B313.md) | A restore never asks a named survivor that a notice has moved | fixed |
+| [B314](B314.md) | Ballots that were on their way as the grace ended keep the officer's order out | fixed |
+| [B315](B315.md) | A witness's head that up to f replicas have heard is not passed on | fixed |
+| [B316](B316.md) | After a kill between a write and its sync, the next run acts on unsynced bytes | fixed |
+| [B330](B330.md) | A counter that is cut off from the board keeps every head that it hears of | fixed |
+| [B331](B331.md) | A replica's `damaged` or `bad_certificate` hides that it is cut off | fixed |
+| [B332](B332.md) | Authorities are healthy while the sequencers order nothing | fixed |
+| [B333](B333.md) | `status` denies the openings of a finished count | fixed |
+| [B334](B334.md) | With the board off, `status` forgets an extension and the close | fixed |
+| [B335](B335.md) | A hold that is copied in loses to one that a fast clock dated | partly fixed |
+| [B336](B336.md) | `extend` takes another election's deadline from its counter | fixed |
+| [B337](B337.md) | A counter that is killed just after an extension forgets it | fixed |
+| [B350](B350.md) | One matching name confirms every row of a list | fixed |
+| [B351](B351.md) | A new postal address is passed over if the roll's postal headings are unknown | fixed |
+| [B352](B352.md) | Unsigned words still outweigh her receipt or the site's copy | fixed |
+| [B353](B353.md) | Letters mix two addresses of the first list | fixed |
+| [B354](B354.md) | `roll add` misses a member whose address is in other columns of the row | fixed |
+| [B355](B355.md) | After her vote the page tells a further authority her roll index | fixed |
+| [B356](B356.md) | Silent authorities keep a look-up from a board that has moved | fixed |
+| [B358](B358.md) | The help desk does not see that a restored board has lost its changes | fixed |
+| [B359](B359.md) | An address that was corrected for a letter is forgotten | fixed |
+| [B370](B370.md) | Tests that a stall of some seconds fails | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |
