@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** The fix of B186 guessed whom the counters wait for from who was silent to `status`.
 - **Fix:** It always allows 45 s.
 - **Test:** `StatusProbeTest.aCloseThatIsOverdueIsAProblemThoughEveryNodeIsUp` now asks for no problem at 40 s, which failed before, and for one at 50 s in place of 20 s.
-  The first reproduction was tried again on two busy cores, and shows nothing: its nodes were healthy only after the deadline, so it exited with 2.
+  The first reproduction exits with 0 at 64f9aa96. An earlier rerun, on two busy cores, could not set up before the deadline.
 - **Cost:** A close that is stuck shows 30 s later while all counters answer.

@@ -48,3 +48,16 @@ The first command, on 0.4.0 and 1283acff, in turn. Every run cast 37,676 ballots
 | Replicas' CPU for each ballot, µs | 8,225, 7,088, 6,869 | 8,176, 7,771, 7,425 |
 
 The replicas' CPU is 10% higher at the median, and members make more connections in every run. The first pair shared its host's cores most.
+
+The same on 0.4.0 and 64f9aa96. Every run cast 37,676 ballots.
+
+| in the order of the runs | 0.4.0 | 64f9aa96 |
+|---|---|---|
+| Median wait, ms | 53, 52, 51 | 51, 57, 54 |
+| p99, ms | 95, 82, 78 | 79, 117, 98 |
+| Longest wait, ms | 154, 128, 131 | 120, 492, 211 |
+| Connections for a member, mean | 1.06, 1.07, 1.06 | 1.10, 1.12, 1.13 |
+| Authorities' CPU for each ballot, µs | 11,527, 11,004, 10,317 | 10,522, 12,059, 11,561 |
+| Replicas' CPU for each ballot, µs | 7,765, 7,122, 6,699 | 7,324, 8,571, 8,055 |
+
+The two worse new runs are those that waited longest for their host's cores.
