@@ -2,12 +2,14 @@ package org.quorate.client.reading;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,10 +40,7 @@ public final class HeadFile {
   /** Reads the file, and creates it if it is absent. */
   public HeadFile(Path folder, String name, Policy policy) throws IOException {
     file = folder.resolve(name);
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-      // Its last writer may have been killed before the sync.
-      channel.force(false);
-    }
+    FileChannel.open(file, CREATE, WRITE).close();
     PendingFile.syncFolder(folder);
     written = Files.size(file) > 0;
     try (InputStream in = new ByteArrayInputStream(read(file))) {
@@ -57,8 +56,10 @@ public final class HeadFile {
 
   /** A file with a bad sector is moved to sound ones, since its slots are written in place. */
   private static byte[] read(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return in.readNBytes(2 * SLOT_BYTES);
+    try (FileChannel channel = FileChannel.open(file, READ, WRITE)) {
+      // Its last writer may have been killed before the sync.
+      channel.force(false);
+      return Channels.newInputStream(channel).readNBytes(2 * SLOT_BYTES);
     } catch (IOException badSector) {
       byte[] left = FolderDisk.readWhatIsLeft(file);
       PendingFile.replace(file, left);
