@@ -61,11 +61,11 @@ final class RecentCommits {
         : past(round).iterator();
   }
 
-  /** The commits that must outlast a restart. */
-  List<History> needed() {
+  /** The commits that must outlast a restart, if a seal proves the stretches up to that round. */
+  List<History> needed(long sealedRound) {
     return commits.isEmpty()
         ? List.of()
-        : past(Math.min(neededAfter, roundOf(commits.getLast()) - 1));
+        : past(Math.min(Math.min(neededAfter, sealedRound), roundOf(commits.getLast()) - 1));
   }
 
   private List<History> past(long round) {

@@ -213,7 +213,7 @@ final class SequencerCore implements AutoCloseable {
     mail.sendAll(outbox);
 
     journal.compactIfLarge(simplex::snapshot);
-    chain.compactIfDue();
+    chain.compactIfDue(sealer.sealed());
     return Math.min(effects.wakeAt(), Math.min(headsAt, gossipAt));
   }
 

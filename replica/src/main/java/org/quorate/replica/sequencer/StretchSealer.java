@@ -104,7 +104,8 @@ final class StretchSealer {
     Arrays.stream(others).forEach(peer -> outbox.send(peer, question));
   }
 
-  private int sealed() {
+  /** How many stretches its seal covers. Any thread may ask. */
+  int sealed() {
     StretchSeal held = seal;
     return held == null ? 0 : held.count();
   }

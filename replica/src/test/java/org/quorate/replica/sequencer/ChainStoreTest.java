@@ -84,7 +84,7 @@ class ChainStoreTest {
     for (History commit : commits) {
       chain.append(commit);
       chain.sync();
-      chain.compactIfDue();
+      chain.compactIfDue(chain.stretches().count());
     }
     return chain;
   }
@@ -148,7 +148,7 @@ class ChainStoreTest {
 
     for (int restart = 0; restart < 2; restart++) {
       ChainStore chain = open(disk, COMPACT_BYTES);
-      chain.compactIfDue();
+      chain.compactIfDue(chain.stretches().count());
       assertEquals(BlockId.GENESIS, chain.committed());
       assertEquals(commits.getLast().finalization().subject(), chain.highestStored().subject());
     }
@@ -180,7 +180,7 @@ class ChainStoreTest {
     ChainStore chain = filled(disk, Long.MAX_VALUE);
     flip(disk, "chain", 0.999);
     chain.scrub();
-    chain.compactIfDue();
+    chain.compactIfDue(chain.stretches().count());
     assertHoldsAll(open(disk, COMPACT_BYTES));
   }
 

@@ -36,7 +36,7 @@ class PaddedBlocksTest {
   void aSequencerKeepsLittleOfThem() {
     try (ChainStore chain = open()) {
       commit(chain, padding());
-      chain.compactIfDue();
+      chain.compactIfDue(chain.stretches().count());
     }
     long mib = disk.open("chain").size() >> 20;
     assertTrue(mib <= 17, "every start reads " + mib + " MiB of padding into memory");

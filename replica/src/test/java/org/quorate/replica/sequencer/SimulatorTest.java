@@ -47,6 +47,12 @@ class SimulatorTest {
     assertTrue(Chaos.runWithShortStretches(seed).healedMs() < 3000);
   }
 
+  /** In this run the only replica left with two stretches has restarted before they were sealed. */
+  @Test
+  void blocksOutlastARestartUntilTheirStretchIsSealed() {
+    assertTrue(Chaos.runWithShortStretches(9_027_534).longGrace());
+  }
+
   /** In this run a needed replica has a worker that hangs, and its other one has missed a batch. */
   @Test
   void aHungWorkerIsNotWaitedForTwice() {
