@@ -172,6 +172,28 @@ class RelayTroubleTest extends MailFixture {
     assertEquals(Set.of(), early);
   }
 
+  /** One pause would outlast the test. */
+  @Test
+  void deferralsThatNameNoCauseDoNotHoldUpTheLastRetry() throws IOException {
+    relay.onRecipient = _ -> "550 no";
+    send();
+    send();
+    MailServer server = new MailServer(relay.address(), "vote@example.org", null, login);
+    Duration hour = Duration.ofHours(1);
+    Mailing mailing =
+        new Mailing(
+            merge(Kind.CODE), server, new Mailing.Settings(1e6, 1, 1, Resend.NONE, hour, hour));
+    AtomicInteger offered = new AtomicInteger();
+    relay.onRecipient = _ -> offered.incrementAndGet() == MEMBERS ? "250 ok" : "452 Mailbox full";
+    relay.onDot =
+        _ -> {
+          mailing.stop("the round is over");
+          return "250 ok";
+        };
+    assertHolds("Stopped with 29 to go", run(mailing));
+    assertEquals(1, relay.taken.size());
+  }
+
   @Test
   void runsThatTheWaitEndsGiveEachRetryItsTurn() throws IOException {
     relay.onRecipient = _ -> "550 no";
