@@ -163,6 +163,14 @@ class ExtendingTest extends AroundADeadline {
     String said = extend(1, logged.plus(Duration.ofDays(15)));
     assertHolds("So far: 1", said);
     assertFalse(said.contains("grace ended"), said);
+
+    // A server that has restarted has no proof, so only its counter's disk is left.
+    for (int j = 1; j <= 4; j++) {
+      toggleCounter(j);
+    }
+    toggleCounter(1);
+    assertEquals(404, askCounter(1, Request.get("/extension")).status());
+    assertHolds("can only be moved later", extend(1, times.getLast()));
   }
 
   /** On a network of its own, since one that was just refused pauses before it connects again. */
