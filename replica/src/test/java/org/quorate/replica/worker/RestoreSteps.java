@@ -6,14 +6,18 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.Progress;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.replica.node.TailCopy;
@@ -114,9 +118,24 @@ record RestoreSteps(TestBoard board, int workers, Path folder, Duration patience
           new ReplicaRestore.Order(board.election.folder().dir(), replica, copy, era),
           part,
           data,
-          new HeadSurvey(board.manifest, own, absent, patience).disbelieving(disbelieved),
+          new HeadSurvey(board.manifest, asking(own), absent, patience).disbelieving(disbelieved),
           Progress.NONE);
     }
+  }
+
+  /** A short wait must run out only for nodes that are down, so each question ends first. */
+  private Network asking(Network own) {
+    if (patience.equals(TestBoard.PATIENCE)) {
+      return own;
+    }
+    return new ForwardingNetwork(own) {
+      @Override
+      public CompletableFuture<Response> send(Endpoint to, Request request, Duration limit) {
+        CompletableFuture<Response> reply = super.send(to, request, TestBoard.PATIENCE);
+        reply.handle((_, _) -> true).join();
+        return reply;
+      }
+    };
   }
 
   /** Restores every process of a replica to a new folder. */

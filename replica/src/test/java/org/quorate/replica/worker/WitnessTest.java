@@ -25,6 +25,8 @@ import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.Cancel;
+import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Handler;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
@@ -36,6 +38,8 @@ import org.quorate.protocol.entries.Notice;
 
 /** A whole board comes back with less than it once certified, and only a counter remembers. */
 class WitnessTest {
+  private static final Duration WAIT_FOR_WITNESSES = Duration.ofSeconds(3);
+
   @TempDir Path folder;
 
   /** Authority 1's counter, which has saved the head that the board shows now. */
@@ -86,6 +90,19 @@ class WitnessTest {
     }
   }
 
+  /** For a test whose witness answers at once. A stall must not use up the replicas' wait. */
+  private static void stretchTheWaitForWitnesses(TestBoard board) {
+    board.wrapper =
+        wire ->
+            new ForwardingNetwork(wire) {
+              @Override
+              public Cancel after(Duration delay, Runnable task) {
+                return super.after(
+                    delay.equals(WAIT_FOR_WITNESSES) ? TestBoard.PATIENCE : delay, task);
+              }
+            };
+  }
+
   private static void assertAllWaitToBeRestored(TestBoard board, String witness)
       throws IOException {
     assertAllWait(board, health -> health.contains(witness) && health.contains("restor"));
@@ -110,6 +127,7 @@ class WitnessTest {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       castPastSnapshots(board);
       try (Network _ = counter(board, head(board))) {
+        stretchTheWaitForWitnesses(board);
         goBackToSnapshots(board);
         assertAllWaitToBeRestored(board, "authority-1");
       }
@@ -367,6 +385,7 @@ class WitnessTest {
       board.cast(board.ballots(0, 1), 1, 1);
       try (Network _ = counter(board, head(board))) {
         wipeAll(board);
+        stretchTheWaitForWitnesses(board);
         startAll(board, Clock.offset(Clock.systemUTC(), Duration.ofDays(-30)));
         assertAllWaitToBeRestored(board, "authority-1");
       }
@@ -414,6 +433,7 @@ class WitnessTest {
         counter.listen(
             ListenOptions.open(board.manifest.definition().authority(1).counter(), authority, 4096),
             new Routes());
+        stretchTheWaitForWitnesses(board);
         startAll(board, Clock.offset(Clock.systemUTC(), Duration.ofDays(-30)));
         assertAllWaitToBeRestored(board, "replica-4");
       }
