@@ -492,10 +492,17 @@ class TerminalTest extends ClientFixture {
   @Test
   void withTheNodesOffSheIsShownAReceiptThatSheHadOnlyFetched() throws Exception {
     cast(7);
-    var _ = session(client, "").run(code, null, folder);
+    fetchHerReceipt();
     cluster.conduct = (_, _) -> Cluster.dead();
     Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
     assertEquals(1, assertInstanceOf(Verdict.AlreadyVoted.class, verdict).position());
+  }
+
+  /** With answers, since she is asked for them if the first reply is late. */
+  private void fetchHerReceipt() throws Exception {
+    Path receipt = session(client, "").run(code, Parties.answers(), folder).receipt();
+    assertTrue(Files.exists(receipt.resolveSibling("other-ballot")));
+    assertFalse(Files.exists(receipt.resolveSibling("ballot")));
   }
 
   private void moveTheBoard() {
@@ -584,7 +591,7 @@ class TerminalTest extends ClientFixture {
   @Test
   void anotherElectionsReplicasDoNotOutweighAReceiptThatSheFetched() throws Exception {
     cast(7);
-    var _ = session(client, "").run(code, null, folder);
+    fetchHerReceipt();
     cluster.conduct =
         (call, _) -> call.is("/members/") ? Response.text(404, "none").now() : Cluster.dead();
     TerminalVote vote = session(client, "");
