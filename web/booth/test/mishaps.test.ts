@@ -38,6 +38,17 @@ async function check(page: Page, receipt: string): Promise<void> {
   await page.locator(".findings .notice").first().waitFor();
 }
 
+/** A page whose clock stands still asks only once, so a stall must not end any of its requests. */
+async function outlastStalls(page: Page): Promise<void> {
+  const script = `{
+    const send = fetch;
+    globalThis.fetch = (address, options) => send(address, { ...options, signal: null });
+  }`;
+  await page.addInitScript(script);
+  // The worker itself calls a node that has moved.
+  page.on("worker", (worker) => worker.evaluate(script).catch(() => {}));
+}
+
 before(async () => {
   const plan = { title: "Mishaps", questions: ["Agreed?"], members: 20, authorities: 2 };
   await cluster.setUp({ ...plan, replicas: 1 });
@@ -106,7 +117,11 @@ test("taps that go on and on are not all ignored", async () => {
 
 test("one who is offline is told so", async () => {
   const page = await newDevice(browser);
-  await page.goto(`${cluster.site}#${nextCode()}`);
+  // A page that has never heard a server takes its ballot away.
+  await Promise.all([
+    page.waitForResponse("**/look-up"),
+    page.goto(`${cluster.site}#${nextCode()}`),
+  ]);
   await heading(page, "Your ballot");
   await page.context().setOffline(true);
   await answer(page, () => true);
@@ -221,6 +236,7 @@ test("a saved ballot reaches a board that has moved", async () => {
   // Its clock stands still, so this is what its first load shows.
   const watcher = await newDevice(browser);
   await watcher.clock.setFixedTime(Date.now());
+  await outlastStalls(watcher);
   await eventually("the authorities' word that they serve", () =>
     quorate("status", "--election", cluster.election),
   );
@@ -247,6 +263,7 @@ test("a saved ballot reaches a board that has moved", async () => {
 async function readAtASealerThatIsCutOff(): Promise<Page> {
   const page = await newDevice(browser);
   await page.clock.setFixedTime(Date.now());
+  await outlastStalls(page);
   const greeted = page.waitForResponse("**/look-up");
   await page.goto(`${cluster.site}#${nextCode()}`);
   const greeting = await greeted;
@@ -264,6 +281,7 @@ async function readAtASealerThatIsCutOff(): Promise<Page> {
 test("neither an open ballot nor the status page is stale after the close", async () => {
   const [reader, arrival] = [await newDevice(browser), Date.now()];
   await reader.clock.setFixedTime(arrival);
+  await outlastStalls(reader);
   const greeted = reader.waitForResponse("**/look-up");
   await reader.goto(`${cluster.site}#${nextCode()}`);
   await greeted;
