@@ -14,6 +14,9 @@ final class Fetcher {
   /** No peer holds it up for longer. On a thin link it asks for less instead. */
   private static final long MOST_PATIENCE_MS = 2000;
 
+  /** A chunk grows to what would come in this time, so a long link is not taken for a thin one. */
+  private static final long IN_TIME_MS = MOST_PATIENCE_MS * 7 / 8;
+
   private static final int LEAST_CHUNK_BYTES = 4 << 10;
 
   private static final long SILENT_WAIT_MS = 400;
@@ -141,9 +144,10 @@ final class Fetcher {
       askAt = Math.min(askAt, bytes > 0 ? now : now + FIRST_WAIT_MS);
     }
     // Also an answer that it gave up on, as on a long link, shows what the link carries.
-    if (answer.stream().mapToLong(Block::encodedBytes).sum() >= chunkBytes
-        && now - owedSince[peer] < MOST_PATIENCE_MS / 2) {
-      chunkBytes = Math.min(2 * chunkBytes, HistoryServer.MAX_CHUNK_BYTES);
+    if (answer.stream().mapToLong(Block::encodedBytes).sum() >= chunkBytes) {
+      long inTime = chunkBytes * IN_TIME_MS / Math.max(1, now - owedSince[peer]);
+      chunkBytes =
+          Math.clamp(inTime, chunkBytes, Math.min(2 * chunkBytes, HistoryServer.MAX_CHUNK_BYTES));
     }
     return blocks.subList(first, blocks.size());
   }

@@ -2,10 +2,12 @@ package org.quorate.consensus;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 
 final class FetcherTest {
@@ -63,6 +65,38 @@ final class FetcherTest {
     }
     assertEquals(
         List.of(256, 128, 64, 32, 16, 8, 4, 4, 4, 8, 16, 32, 64, 128, 256, 256), kibibytes);
+  }
+
+  @Test
+  void theChunkGrowsAgainOnALinkThatIsLongAndNotThin() {
+    assertEquals(256, kibibytesAfterAnOutage(_ -> 1_100));
+  }
+
+  @Test
+  void onAThinLinkItSettlesWhereAnAnswerStillComesInTime() {
+    int kibibytes = kibibytesAfterAnOutage(chunk -> chunk / 64);
+    assertTrue(kibibytes >= 64 && kibibytes < 125, kibibytes + " KiB at 512 kbit/s");
+  }
+
+  /** Eight questions are lost, and then each of 30 is answered so many milliseconds later. */
+  private int kibibytesAfterAnOutage(IntUnaryOperator delayOfChunk) {
+    int chunk = 0;
+    for (long now = 0, asked = 0; asked < 38; now++) {
+      Effects effects = new Effects(others);
+      for (int peer : others) {
+        hear(peer, now);
+      }
+      fetcher.want(absent, now, effects);
+      for (var send : effects.sends()) {
+        chunk = ((Fetch) send.message()).chunkBytes();
+        if (++asked > 8) {
+          now += delayOfChunk.applyAsInt(chunk);
+          Arrays.stream(others).forEach(fetcher::claimAnswer);
+          fetcher.accept(send.to(), List.of(new Block(1, BlockId.GENESIS, new byte[chunk])), now);
+        }
+      }
+    }
+    return chunk >> 10;
   }
 
   private void hear(int peer, long now) {
