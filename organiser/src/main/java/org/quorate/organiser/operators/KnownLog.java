@@ -34,7 +34,7 @@ final class KnownLog {
   private final BoardQuery board;
   private final Definition definition;
   private final Duration replyTime;
-  private final List<CompletableFuture<Instant>> counters = new ArrayList<>();
+  private final List<CompletableFuture<List<Instant>>> counters = new ArrayList<>();
   private final List<CompletableFuture<Instant>> proofs = new ArrayList<>();
 
   /** Asks every counter and server, and does not wait. */
@@ -58,15 +58,15 @@ final class KnownLog {
     var trusted = counters.subList(Math.max(0, own - 1), own);
     await(trusted, replyTime);
     await(
-        Stream.concat(proofs.stream(), counters.stream()).toList(),
+        Stream.<CompletableFuture<?>>concat(proofs.stream(), counters.stream()).toList(),
         log.byQuorum() ? Duration.ZERO : replyTime);
-    List<Instant> words = said(counters).toList();
+    List<Instant> words = said(counters).flatMap(List::stream).toList();
     Stream<Instant> vouched =
         words.stream().filter(one -> Collections.frequency(words, one) >= definition.threshold());
     List<Instant> news =
         Stream.of(
                 log.deadline().stream(),
-                said(trusted),
+                said(trusted).flatMap(List::stream),
                 log.byQuorum() ? Stream.<Instant>empty() : Stream.concat(said(proofs), vouched))
             .flatMap(Function.identity())
             .filter(definition.closes()::isBefore)
@@ -77,14 +77,14 @@ final class KnownLog {
         log.byQuorum());
   }
 
-  private static void await(List<CompletableFuture<Instant>> answers, Duration limit) {
+  private static void await(List<? extends CompletableFuture<?>> answers, Duration limit) {
     Futures.join(Futures.gather(answers, limit), limit.plus(StatusProbe.LONGEST));
   }
 
-  private Instant readCounter(Response reply) {
+  private List<Instant> readCounter(Response reply) {
     CountedDeadline said = Json.read(reply.body(), CountedDeadline.class);
     Require.that(board.manifest().idHex().equals(said.election()), "it counts another election");
-    return said.closed() ? CLOSED : said.deadline();
+    return said.closed() ? List.of(said.deadline(), CLOSED) : List.of(said.deadline());
   }
 
   private Stream<CompletableFuture<Instant>> askServer(Endpoint server) {
@@ -99,13 +99,12 @@ final class KnownLog {
             }));
   }
 
-  private CompletableFuture<Instant> get(
-      Endpoint node, String path, Function<Response, Instant> read) {
+  private <T> CompletableFuture<T> get(Endpoint node, String path, Function<Response, T> read) {
     CompletableFuture<Response> reply = board.network().send(node, Request.get(path), replyTime);
     return Futures.linked(reply, reply.thenApplyAsync(read));
   }
 
-  private static Stream<Instant> said(List<CompletableFuture<Instant>> answers) {
+  private static <T> Stream<T> said(List<CompletableFuture<T>> answers) {
     return answers.stream().flatMap(answer -> Futures.answer(answer).stream());
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.client.health.LineStatus;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.organiser.operators.ClusterStatus.Node;
@@ -33,9 +34,18 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   private static final Set<State> UNREADY =
       Set.of(State.STARTING, State.JOINING, State.CUT_OFF, State.BAD_CERTIFICATE, State.DAMAGED);
 
-  /** {@code recordIsServed} is asked only of a finished count whose board has no quorum. */
+  /**
+   * What is lacking in this phase.
+   *
+   * @param openings the authorities that have opened, or null if no replica could tell
+   * @param recordIsServed asked only of a finished count whose board has no quorum
+   */
   List<String> in(
-      Phase phase, List<Integer> opened, Set<Integer> excluded, BooleanSupplier recordIsServed) {
+      Phase phase,
+      @Nullable List<Integer> openings,
+      Set<Integer> excluded,
+      BooleanSupplier recordIsServed) {
+    List<Integer> opened = openings == null ? List.of() : openings;
     List<String> problems = new ArrayList<>();
     List<Node> nodes = Stream.concat(authorities.stream(), replicas.stream()).toList();
     for (var grave : GRAVE) {
@@ -108,7 +118,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
                         || lacksOnlyPeers(a, "counter")
                         || (casting && isCatchingUp(a, "counter")))
             .count();
-    if (counting < threshold) {
+    if (counting < threshold && (openings != null || phase != Phase.CLOSED)) {
       problems.add(
           tooFew(
               authorities,

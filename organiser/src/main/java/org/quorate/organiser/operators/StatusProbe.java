@@ -87,8 +87,21 @@ public final class StatusProbe {
     ClosingStatus closing = new ClosingStatus(definition, network, knocking.timeout());
     KnownLog known = new KnownLog(new BoardQuery(manifest, network), knocking.timeout());
 
-    List<ReplicaStatus> answered = workers.stream().flatMap(own -> furthest(own).stream()).toList();
-    List<ReplicaStatus> board = withoutMissedOpenings(withoutMissedClose(answered));
+    // A worker that has not read its log yet shows only the manifest.
+    List<ReplicaStatus> answered =
+        workers.stream()
+            .flatMap(own -> furthest(own).stream())
+            .filter(one -> one.serves() || one.size() > 1)
+            .toList();
+    List<ReplicaStatus> latest = withoutMissedOpenings(withoutMissedClose(answered));
+    boolean byQuorum =
+        answered.stream().filter(ReplicaStatus::serves).count() >= definition.quorum();
+    BoardQuery.Standing said = standing(latest, byQuorum);
+    BoardQuery.Standing log = known.with(said, 0);
+    List<ReplicaStatus> board =
+        said.closed() == log.closed()
+            ? latest
+            : latest.stream().filter(ReplicaStatus::closed).toList();
     long size = vouched(board, ReplicaStatus::size);
     List<Node> replicas = new ArrayList<>();
     for (int r = 1; r <= workers.size(); r++) {
@@ -106,15 +119,6 @@ public final class StatusProbe {
     }
     StatusLines lines = new StatusLines(asTheySay);
     List<Node> authorities = asTheySay.stream().map(a -> asPeersSee(a, lines)).toList();
-    BoardQuery.Standing log =
-        known.with(
-            new BoardQuery.Standing(
-                vouched(board, status -> status.closed() ? 1 : 0) == 1,
-                Optional.of(vouched(board, status -> status.deadline().toEpochMilli()))
-                    .filter(_ -> !board.isEmpty())
-                    .map(Instant::ofEpochMilli),
-                answered.size() >= definition.quorum()),
-            0);
     Instant deadline = log.deadline().orElse(definition.closes());
     Phase phase = phase(now, deadline, log.closed());
     List<Integer> opened =
@@ -124,7 +128,11 @@ public final class StatusProbe {
             .toList();
     Shortfalls shortfalls = new Shortfalls(definition, authorities, replicas);
     List<String> problems =
-        shortfalls.in(phase, opened, closing.excluded(), () -> anyReplicaServes(size));
+        shortfalls.in(
+            phase,
+            board.isEmpty() ? null : opened,
+            closing.excluded(),
+            () -> anyReplicaServes(size));
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened, !board.isEmpty()));
     List<String> claims = shortfalls.claims();
@@ -147,6 +155,15 @@ public final class StatusProbe {
         replicas,
         problems,
         claims);
+  }
+
+  private BoardQuery.Standing standing(List<ReplicaStatus> board, boolean byQuorum) {
+    return new BoardQuery.Standing(
+        vouched(board, status -> status.closed() ? 1 : 0) == 1,
+        Optional.of(vouched(board, status -> status.deadline().toEpochMilli()))
+            .filter(_ -> !board.isEmpty())
+            .map(Instant::ofEpochMilli),
+        byQuorum);
   }
 
   /** Where too few replicas say that voting has closed, a certified close settles it. */

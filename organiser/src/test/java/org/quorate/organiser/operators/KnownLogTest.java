@@ -66,6 +66,13 @@ class KnownLogTest {
   }
 
   @Test
+  void closedCountersStillTellTheDeadline() {
+    counted(2, later, true);
+    counted(3, later, true);
+    assertKnows(true, Optional.of(later));
+  }
+
+  @Test
   void itBelievesItsOwnCounterAndNoneThatCountsAnotherElection() {
     for (int j = 1; j <= 3; j++) {
       says(j, Response.json(new CountedDeadline("ab".repeat(32), later, j > 1)));

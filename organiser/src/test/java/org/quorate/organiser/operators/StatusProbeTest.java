@@ -480,6 +480,35 @@ class StatusProbeTest {
   }
 
   @Test
+  void workersThatHaveNotReadTheirLogYetSayNothingOfIt() {
+    health = Health.starting("it is catching up");
+    IntStream.rangeClosed(1, 3).forEach(r -> replica(r, 0, false));
+    String table = StatusTable.of(manifest.definition(), ask());
+    assertTrue(table.contains("Turnout unknown"), table);
+  }
+
+  @Test
+  void replicasThatDoNotServeDoNotOutweighAProvenExtension() {
+    health = Health.cutOff("it hears no quorum");
+    IntStream.rangeClosed(1, 3).forEach(r -> replica(r, 4, false));
+    Instant later = manifest.definition().closes().plus(Duration.ofDays(2));
+    var signatures = List.of(local.extension(1, later), local.extension(2, later));
+    byte[] extension = Extension.of(manifest, signatures).encode();
+    serve(Map.of("/extension", Certified.proof(local, extension, 3)));
+    assertEquals(later, ask().deadline());
+  }
+
+  @Test
+  void aReplicaThatMissedTheCloseSaysNothingOfTheOpenings() {
+    health = Health.cutOff("it hears no quorum");
+    replica(4, 4, false);
+    serve(Map.of("/close", Certified.proof(local, local.scheduledClose(), 3)));
+    String table = StatusTable.of(manifest.definition(), ask());
+    assertTrue(table.contains("\nClosed\n"), table);
+    assertFalse(table.contains("The count needs"), table);
+  }
+
+  @Test
   void afterTheCloseAnAuthorityThatHasOpenedMayBeDown() {
     for (int r = 1; r <= 3; r++) {
       replica(r, 10, true, 3);

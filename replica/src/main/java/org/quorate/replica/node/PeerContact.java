@@ -1,16 +1,21 @@
 package org.quorate.replica.node;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.quorate.base.Futures;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
 import org.quorate.replica.worker.PeerPorts;
 
 /**
@@ -23,8 +28,13 @@ final class PeerContact implements AutoCloseable {
   private static final Duration WHILE_UNWELL = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  private static final Request GREETING = Request.get(Routes.HEALTH);
+
   /** A replica counts for this long after its call, and after the port has opened. */
   private static final Duration SILENCE = Duration.ofSeconds(5);
+
+  /** A ready sequencer's greeting to its own workers, which may be unable to ask. */
+  private static final Request READY = Request.post("/own/1/ready", new byte[0]);
 
   /** The states of a sequencer that its workers cannot tell for themselves. */
   private static final Set<Health.State> PASSED_ON =
@@ -41,6 +51,7 @@ final class PeerContact implements AutoCloseable {
   private volatile Health sequencer = Health.READY;
 
   private volatile boolean sequencerIsReady;
+  private volatile long greetedAsReadyAt = System.nanoTime() - TIMEOUT.toNanos();
   private volatile long sequencerHeardAt = System.nanoTime();
   private volatile boolean closed;
 
@@ -59,13 +70,22 @@ final class PeerContact implements AutoCloseable {
     }
     calls.put(address, last);
     return request -> {
-      last.lazySet(peers.sender(request) - 1, System.nanoTime());
+      int sender = peers.sender(request);
+      last.lazySet(sender - 1, System.nanoTime());
+      if (sender == peers.self() && request.path().equals(READY.path())) {
+        greetedAsReadyAt = System.nanoTime();
+        return Response.ok(new byte[0]).now();
+      }
       return routes.handle(request);
     };
   }
 
-  /** For a sequencer. Every process asks the sequencers' health, so it need not greet those. */
-  void greetWorkers() {
+  /**
+   * For a sequencer. Every process asks the sequencers' health, so it need not greet those.
+   *
+   * @param here the lanes of the workers in this process
+   */
+  void greetWorkers(List<Integer> here, Supplier<Health> own) {
     if (closed) {
       return;
     }
@@ -73,11 +93,16 @@ final class PeerContact implements AutoCloseable {
       for (int lane = 0; r != peers.self() && lane < peers.workerCount(r); lane++) {
         Endpoint worker = peers.worker(r, lane, 0);
         if (!worker.equals(peers.sequencer(r))) {
-          var _ = peers.greet(worker, TIMEOUT);
+          var _ = peers.greet(worker, GREETING, TIMEOUT);
         }
       }
     }
-    peers.after(EVERY, this::greetWorkers);
+    for (int lane = 0; lane < peers.workerCount(peers.self()); lane++) {
+      if (!here.contains(lane) && own.get().ready()) {
+        var _ = peers.greet(peers.worker(peers.self(), lane, 0), READY, TIMEOUT);
+      }
+    }
+    peers.after(EVERY, () -> greetWorkers(here, own));
   }
 
   /** For a process without the sequencer, whose own port the public cannot ask. */
@@ -87,11 +112,14 @@ final class PeerContact implements AutoCloseable {
     }
     Endpoint own = peers.sequencer(peers.self());
     Futures.then(
-        peers.greet(own, TIMEOUT),
+        peers.greet(own, GREETING, TIMEOUT),
         (response, _) -> {
           Health said = response == null ? unanswered(own) : answered(own, Health.of(response));
           sequencer = PASSED_ON.contains(said.state()) ? said : Health.READY;
-          sequencerIsReady = response != null && said.ready();
+          sequencerIsReady =
+              response == null
+                  ? System.nanoTime() - greetedAsReadyAt < TIMEOUT.toNanos()
+                  : said.ready();
           peers.after(said.ready() ? EVERY : WHILE_UNWELL, this::followSequencer);
         });
   }
@@ -117,13 +145,18 @@ final class PeerContact implements AutoCloseable {
    * acknowledges the batches that reach it.
    */
   Health and(Health own) {
-    Health heard = health();
-    return own.state() == Health.State.CUT_OFF && heard.ready() && sequencerIsReady
-        ? ReplicaStatus.onlyCannotCall(own.cause())
-        : own.and(heard);
+    Health all = own.and(health());
+    return all.state() == Health.State.CUT_OFF && ports().ready() && sequencerIsReady
+        ? ReplicaStatus.onlyCannotCall(all.cause())
+        : all;
   }
 
   Health health() {
+    Health ports = ports();
+    return ports.ready() ? sequencer : ports;
+  }
+
+  private Health ports() {
     long now = System.nanoTime();
     for (var port : calls.entrySet()) {
       int others = 0;
@@ -136,7 +169,7 @@ final class PeerContact implements AutoCloseable {
                 .formatted(others, place.apply(port.getKey()), quorum - 1));
       }
     }
-    return sequencer;
+    return Health.READY;
   }
 
   @Override
