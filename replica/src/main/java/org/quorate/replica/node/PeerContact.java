@@ -93,13 +93,13 @@ final class PeerContact implements AutoCloseable {
       for (int lane = 0; r != peers.self() && lane < peers.workerCount(r); lane++) {
         Endpoint worker = peers.worker(r, lane, 0);
         if (!worker.equals(peers.sequencer(r))) {
-          var _ = peers.greet(worker, GREETING, TIMEOUT);
+          var _ = peers.ask(worker, GREETING, TIMEOUT);
         }
       }
     }
     for (int lane = 0; lane < peers.workerCount(peers.self()); lane++) {
       if (!here.contains(lane) && own.get().ready()) {
-        var _ = peers.greet(peers.worker(peers.self(), lane, 0), READY, TIMEOUT);
+        var _ = peers.ask(peers.worker(peers.self(), lane, 0), READY, TIMEOUT);
       }
     }
     peers.after(EVERY, () -> greetWorkers(here, own));
@@ -112,7 +112,7 @@ final class PeerContact implements AutoCloseable {
     }
     Endpoint own = peers.sequencer(peers.self());
     Futures.then(
-        peers.greet(own, GREETING, TIMEOUT),
+        peers.ask(own, GREETING, TIMEOUT),
         (response, _) -> {
           Health said = response == null ? unanswered(own) : answered(own, Health.of(response));
           sequencer = PASSED_ON.contains(said.state()) ? said : Health.READY;

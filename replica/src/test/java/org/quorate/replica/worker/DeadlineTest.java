@@ -15,6 +15,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.health.BoardClocks;
 import org.quorate.client.orders.ClosingOrder;
+import org.quorate.client.orders.SignatureList;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -80,6 +82,35 @@ class DeadlineTest {
       byte[] body = CloseSignature.sign(board.manifest, j, secrets, deadline, head).encode();
       TestBoard.eventually(
           "it answers " + status, () -> post(board, 1, "/close/signatures", body) == status);
+    }
+  }
+
+  /** Two authorities may have no worker in common. */
+  @Test
+  void aWorkerShowsTheSignaturesThatItsSiblingsStillHold() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 2).startAll()) {
+      Instant closes = board.manifest.definition().closes();
+      TreeHead head =
+          new BoardQuery(board.manifest, board.client).highestHead(TestBoard.PATIENCE).head();
+      var secrets = board.election.authorityKeys(4).secrets();
+      byte[] own = CloseSignature.sign(board.manifest, 4, secrets, closes, head).encode();
+      Supplier<List<Integer>> shown =
+          () -> {
+            Response reply = board.ask(1, 2, Request.post(SignatureList.CLOSES, own));
+            return reply.status() != 202
+                ? List.of()
+                : SignatureList.decodeCloses(board.manifest, reply.body()).stream()
+                    .map(CloseSignature::authority)
+                    .toList();
+          };
+      signClose(board, closes, 202, 3);
+      TestBoard.eventually("it shows both", () -> shown.get().equals(List.of(3, 4)));
+
+      byte[] later = board.election.extension(3, closes.plusSeconds(60)).encode();
+      assertEquals(202, post(board, 1, SignatureList.PATH, later));
+      assertEquals(List.of(4), shown.get());
+      board.stop(1, 1);
+      assertEquals(List.of(4), shown.get());
     }
   }
 
