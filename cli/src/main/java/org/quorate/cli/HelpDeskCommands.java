@@ -119,8 +119,11 @@ final class HelpDeskCommands {
         report.requested().forEach(System.err::println);
         System.err.printf(
             "Nothing has changed yet. Give %s to the second registrar, who runs this command with it."
-                + " Then run it again.%n",
-            request);
+                + " %s%n",
+            request,
+            report.repeats()
+                ? "It only repeats what the board has lost, so you need not run it again."
+                : "Then run it again.");
         return AWAITS_SECOND;
       }
       System.err.printf(

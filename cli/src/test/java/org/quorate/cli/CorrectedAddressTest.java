@@ -156,11 +156,58 @@ class CorrectedAddressTest extends DeskFixture {
         "another postal address",
         with(out, "replace", "--list", file("member_id,Address\n2,2 Oak Rd\n")));
 
-    roll(0, 1, "replace", "4", SITE, "--column=Town=Leeds");
+    Object[] whole = {"--column=Address=4 Fir Rd", "--column=Town=Leeds", "--column=Postcode=LS1"};
+    roll(0, 1, with(whole, "replace", "4", SITE));
     roll(0, 1, with(out, "replace", "--list", file("member_id,Address\n2,7 New Rd\n3,\n4,\n")));
     small.command(0, "mail", "letters", dir.resolve("new.csv"), "--out", dir.resolve("more"));
     roll(0, 1, "replace", "2", SITE, "--out", dir.resolve("third.csv"));
     assertHolds("7 New Rd", Files.readString(dir.resolve("third.csv")));
+  }
+
+  private void printLettersWith(String wrong, String right) throws Exception {
+    StringBuilder list = new StringBuilder("id,name,email,Flat,Address,Town,Postcode\n");
+    for (int i = 1; i <= 5; i++) {
+      list.append("%d,Member %d,,2,1%d Ash Rd,Leeds,LS1\n".formatted(i, i, i));
+    }
+    open(1, 10, list.toString());
+    Path codes = dir.resolve("codes-1");
+    Files.writeString(codes, Files.readString(codes).replace(wrong, right));
+    small.command(0, "mail", "letters", codes, "--out", dir.resolve("letters"));
+  }
+
+  @Test
+  void aNamesakeOfOneWhoseLetterWentElsewhereIsADoubt() throws Exception {
+    printLettersWith("11 Ash", "9 Elm");
+    Object[] again = {"add", "250", "--name=Member 1", "--column=Address=9 Elm Rd", SITE};
+    refused("the member \"1\"", again);
+    roll(0, 1, "add", "251", "--name=Her sister", "--column=Address=9 Elm Rd", SITE);
+    roll(0, 1, "revoke", "1");
+    roll(0, 1, again);
+    refused("the member \"250\"", "add", "1", SITE);
+  }
+
+  @Test
+  void partOfAnAddressDoesNotBringTheRestOfTheOldOneBack() throws Exception {
+    printLettersWith("11 Ash", "9 Elm");
+    Object[] replace = {"replace", "1", SITE, "--out", dir.resolve("new.csv")};
+    refused("another postal address", with(new Object[] {"--column=Postcode=LS1"}, replace));
+    roll(0, 1, "replace", "1", SITE, "--column=Postcode=LS2");
+    refused("another postal address", replace);
+    Object[] whole = {"--column=Address=3 Oak Rd", "--column=Town=York", "--column=Postcode=Y1"};
+    roll(0, 1, with(whole, replace));
+  }
+
+  @Test
+  void numbersThatChangePlacesAreACorrection() throws Exception {
+    printLettersWith("2\",\"11 Ash", "11\",\"2 Ash");
+    refused("another postal address", "replace", "1", SITE, "--out", dir.resolve("new.csv"));
+  }
+
+  @Test
+  void oneWithAnEmailAddressNeedsNoPostalOne() throws Exception {
+    printLettersWith("11 Ash", "9 Elm");
+    roll(0, 1, "replace", "1", SITE, "--email=a@x.org", "--out", dir.resolve("new.csv"));
+    assertFalse(Files.readString(dir.resolve("new.csv")).contains("Ash Rd"));
   }
 
   @Test

@@ -69,6 +69,70 @@ class LostChangesTest extends DeskFixture {
   }
 
   @Test
+  void allAreRepeatedInOrderSoThatNoRevokedCodeComesBack() throws Exception {
+    open(1, 10, "");
+    String strangers = codesIn(roll(0, 1, "replace", "01", SITE)).getFirst();
+    roll(0, 1, "replace", "02", SITE);
+    Object[] replace = {"replace", "01", SITE, "--out", dir.resolve("hers.csv")};
+    roll(0, 1, replace);
+    roll(0, 1, "revoke", "02");
+    loseTheLog();
+
+    refused("lost the revocation", "add", "250", "--name=Bo", "--email=bo@example.org", SITE);
+    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, replace)));
+    assertHolds("replaced", small.vote(5, strangers));
+    small.vote(0, codesIn(Files.readString(dir.resolve("hers.csv"))).getFirst());
+    awaitLookUp("02", "it was revoked");
+  }
+
+  @Test
+  void theSameCommandWorksThoughItsFileIsThere() throws Exception {
+    open(1, 10, "");
+    Object[] replace = {"replace", "01", SITE, "--out", dir.resolve("hers.csv")};
+    roll(0, 1, replace);
+    loseTheLog();
+    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, replace)));
+    small.vote(0, codesIn(Files.readString(dir.resolve("hers.csv"))).getFirst());
+  }
+
+  @Test
+  void anAdditionAfterARevokedCodeThatHasVotedWaitsForTheRegistrarsWord() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "revoke", "01");
+    Object[] add = {"add", "250", "--name=Ada", "--email=ada@example.net", SITE};
+    String added = codesIn(roll(0, 1, add)).getFirst();
+    roll(0, 1, "replace", "02", SITE);
+    loseTheLog();
+    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
+    awaitLookUp("01", " has voted.");
+
+    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, "replace", "02", SITE)));
+    refused("--another-person", add);
+    refused("--another-person", "replace", "250", SITE);
+    Object[] another = with(new Object[] {"--another-person"}, add);
+    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, another)));
+    small.vote(0, added);
+  }
+
+  @Test
+  void twoRegistrarsRepeatAllOfHerChangesInOneRequest() throws Exception {
+    open(2, 10, "");
+    Object[] replace = {"replace", "01", SITE, "--request", dir.resolve("request")};
+    Object[] revoke = {"revoke", "01", "--request", dir.resolve("request")};
+    roll(3, 1, replace);
+    roll(0, 2, replace);
+    awaitLookUp("01", "a new code");
+    roll(0, 1, replace);
+    roll(3, 1, revoke);
+    roll(0, 2, revoke);
+    awaitLookUp("01", "it was revoked");
+    loseTheLog();
+    roll(3, 1, revoke);
+    assertHolds("posted again", Cli.notesOf(() -> roll(1, 2, revoke)));
+    awaitLookUp("01", "it was revoked");
+  }
+
+  @Test
   void twoRegistrarsPostALostChangeAgainTogether() throws Exception {
     open(2, 10, "");
     Object[] revoke = {"revoke", "01", "--request", dir.resolve("request")};

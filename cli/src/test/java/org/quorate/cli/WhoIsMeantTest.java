@@ -45,6 +45,14 @@ class WhoIsMeantTest extends DeskFixture {
   }
 
   @Test
+  void itsOwnListMeansTheIdsThatASpreadsheetWouldRun() throws Exception {
+    open(1, 10, "Member No,Name\n+441,Al\n+442,Bo\n+443,Cy\n+444,Di\n+445,Ed\n");
+    roll(0, 1, "waiting", "--out", dir.resolve("waiting.csv"));
+    roll(0, 1, "replace", "--list", dir.resolve("waiting.csv"), SITE, "--out", dir.resolve("new"));
+    assertHolds("\"'+441\",\"Al\"", Files.readString(dir.resolve("new")));
+  }
+
+  @Test
   void aListIsReadByTheColumnsOfTheRoll() throws Exception {
     openByCard();
     Object[] adas = replace(ADAS_ROW);

@@ -34,8 +34,9 @@ final class Selection {
     for (String id : ids) {
       List<Member> members = alike.getOrDefault(MemberIds.likeness(id), List.of());
       List<String> found = members.stream().map(Member::id).toList();
-      if (found.contains(id) || found.size() == 1) {
-        chosen.put(id, members.get(Math.max(0, found.indexOf(id))));
+      int exact = found.indexOf(found.contains(id) ? id : DisplayText.cell(id));
+      if (exact >= 0 || found.size() == 1) {
+        chosen.put(id, members.get(Math.max(0, exact)));
       } else {
         problems.add(
             found.isEmpty()

@@ -19,6 +19,7 @@ public final class Header {
 
   final RowSource source;
   public final Cells row;
+  private final boolean isOwnFile;
   final int id;
   final int name;
   final int firstName;
@@ -32,6 +33,7 @@ public final class Header {
   private Header(RowSource source, Cells row, Pattern idHeading, ColumnChoice choice) {
     this.source = source;
     this.row = row;
+    isOwnFile = OWN_FILE.matcher(String.join("\t", row.texts())).matches();
     id = isOwnFile() && choice.id().isEmpty() ? 0 : only(columns(idHeading), "--id-column");
     name = first(Headings.NAME);
     firstName = first(Headings.FIRST_NAME);
@@ -133,7 +135,7 @@ public final class Header {
   }
 
   public boolean isOwnFile() {
-    return OWN_FILE.matcher(String.join("\t", row.texts())).matches();
+    return isOwnFile;
   }
 
   /** Whether Quorate itself wrote this column of one of its own lists. */
@@ -159,7 +161,7 @@ public final class Header {
     String whole = cells.get(name);
     String first = cells.get(firstName);
     String last = cells.get(lastName);
-    if (firstName >= 0 && lastName >= 0 && !whole.isEmpty()) {
+    if ((isOwnFile() || (firstName >= 0 && lastName >= 0)) && !whole.isEmpty()) {
       return whole;
     }
     return (holds(whole, first) ? "" : first + " ")

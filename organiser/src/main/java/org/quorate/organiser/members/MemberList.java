@@ -114,12 +114,13 @@ public record MemberList(
 
   private void forEach(Header header, String what, Progress progress, Visitor visitor)
       throws IOException {
+    boolean guarded = roll != null && header.isOwnFile();
     try (Progress.Task task = progress.start(what, Files.size(file))) {
       header.source.readBelow(
           header.row.line(),
           task,
           cells -> {
-            visitor.visit(new Member(header, cells));
+            visitor.visit(new Member(header, guarded ? cells.unguarded() : cells));
             return true;
           });
     } catch (IllegalArgumentException e) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.quorate.election.Progress;
+import org.quorate.organiser.DisplayText;
 
 /** The rows of a CSV file or a workbook, as text. It can be read any number of times. */
 interface RowSource {
@@ -26,6 +27,11 @@ interface RowSource {
         cells[column] = trimmed(texts.get(column));
       }
       return List.of(cells);
+    }
+
+    /** Without the apostrophes that Quorate's own files put before what looks like a formula. */
+    Cells unguarded() {
+      return new Cells(line, texts.stream().map(DisplayText::fromCell).toList(), hidden, untrimmed);
     }
 
     /** Empty for a column that is absent. */

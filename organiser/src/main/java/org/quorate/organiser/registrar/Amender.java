@@ -10,6 +10,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
@@ -93,9 +95,18 @@ public final class Amender {
    * @param requested a line for each one who waits for the second registrar; then no code was
    *     handed out
    * @param refusals a sentence for each one whom the board would not amend
+   * @param repeats whether the request is only for changes that the board has lost
    */
   public record Report(
-      List<String> done, List<String> requested, List<String> refusals, long sparesLeft) {}
+      List<String> done,
+      List<String> requested,
+      List<String> refusals,
+      long sparesLeft,
+      boolean repeats) {
+    Report(List<String> done, List<String> requested, List<String> refusals, long sparesLeft) {
+      this(done, requested, refusals, sparesLeft, false);
+    }
+  }
 
   private final HelpDesk desk;
   private final Manifest manifest;
@@ -190,6 +201,11 @@ public final class Amender {
       throws IOException {
     CredentialStates states = desk.catchUp(register);
     Optional<Delivery.Earlier> earlier = delivery.earlier();
+    List<Change> lost =
+        new LostChanges(register.journal(), states).toRepeat(members, action, anotherPerson);
+    if (!lost.isEmpty()) {
+      return repeat(register, states, lost);
+    }
     if (earlier.isPresent()) {
       return finish(register, states, members, earlier.get());
     }
@@ -202,16 +218,6 @@ public final class Amender {
       requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
     }
     ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
-    List<Change> lost =
-        new LostChanges(register.journal(), states).toRepeat(members, action, anotherPerson);
-    if (!lost.isEmpty()) {
-      if (requestFile != null && proposes) {
-        return propose(requestFile, register, states, lost, List.of());
-      }
-      List<String> said = new ArrayList<>(LostChanges.post(desk, lost, plan::entry));
-      said.add("nothing else was changed. For a further change, run this again.");
-      return new Report(List.of(), List.of(), said, sparesLeft(register, states));
-    }
     List<String> refusals = plan.begin(members, addresses);
     Map<String, Change> pending = register.journal().pending();
     List<Change> changes =
@@ -232,6 +238,35 @@ public final class Amender {
                 .toList()
             : handOut(register, states, plan.withNewCodes(members), delivery);
     return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
+  }
+
+  /** Posts the changes that the board has lost, or asks the second registrar to. */
+  private Report repeat(Register register, CredentialStates states, List<Change> lost)
+      throws IOException {
+    if (requestFile != null && register.number() == 1) {
+      AmendmentRequest.requirePlace(requestFile, desk.election());
+      Report asked = propose(requestFile, register, states, lost, List.of());
+      return new Report(List.of(), asked.requested(), List.of(), asked.sparesLeft(), true);
+    }
+    Map<String, List<AmendmentRequest>> requests =
+        requestFile == null
+            ? Map.of()
+            : AmendmentRequest.readAll(requestFile, ElectionFolder.open(desk.election())).stream()
+                .collect(Collectors.groupingBy(AmendmentRequest::id));
+    Function<Change, Optional<byte[]>> entry =
+        change -> {
+          Amendment amendment = change.amendment();
+          byte[] own = register.signature(change);
+          return requestFile == null
+              ? Optional.of(amendment.encode(List.of(own)))
+              : requests.getOrDefault(change.holder().id(), List.of()).stream()
+                  .filter(request -> request.amendment().equals(amendment))
+                  .findFirst()
+                  .map(request -> amendment.encode(List.of(request.signature(), own)));
+        };
+    List<String> said = new ArrayList<>(LostChanges.post(desk, lost, entry));
+    said.add("nothing else was changed. Only for a further change, run this again.");
+    return new Report(List.of(), List.of(), said, sparesLeft(register, states));
   }
 
   private static Report propose(

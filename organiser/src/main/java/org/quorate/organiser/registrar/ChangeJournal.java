@@ -27,8 +27,14 @@ final class ChangeJournal {
   /** The spares that the file from which this one was copied may have handed out. */
   private final Set<Integer> copied = new HashSet<>();
 
-  /** By member id, what makes the signature on her pending change unlike that on another's. */
-  private final Map<String, byte[]> marks = new HashMap<>();
+  private record Marked(String id, int revoke, int activate) {
+    Marked(Change change) {
+      this(change.holder().id(), change.holder().index(), change.activate());
+    }
+  }
+
+  /** What makes the signature on one member's change unlike that on another's. */
+  private final Map<Marked, byte[]> marks = new HashMap<>();
 
   /** By member id, the indexes of her earlier codes. */
   private final Map<String, List<Integer>> revoked = new HashMap<>();
@@ -70,7 +76,8 @@ final class ChangeJournal {
           giving.addAll(addressesOf(id));
         }
         marks.put(
-            id, kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
+            new Marked(change),
+            kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
       }
       case "corrected" -> {
         if (pending.replace(id, change) == null) {
@@ -175,6 +182,6 @@ final class ChangeJournal {
   }
 
   byte[] mark(Change change) {
-    return requireNonNull(marks.get(change.holder().id()));
+    return requireNonNull(marks.get(new Marked(change)));
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,6 +54,9 @@ final class ChangePlan {
 
   /** By id, a newcomer under each former address: in her row, or of an earlier code of hers. */
   private final Map<String, List<Holder>> aliases = new HashMap<>();
+
+  /** By id, a member with a newcomer's name, where their postal addresses cannot be compared. */
+  private final Map<String, String> namesakes = new HashMap<>();
 
   /** Those whose new codes count as handed out, once this run has said that they may have been. */
   private final List<Holder> warned = new ArrayList<>();
@@ -131,19 +136,12 @@ final class ChangePlan {
 
   /** An address that a file of codes has corrected does not pass on to her next code. */
   private Holder withCurrentAddress(
-      Holder holder, Holder asked, MailedAddresses mailed, Addresses addresses) {
+      Holder given, Holder asked, MailedAddresses mailed, Addresses addresses) {
     Holder earlier = register.find(asked.id()).orElse(null);
     if (earlier == null) {
-      return holder;
+      return given;
     }
-    if (!holder.details().postalWords().equals(earlier.details().postalWords())
-        || (addresses.typed() && !asked.details().postalWords().isEmpty())) {
-      moved.add(holder);
-    } else if (addresses.forMail() && mailed.outdatesPostal(earlier, register.journal())) {
-      throw new IllegalArgumentException(
-          "a letter to %s had another postal address than this file has for her. Give the right one with --column."
-              .formatted(earlier.describe()));
-    }
+    Holder holder = withCurrentPostal(given, earlier, asked, mailed, addresses);
     if (!holder.email().equalsIgnoreCase(earlier.email())
         || (addresses.typed() && !asked.email().isEmpty())) {
       addressed.add(holder);
@@ -161,6 +159,31 @@ final class ChangePlan {
                   Holder.NO_EMAIL));
     }
     return holder.withEmail("");
+  }
+
+  /** It takes a whole address to settle the doubt, since any part may be the corrected one. */
+  private Holder withCurrentPostal(
+      Holder holder, Holder earlier, Holder asked, MailedAddresses mailed, Addresses addresses) {
+    Details now = holder.details();
+    boolean differs = !now.postalWords().equals(earlier.details().postalWords());
+    boolean meant = differs || (addresses.typed() && !asked.details().postalWords().isEmpty());
+    boolean outdated = mailed.outdatesPostal(earlier, register.journal());
+    if (meant
+        && (!outdated
+            || now.hasPostalWhollyFrom(asked.details())
+            || (differs && mailed.hadPostal(earlier, now, register.journal())))) {
+      moved.add(holder);
+      return holder;
+    }
+    if (!outdated || !addresses.forMail() || now.postalWords().isEmpty()) {
+      return holder;
+    }
+    if (!meant && MailAddress.in(holder.email()).isPresent()) {
+      return holder.withoutPostal();
+    }
+    throw new IllegalArgumentException(
+        "a letter to %s had another postal address than this file has for her. Give all of the right one with --column, or only an --email."
+            .formatted(earlier.describe()));
   }
 
   /**
@@ -198,12 +221,17 @@ final class ChangePlan {
             }
           }
         };
-    given.values().forEach(namesakes -> namesakes.forEach(compareWithReturning));
+    given.values().forEach(alike -> alike.forEach(compareWithReturning));
+    Map<String, Holder> joining = new HashMap<>();
+    Stream.concat(members.stream(), met.stream()).forEach(one -> joining.put(one.id(), one));
+    Consumer<Holder> compareLetters = letterComparer(joining.values(), mailed);
+    met.forEach(compareLetters);
     register.forEachMember(
         one -> {
           if (!one.hasCode()) {
             return;
           }
+          compareLetters.accept(one);
           if (!returning.isEmpty()) {
             compareWithReturning.accept(one);
           }
@@ -218,6 +246,26 @@ final class ChangePlan {
           }
         });
     return like;
+  }
+
+  /** Of a postal address that was corrected in a file of codes, only a hash of it all is known. */
+  private Consumer<Holder> letterComparer(Collection<Holder> joining, MailedAddresses mailed) {
+    Predicate<Holder> unknown =
+        one -> mailed.outdatesPostal(register.find(one.id()).orElse(one), register.journal());
+    Predicate<Holder> hasPostal = unknown.or(one -> !one.details().postalWords().isEmpty());
+    Map<String, List<Holder>> withAny =
+        joining.stream().filter(hasPostal).collect(Collectors.groupingBy(Likeness::nameOf));
+    Map<String, List<Holder>> withUnknown =
+        joining.stream().filter(unknown).collect(Collectors.groupingBy(Likeness::nameOf));
+    return other -> {
+      String name = withAny.isEmpty() ? "" : Likeness.nameOf(other);
+      if (withAny.containsKey(name) && hasPostal.test(other)) {
+        (unknown.test(other) ? withAny : withUnknown)
+            .getOrDefault(name, List.of()).stream()
+                .filter(one -> !one.id().equals(other.id()))
+                .forEach(one -> namesakes.put(one.id(), other.id()));
+      }
+    };
   }
 
   private void addAlias(Holder alias) {
@@ -303,6 +351,12 @@ final class ChangePlan {
     forms.add(newcomer);
     if (!anotherPerson) {
       forms.forEach(like::requireNobodyLike);
+      String namesake = namesakes.get(newcomer.id());
+      if (namesake != null) {
+        throw new IllegalArgumentException(
+            "%s has the name of the member %s, and a letter to one of them had another postal address than this file has. If she is someone else, add --another-person."
+                .formatted(DisplayText.quoted(newcomer.id()), DisplayText.quoted(namesake)));
+      }
     }
     forms.forEach(like::add);
   }

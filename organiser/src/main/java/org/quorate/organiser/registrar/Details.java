@@ -3,6 +3,7 @@ package org.quorate.organiser.registrar;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -106,11 +107,35 @@ public record Details(List<String> headings, List<String> cells) {
 
   /** The words of her postal address, in a form that a spreadsheet does not change. Or empty. */
   String postalWords() {
-    return POSTAL.computeIfAbsent(headings, PostalColumns::all).stream()
+    return postalColumns().stream()
         .flatMap(column -> TypedWords.of(cells.get(column)).stream())
         .map(word -> LEADING_ZEROS.matcher(word).replaceFirst(""))
-        .sorted()
         .collect(Collectors.joining(" "));
+  }
+
+  /** By their headings, so that columns may be moved. */
+  private List<Integer> postalColumns() {
+    return POSTAL.computeIfAbsent(
+        headings,
+        all ->
+            PostalColumns.all(all).stream()
+                .sorted(Comparator.comparing(column -> Headings.key(all.get(column))))
+                .toList());
+  }
+
+  /** Whether she has a postal address, and no part of it is from anywhere but {@code given}. */
+  boolean hasPostalWhollyFrom(Details given) {
+    return !postalWords().isEmpty() && postalCells().equals(given.postalCells());
+  }
+
+  private List<String> postalCells() {
+    return postalColumns().stream().map(cells::get).filter(c -> !c.isEmpty()).sorted().toList();
+  }
+
+  Details withoutPostal() {
+    List<String> rest = new ArrayList<>(cells);
+    postalColumns().forEach(column -> rest.set(column, ""));
+    return new Details(headings, rest);
   }
 
   int streetColumn() {

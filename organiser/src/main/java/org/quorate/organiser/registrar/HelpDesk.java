@@ -218,7 +218,7 @@ public record HelpDesk(
     while (true) {
       boolean isLast = System.nanoTime() - began >= lag;
       CredentialStates states = CredentialStates.ask(board, patience);
-      if (isLast || new LostChanges(register.journal(), states).isEmpty()) {
+      if (isLast || new LostChanges(register.journal(), states).areSettled()) {
         return states;
       }
       try {

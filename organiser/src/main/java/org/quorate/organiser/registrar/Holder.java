@@ -110,6 +110,10 @@ public record Holder(
     return new Holder(index, id, name, other, language, details);
   }
 
+  Holder withoutPostal() {
+    return new Holder(index, id, name, email, language, details.withoutPostal());
+  }
+
   Holder at(int other) {
     return new Holder(other, id, name, email, language, details);
   }

@@ -72,10 +72,17 @@ public final class MailedAddresses {
 
   /** The same for her postal address. */
   boolean outdatesPostal(Holder holder, ChangeJournal journal) {
-    String words = holder.details().postalWords();
-    return !words.isEmpty()
-        && journal.codesSince(POSTAL, holder).stream()
-            .anyMatch(code -> hasAnother(POSTAL, code, words));
+    return journal.codesSince(POSTAL, holder).stream()
+        .anyMatch(
+            code ->
+                addresses[slot(POSTAL, code)] != 0
+                    && hasAnother(POSTAL, code, holder.details().postalWords()));
+  }
+
+  /** Whether a letter to her had this postal address, since she was last given one. */
+  boolean hadPostal(Holder holder, Details address, ChangeJournal journal) {
+    return journal.codesSince(POSTAL, holder).stream()
+        .anyMatch(code -> has(slot(POSTAL, code), hash(code, address.postalWords())));
   }
 
   /** Whether this code's row had another address, in any mailing. */

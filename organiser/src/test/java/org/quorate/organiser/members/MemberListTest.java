@@ -62,6 +62,13 @@ class MemberListTest {
     assertEquals(BOTH, members(list(text, UTF_8)));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Surname", "First name"})
+  void theNameInAFileOfCodesIsWholeAlready(String part) throws IOException {
+    String text = "member_id,name,email,code,link," + part + "\n1,Smith,,c,l,Smith\n";
+    assertEquals(List.of("1|Smith|"), members(list(text, UTF_8)));
+  }
+
   @Test
   void anEncodingIsTakenFromAMarkOrAnOptionAndNeverGuessed() throws IOException {
     String text = "member_id,name,email\n007,Zoë Ng,z@example.org\n7,Al,\n";
