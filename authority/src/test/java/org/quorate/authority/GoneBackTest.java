@@ -7,8 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -103,6 +107,33 @@ class GoneBackTest extends CounterHarness {
     assertTrue(evidence.isFork());
     assertEquals(302, evidence.smaller().size());
     assertEquals(1301, evidence.larger().size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRunningCounterMendsItsHeadAndItsLeaves(boolean deleted) throws IOException {
+    useBoard(boardWith(300));
+    start(1);
+    eventually("it saves the head", () -> status(1).ready() && status(1).size() == 301);
+    for (Path file : List.of(file(1, "head"), file(1, "leaves"))) {
+      byte[] whole = Files.readAllBytes(file);
+      if (deleted) {
+        Files.delete(file);
+      } else {
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          channel.write(ByteBuffer.wrap(new byte[] {(byte) ~whole[40]}), 40);
+        }
+      }
+      eventually("a repair of " + file.getFileName(), () -> holds(file, whole));
+    }
+  }
+
+  private static boolean holds(Path file, byte[] bytes) {
+    try {
+      return Arrays.equals(bytes, Files.readAllBytes(file));
+    } catch (IOException absent) {
+      return false;
+    }
   }
 
   @Test

@@ -31,6 +31,18 @@ class HeadFileTest {
   }
 
   @Test
+  void aHeadIsSavedThoughItsFileHasGone() throws IOException {
+    Fixture fixture = new Fixture(folder.resolve("set-up"), 5);
+    MockBoard board = new MockBoard(fixture.election);
+    HeadFile file = open(fixture);
+    for (byte[] ballot : fixture.ballots(0, 3)) {
+      Files.delete(folder.resolve("head"));
+      file.raise(board.append(ballot).head());
+      assertEquals(board.head().head(), open(fixture).highest().orElseThrow().head());
+    }
+  }
+
+  @Test
   void aTornOrDamagedSaveLeavesTheHeadBeforeItAndNoneLowersIt() throws IOException {
     Fixture fixture = new Fixture(folder.resolve("set-up"), 5);
     MockBoard board = new MockBoard(fixture.election);

@@ -51,6 +51,7 @@ public final class Counter implements AutoCloseable {
   /** The most counting that a crash can cost. */
   private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(5);
 
+  private static final Duration SCRUB_EVERY = Duration.ofSeconds(2);
   private static final Duration COMPARE_EVERY = Duration.ofSeconds(10);
   private static final Duration COMPLAIN_EVERY = Duration.ofSeconds(30);
 
@@ -90,6 +91,7 @@ public final class Counter implements AutoCloseable {
   private long knownSize;
 
   private final Interval checkpoints = new Interval(CHECKPOINT_EVERY);
+  private final Interval scrubs = new Interval(SCRUB_EVERY);
   private final Interval comparisons = new Interval(COMPARE_EVERY);
   private final Interval comparisonsWithNoBoard = new Interval(COMPARE_EVERY);
   private final Interval complaints = new Interval(COMPLAIN_EVERY);
@@ -314,6 +316,9 @@ public final class Counter implements AutoCloseable {
     try (var _ = counterFiles.disk().begin()) {
       later.load();
     }
+    if (scrubs.isDue()) {
+      counterFiles.orHalt(memory::scrub);
+    }
     CertifiedLog log = refresh();
     haltOnFork();
     dispatcher.count(log, ledger.size(), this::append);
@@ -330,6 +335,9 @@ public final class Counter implements AutoCloseable {
       saveCheckpoint();
     }
     headComparer.settle();
+    if (memory.takeDamage()) {
+      mendLeaves(log, ledger.size());
+    }
   }
 
   /** The board's latest log. It notes each time in which this counter may have missed another. */

@@ -14,8 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.HeadFile;
 import org.quorate.tlog.ForkEvidence;
+import org.quorate.tlog.Frontier;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;
@@ -30,16 +32,22 @@ import org.quorate.tlog.Tile;
  */
 final class LogMemory {
   private static final byte[] MAGIC = "quorate/leaves/1\n".getBytes(US_ASCII);
-  private static final int TILE_BYTES = Tile.WIDTH * Hash.SIZE;
+  private static final int LEAVES_PER_SCRUB = 1 << 15;
 
   private final Path folder;
   private final Path leaves;
   private final HeadFile head;
 
+  /** The head that {@link #scrub} is checking the leaves against, and how far it has come. */
+  private @Nullable SignedHead scrubbing;
+
+  private Frontier scrubbed = new Frontier();
+  private boolean leavesAreDamaged;
+
   LogMemory(Path folder, String headName, String leavesName, Policy policy) throws IOException {
     this.folder = folder;
     this.leaves = folder.resolve(leavesName);
-    write(0, MAGIC);
+    addLeaves(0, new byte[0]);
     this.head = new HeadFile(folder, headName, policy);
   }
 
@@ -54,18 +62,50 @@ final class LogMemory {
 
   /** Takes the hashes from a position on, of a log that is proven to extend the {@link #head}. */
   void addLeaves(long from, byte[] hashes) throws IOException {
+    if (from == 0) {
+      write(0, MAGIC);
+    }
     write(MAGIC.length + from * Hash.SIZE, hashes);
   }
 
   /** Whether it holds the hashes of a whole tile that has this root. */
   boolean holdsTile(long index, Hash root) {
+    return read(index * Tile.WIDTH, Tile.WIDTH).map(Merkle::root).equals(Optional.of(root));
+  }
+
+  private Optional<List<Hash>> read(long from, int count) {
     try (FileChannel file = FileChannel.open(leaves)) {
-      file.position(MAGIC.length + index * TILE_BYTES);
-      byte[] hashes = Channels.newInputStream(file).readNBytes(TILE_BYTES);
-      return hashes.length == TILE_BYTES && Merkle.root(Hash.split(hashes)).equals(root);
+      file.position(MAGIC.length + from * Hash.SIZE);
+      byte[] hashes = Channels.newInputStream(file).readNBytes(count * Hash.SIZE);
+      return Optional.of(hashes).filter(all -> all.length == count * Hash.SIZE).map(Hash::split);
     } catch (IOException unreadable) {
-      return false;
+      return Optional.empty();
     }
+  }
+
+  /** Mends the head's file, and checks the next few leaves. For the thread that writes. */
+  void scrub() throws IOException {
+    head.scrub();
+    SignedHead saved = scrubbing != null ? scrubbing : head().orElse(null);
+    if (saved == null) {
+      return;
+    }
+    var next =
+        read(scrubbed.size(), (int) Math.min(LEAVES_PER_SCRUB, saved.size() - scrubbed.size()));
+    next.ifPresent(hashes -> hashes.forEach(scrubbed::append));
+    scrubbing = saved;
+    if (next.isEmpty() || scrubbed.size() == saved.size()) {
+      leavesAreDamaged = !scrubbed.head().equals(saved.head());
+      scrubbing = null;
+      scrubbed = new Frontier();
+    }
+  }
+
+  /** Whether a scrub has found the leaves damaged since the last call. For the same thread. */
+  boolean takeDamage() {
+    boolean found = leavesAreDamaged;
+    leavesAreDamaged = false;
+    return found;
   }
 
   /** Makes a head durable, once every leaf under it has been added. */

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -95,16 +96,43 @@ public final class HeadFile {
     if (!isHigher(head)) {
       return;
     }
-    byte[] note = head.note();
-    ByteBuffer slot =
-        ByteBuffer.wrap(new ByteWriter().raw(MAGIC).u32(note.length).raw(note).bytes());
+    ByteBuffer slot = ByteBuffer.wrap(encode(head));
     try (FileChannel channel = FileChannel.open(file, WRITE)) {
       while (slot.hasRemaining()) {
         channel.write(slot, (long) nextSlot * SLOT_BYTES + slot.position());
       }
       channel.force(false);
+      nextSlot = 1 - nextSlot;
+    } catch (NoSuchFileException deleted) {
+      rewrite(head);
     }
-    nextSlot = 1 - nextSlot;
     highest = head;
+  }
+
+  /** Writes the file again from memory, unless it still holds the highest head. */
+  public synchronized void scrub() throws IOException {
+    SignedHead saved = highest;
+    if (saved != null && !lastSlotHolds(encode(saved))) {
+      rewrite(saved);
+    }
+  }
+
+  private boolean lastSlotHolds(byte[] bytes) {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.position((1L - nextSlot) * SLOT_BYTES);
+      return Arrays.equals(bytes, Channels.newInputStream(channel).readNBytes(bytes.length));
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  private void rewrite(SignedHead head) throws IOException {
+    PendingFile.replace(file, encode(head));
+    nextSlot = 1;
+  }
+
+  private static byte[] encode(SignedHead head) {
+    byte[] note = head.note();
+    return new ByteWriter().raw(MAGIC).u32(note.length).raw(note).bytes();
   }
 }

@@ -143,6 +143,7 @@ final class WorkerStore implements Closeable {
     chores.add(new RepeatedTask("saved-log", UPKEEP, this::loadSavedLog, onFatal));
     chores.add(
         RepeatedTask.scrub("scrub-order", part -> isReadable() && order.scrub(part), onFatal));
+    chores.add(new RepeatedTask("scrub-head", UPKEEP, heads::scrub, onFatal));
     chores.add(RepeatedTask.scrub("scrub-batches", batches::scrub, onFatal));
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -11,14 +12,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.reading.HeadFile;
 
-/** A small file that the device cannot read does not stop a start. */
+/** A small file that the device cannot read stops nothing. */
 @EnabledOnOs(OS.LINUX)
 class BadSectorTest {
   /** It opens like any file, and reading its first page fails with "Input/output error". */
   private static final Path UNREADABLE = Path.of("/proc/self/mem");
 
   @TempDir Path folder;
+
+  @Test
+  void aRunningWorkerWritesItsHeadAgain() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      Path head = board.data(1, 1).resolve("worker-1/head");
+      Files.move(Files.createSymbolicLink(folder.resolve("bad"), UNREADABLE), head, ATOMIC_MOVE);
+      TestBoard.eventually("it is replaced", () -> !Files.isSymbolicLink(head));
+      board.stop(1);
+      var saved = new HeadFile(head.getParent(), "head", board.manifest.policy()).highest();
+      assertEquals(2, saved.orElseThrow().size());
+    }
+  }
 
   @Test
   void aReplicaStartsAndTakesBallots() throws IOException {
