@@ -84,8 +84,12 @@ public final class Audit {
     }
   }
 
-  private static AuditReport failure(
-      Problem problem, @Nullable Manifest manifest, @Nullable SignedHead head) {
+  /** A host's word that a file is missing counts only if it still serves the election. */
+  private AuditReport failure(
+      Problem problem, @Nullable Manifest manifest, @Nullable SignedHead head) throws IOException {
+    if (manifest != null && record.localFolder().isEmpty() && record.sources().size() == 1) {
+      var _ = ElectionFiles.manifest(record, Optional.empty());
+    }
     return new AuditReport(problem, manifest, head, Outcome.open(0));
   }
 

@@ -12,6 +12,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.ExecutionException;
@@ -33,7 +34,19 @@ final class BrowserFetch implements AutoCloseable {
       "Mozilla/5.0 (X11; Linux x86_64; rv:140.0) Gecko/20100101 Firefox/140.0";
 
   /** An answer, with where it came from after any redirects. */
-  record Fetched(URI from, int status, HttpHeaders headers, byte[] body) {}
+  record Fetched(URI from, int status, HttpHeaders headers, boolean endsUnmarked, byte[] body) {
+    /**
+     * Throws if this is a beginning of the right bytes, which only the closing of the connection
+     * ended.
+     */
+    void requireNotCutFrom(byte[] right) throws IOException {
+      if (endsUnmarked
+          && body.length < right.length
+          && Arrays.mismatch(body, right) == body.length) {
+        throw new IOException("it ends early and states no length, so it may have been cut");
+      }
+    }
+  }
 
   private final HttpClient http =
       HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
@@ -68,7 +81,12 @@ final class BrowserFetch implements AutoCloseable {
       for (String encoding : List.of(applied.split(",", -1)).reversed()) {
         body = decoded(encoding.strip().toLowerCase(Locale.ROOT), body);
       }
-      return new Fetched(response.uri(), response.statusCode(), response.headers(), body);
+      HttpHeaders headers = response.headers();
+      boolean endsUnmarked =
+          response.version() == HttpClient.Version.HTTP_1_1
+              && headers.firstValue("content-length").isEmpty()
+              && headers.firstValue("transfer-encoding").isEmpty();
+      return new Fetched(response.uri(), response.statusCode(), headers, endsUnmarked, body);
     } catch (ExecutionException e) {
       boolean unreached = e.getCause() instanceof ConnectException;
       throw new IOException(

@@ -35,6 +35,9 @@ final class HostedCount {
       if (fetch(record, MirroredResult.NAME, encodings).isPresent()) {
         counted = auditOf(copy);
         Optional<Fetched> afterwards = fetch(record, MirroredResult.NAME, encodings);
+        if (afterwards.isPresent()) {
+          afterwards.get().requireNotCutFrom(MirroredResult.bytesOf(counted.report()));
+        }
         if (afterwards.isPresent()
             && MirroredResult.isWrong(afterwards.get().body(), counted.report(), copy)) {
           return Optional.of(new Wrong(MirroredResult.NAME, afterwards.get()));
@@ -52,6 +55,7 @@ final class HostedCount {
       String name = MirroredPositions.path(file);
       Fetched got =
           fetch(record, name, usual).orElseThrow(() -> new IOException(name + " is missing"));
+      got.requireNotCutFrom(counted.positions().bytes(file));
       if (!Arrays.equals(got.body(), counted.positions().bytes(file))) {
         return Optional.of(new Wrong(name, got));
       }

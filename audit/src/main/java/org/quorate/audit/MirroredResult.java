@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Optional;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.client.reading.CertifiedLog;
@@ -36,10 +37,11 @@ public final class MirroredResult {
 
   /**
    * Audits the copy if it has enough openings, and leaves the file only if a result stands. The
-   * positions are written before it.
+   * positions are written before it. Returns what the audit found wrong.
    */
-  static void write(Manifest manifest, CertifiedLog log, Path folder, Progress progress)
-      throws IOException {
+  static Optional<Problem> write(
+      Manifest manifest, CertifiedLog log, Path folder, Progress progress) throws IOException {
+    Problem problem = null;
     long firstOpening = log.size() - manifest.definition().threshold();
     if (firstOpening > 0 && isOpening(log, firstOpening, folder)) {
       try (PublicRecord copy = PublicRecord.folder(folder)) {
@@ -53,12 +55,14 @@ public final class MirroredResult {
         if (report.ok() && report.outcome().state() == Outcome.State.FINAL) {
           positions.writeTo(folder);
           PendingFile.replace(folder.resolve(NAME), bytesOf(report));
-          return;
+          return Optional.empty();
         }
+        problem = report.problem();
       }
     }
     remove(folder);
     MirroredPositions.remove(folder);
+    return Optional.ofNullable(problem);
   }
 
   static void remove(Path folder) throws IOException {
@@ -82,6 +86,11 @@ public final class MirroredResult {
     } catch (NoSuchFileException | AccessDeniedException none) {
       return false;
     }
+    if (!says(file, report) && record.sources().getFirst().mayHaveCut()) {
+      throw new IOException(
+          "the file `result` is not this count, but the host states no length, so it may have"
+              + " been cut on its way");
+    }
     return isWrong(file, report, record);
   }
 
@@ -104,7 +113,7 @@ public final class MirroredResult {
     }
   }
 
-  private static byte[] bytesOf(AuditReport report) {
+  static byte[] bytesOf(AuditReport report) {
     return Json.MAPPER.writeValueAsBytes(report.outcome());
   }
 

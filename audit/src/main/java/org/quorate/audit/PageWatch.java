@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -149,6 +150,7 @@ public final class PageWatch implements AutoCloseable {
         Fetched got;
         try {
           got = browser.get(name, address, encodings);
+          got.requireNotCutFrom(Objects.requireNonNull(expected.get(name)));
         } catch (IOException e) {
           found(Verdict.UNREACHABLE, "cannot check " + address + ": " + e.getMessage());
           break;
@@ -174,10 +176,8 @@ public final class PageWatch implements AutoCloseable {
                     name,
                     got.status() == 200 ? "" : " (HTTP " + got.status() + ")",
                     keep(name, got)));
-      } else if (isPage(name) && got.headers().firstValue("refresh").isPresent()) {
-        found(
-            Verdict.DIFFERENT,
-            address + " DIFFERS: its Refresh header sends members on." + keep(name, got));
+      } else if (isPage(name) && changeByHeader(got).orElse(null) instanceof String change) {
+        found(Verdict.DIFFERENT, address + " DIFFERS: " + change + keep(name, got));
       } else {
         return true;
       }
@@ -204,6 +204,22 @@ public final class PageWatch implements AutoCloseable {
                     record.resolve(name), record, keep(name.replace('/', '-'), wrong.get().got())));
       }
     }
+  }
+
+  /** How a page's headers make a browser show something other than its bytes. */
+  private static Optional<String> changeByHeader(Fetched page) {
+    if (page.headers().firstValue("refresh").isPresent()) {
+      return Optional.of("its Refresh header sends members on.");
+    }
+    // Browsers follow more redirects than the monitor does, such as one from https to http.
+    if (page.status() / 100 == 3 && page.headers().firstValue("location").isPresent()) {
+      return Optional.of("its Location header sends members on.");
+    }
+    // The word counts anywhere, so that nothing hangs on parsing the header as Firefox does.
+    String links = String.join(",", page.headers().allValues("link")).replace("\\", "");
+    return links.toLowerCase(Locale.ROOT).contains("stylesheet")
+        ? Optional.of("its Link header adds a style sheet, which can change any word.")
+        : Optional.empty();
   }
 
   /** The copy's name ends in .txt, so that opening it runs nothing. Returns words for the log. */

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -282,5 +283,122 @@ class FinishedSiteTest {
             asked.getRequestURI().toString().equals("/?lang=en")
                 && Host.send(asked, 200, new byte[9]);
     assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<x.css>; rel=stylesheet",
+        "<a>; rel=preload, <x.css>; REL=\"next StyleSheet\"",
+        "<x.css>; rel=\"style\\sheet\""
+      })
+  void theMonitorReportsAHeaderThatAddsAStyleSheet(String link) throws Exception {
+    host.quirk =
+        (asked, _) -> {
+          asked.getResponseHeaders().add("link", "<page.css>; rel=preload; as=style");
+          return false;
+        };
+    assertEquals(Verdict.SAME, watch.round(), said::toString);
+    Host.Quirk harmless = host.quirk;
+    host.quirk =
+        (asked, file) -> {
+          boolean answered = harmless.answers(asked, file);
+          asked.getResponseHeaders().add("link", link);
+          return answered;
+        };
+    assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+  }
+
+  @Test
+  void theMonitorReportsARedirectThatItDoesNotFollow() throws Exception {
+    host.quirk =
+        (asked, file) -> {
+          asked.getResponseHeaders().set("location", "/other.html");
+          return file.endsWith("index.html") && Host.send(asked, 300, Files.readAllBytes(file));
+        };
+    assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"index.html", "page.js", "record/result", "record/positions/0"})
+  void aFileThatMayHaveBeenCutIsNeitherPassedNorCondemned(String name) throws Exception {
+    try (LengthlessHost cutting = new LengthlessHost(site);
+        PageWatch pageWatch =
+            new PageWatch(cutting.address(), pages.files(), dir.resolve("kept"), said::add)) {
+      assertEquals(Verdict.SAME, pageWatch.round(), said::toString);
+      cutting.cut = name;
+      assertEquals(Verdict.UNREACHABLE, pageWatch.round(), said::toString);
+    }
+  }
+
+  @Test
+  void anAuditDoesNotCondemnAResultThatMayHaveBeenCut() throws Exception {
+    try (LengthlessHost cutting = new LengthlessHost(site.resolve("record"));
+        PublicRecord record = PublicRecord.at(cutting.address().toString())) {
+      AuditReport report = new Audit(record).run();
+      assertFalse(MirroredResult.isWrongIn(record, report));
+      cutting.cut = "result";
+      assertThrows(IOException.class, () -> MirroredResult.isWrongIn(record, report));
+    }
+  }
+
+  @Test
+  void aFollowingMirrorRestoresAnyFileThatIsLost() throws Exception {
+    Mirror following = mirrorOf(log);
+    following.update();
+    try (Stream<Path> files = Files.walk(site.resolve("record"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] right = Files.readAllBytes(file);
+        Files.delete(file);
+        following.update();
+        assertArrayEquals(right, Files.readAllBytes(file), file::toString);
+      }
+    }
+  }
+
+  @Test
+  void aFollowingMirrorFillsASiteThatIsWrittenAnew() throws Exception {
+    Files.move(site.resolve("record"), dir.resolve("first"));
+    Mirror following = mirrorOf(log.subList(0, 3));
+    following.update();
+    Files.move(site, dir.resolve("old"));
+    assertThrows(IOException.class, following::update);
+    pages.writeTo(site);
+    test.write(dir.resolve("board"), log);
+    following.update();
+    assertTrue(auditPasses());
+    assertTrue(Files.exists(result));
+  }
+
+  @Test
+  void aFollowingMirrorMendsDamageThatOnlyItsAuditShows() throws Exception {
+    Mirror following = mirrorOf(log);
+    following.update();
+    Path roll = site.resolve("record/roll");
+    FileTime written = Files.getLastModifiedTime(roll);
+    TestElection.flip(roll, -1);
+    Files.setLastModifiedTime(roll, written);
+    test.write(dir.resolve("board"), withWrongOpening());
+    assertThrows(IOException.class, following::update);
+    following.update();
+    assertTrue(auditPasses());
+    assertTrue(Files.exists(result));
+  }
+
+  @Test
+  void aFollowingMirrorSaysThatTheRecordItselfFailsTheAudit() throws Exception {
+    Files.move(site.resolve("record"), dir.resolve("first"));
+    List<byte[]> invalid = new ArrayList<>(log);
+    invalid.set(2, log.get(1));
+    Mirror following = mirrorOf(invalid);
+    assertThrows(
+        InterruptedException.class,
+        () ->
+            following.follow(
+                line -> {
+                  said.add(line);
+                  Thread.currentThread().interrupt();
+                }));
+    assertTrue(said.getLast().contains("fails the audit"), said::toString);
   }
 }

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +87,32 @@ class NoVerdictTest {
             asked.getResponseBody().write(whole, 0, whole.length / 2);
             asked.getResponseBody().flush();
             throw new IOException("cut");
+          };
+      assertNoVerdict(PublicRecord.at(host.address().toString()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "checkpoint", "policy", "roll", "tile/0", "tile/entries"})
+  void anAnswerThatStatesNoLengthIsCut(String files) throws IOException {
+    try (LengthlessHost host = new LengthlessHost(valid)) {
+      host.cut = files;
+      assertNoVerdict(PublicRecord.at(host.address().toString()));
+      host.inTheHeaders = true;
+      assertNoVerdict(PublicRecord.at(host.address().toString()));
+    }
+  }
+
+  /** As a router does that has lost its back end. */
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "checkpoint", "policy", "roll", "tile/0", "tile/entries"})
+  void theHostBeginsToAnswerEverythingWith404(String from) throws IOException {
+    try (Host host = new Host(valid)) {
+      AtomicBoolean gone = new AtomicBoolean();
+      host.quirk =
+          (asked, file) -> {
+            gone.compareAndSet(false, valid.relativize(file).toString().startsWith(from));
+            return gone.get() && Host.send(asked, 404, new byte[1]);
           };
       assertNoVerdict(PublicRecord.at(host.address().toString()));
     }

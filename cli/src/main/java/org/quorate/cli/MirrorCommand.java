@@ -88,6 +88,7 @@ final class MirrorCommand implements Callable<Integer> {
       }
       SignedHead head = (saved ? mirror.withEverySource() : mirror).update();
       System.out.println(out + " holds " + head.size() + " entries, root " + head.root());
+      mirror.warning().ifPresent(text -> System.err.println("warning: " + text));
       copyTail(record, head.size())
           .filter(whole -> whole.size() > head.size())
           .ifPresent(

@@ -418,14 +418,24 @@ public final class PublicRecord implements AutoCloseable {
       if (!Thread.currentThread().isInterrupted()) {
         standing.failed();
       }
-      throw e;
+      throw asFault(e, standing.source);
     } catch (UncheckedIOException e) {
       standing.failed();
-      throw e.getCause();
+      throw asFault(Objects.requireNonNull(e.getCause()), standing.source);
     } catch (IllegalArgumentException e) {
       standing.failed();
-      throw new BadRecordException(String.valueOf(e.getMessage()));
+      throw asFault(new BadRecordException(String.valueOf(e.getMessage())), standing.source);
     }
+  }
+
+  /** An answer is wrong only if it is known to be whole. */
+  private static IOException asFault(IOException failure, RecordSource source) {
+    return failure instanceof BadRecordException && source.mayHaveCut()
+        ? new IOException(
+            "%s has answered without stating a length, so a file may have been cut on its way: %s"
+                .formatted(source, failure.getMessage()),
+            failure)
+        : failure;
   }
 
   private long patienceNanos() {

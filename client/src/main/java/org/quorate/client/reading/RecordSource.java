@@ -70,6 +70,11 @@ public interface RecordSource {
     return true;
   }
 
+  /** Whether it has given an answer whose end cannot be told from a broken connection. */
+  default boolean mayHaveCut() {
+    return false;
+  }
+
   /** Equal for the sources that one organisation runs. */
   default Object owner() {
     return this;

@@ -28,6 +28,7 @@ final class WebSource implements RecordSource {
 
   private final URI root;
   private final Duration forEachMib;
+  private volatile boolean mayHaveCut;
 
   WebSource(URI url) {
     this(url, NodeSource.LONGEST);
@@ -52,8 +53,13 @@ final class WebSource implements RecordSource {
     return body;
   }
 
+  @Override
+  public boolean mayHaveCut() {
+    return mayHaveCut;
+  }
+
   /** {@code unwanted} is set to the offset if the server ignores that. */
-  private static InputStream fetch(URI first, long offset, AtomicLong unwanted) throws IOException {
+  private InputStream fetch(URI first, long offset, AtomicLong unwanted) throws IOException {
     URI url = first;
     HttpURLConnection connection = connect(url, offset);
     int status = status(connection, url);
@@ -63,6 +69,11 @@ final class WebSource implements RecordSource {
       url = target(url, location, hops);
       connection = connect(url, offset);
       status = status(connection, url);
+    }
+    if (status / 100 == 2
+        && connection.getContentLengthLong() < 0
+        && !"chunked".equalsIgnoreCase(connection.getHeaderField("Transfer-Encoding"))) {
+      mayHaveCut = true; // Also if the connection broke within the headers.
     }
     if (status == HttpURLConnection.HTTP_PARTIAL && offset > 0) {
       return connection.getInputStream();
