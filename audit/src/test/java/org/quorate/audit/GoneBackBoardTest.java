@@ -236,6 +236,26 @@ class GoneBackBoardTest {
         -1, Files.mismatch(longer.resolve("tile/entries/001"), copy.resolve("tile/entries/001")));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"tile/0/001", "tile/entries/002"})
+  void aMirrorKeepsTheBundleThatAFailedUpdateHasFilled(String blocked) throws Exception {
+    served = test.write(dir.resolve("behind"), log("a", 400));
+    Path copy = dir.resolve("copy");
+    Mirror.copy(board(1), copy, Optional.empty(), Progress.NONE);
+    try (PublicRecord board = PublicRecord.of(List.of(withoutEntriesBefore(400)))) {
+      served = test.write(dir.resolve("later"), log("a", 450));
+      Mirror mirror = Mirror.open(board, copy, Optional.empty(), Progress.NONE);
+      assertEquals(450, mirror.update().size());
+      served = longer;
+      Path obstacle = Files.createDirectories(copy.resolve(blocked));
+      assertThrows(IOException.class, mirror::update);
+      Files.delete(obstacle);
+      assertEquals(900, mirror.update().size());
+    }
+    assertEquals(
+        -1, Files.mismatch(longer.resolve("tile/entries/001"), copy.resolve("tile/entries/001")));
+  }
+
   @Test
   void aMirrorDoesNotBuildOnADamagedLastBundle() throws IOException {
     served = test.write(dir.resolve("behind"), log("a", 400));
