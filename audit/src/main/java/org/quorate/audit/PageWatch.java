@@ -164,6 +164,7 @@ public final class PageWatch implements AutoCloseable {
     }
 
     private boolean passes(String name, URI address, Fetched got) throws IOException {
+      Optional<String> change = isPage(name) ? changeByHeader(got) : Optional.empty();
       // A browser runs an error page too, so only a script or a file of data is harmless then.
       if (got.status() / 100 != 2 && !isPage(name)) {
         found(Verdict.UNREACHABLE, address + " answers with HTTP " + got.status());
@@ -176,8 +177,8 @@ public final class PageWatch implements AutoCloseable {
                     name,
                     got.status() == 200 ? "" : " (HTTP " + got.status() + ")",
                     keep(name, got)));
-      } else if (isPage(name) && changeByHeader(got).orElse(null) instanceof String change) {
-        found(Verdict.DIFFERENT, address + " DIFFERS: " + change + keep(name, got));
+      } else if (change.isPresent()) {
+        found(Verdict.DIFFERENT, address + " DIFFERS: " + change.get() + keep(name, got));
       } else {
         return true;
       }
