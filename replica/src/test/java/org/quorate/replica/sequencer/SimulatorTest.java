@@ -12,6 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 
 /** The quick fixed set of seeds, and the proof that the simulator can fail. */
 class SimulatorTest {
@@ -45,6 +46,13 @@ class SimulatorTest {
   @ValueSource(longs = {4_012_803, 4_017_589, 4_022_761, 4_024_134})
   void aLongTimeoutIsNotWaitedOutForStretches(long seed) {
     assertTrue(Chaos.runWithShortStretches(seed).healedMs() < 3000);
+  }
+
+  /** In this run one replica is down, and another has restarted and abstains from a round. */
+  @Test
+  @KnownBug(id = "B408", failsWith = "not everything was certified in time")
+  void aLongTimeoutIsNotWaitedOutForARoundThatCannotEndWell() {
+    assertTrue(Chaos.run(10_014_791).healedMs() < 3000);
   }
 
   /** In this run the only replica left with two stretches has restarted before they were sealed. */
