@@ -1,11 +1,11 @@
 # B403: Authorities say `cut_off` while members vote past a worker that cannot call its sequencer
 
-State: fixed
+State: open
 
 - **Found by:** a model, as the tester of the fix of [B332](B332.md), which brought it in.
 - **How it showed:** One replica of four was down, and another's worker could not dial its own sequencer. Every member got her receipt, and every authority answered `/health` with 503.
-- **Cause:** A worker said that its replica votes only if it could ask its sequencer.
-- **Fix:** A ready sequencer tells its own workers so each second, and one that cannot ask believes that for 3 s. A cut both ways remains, as [B285](B285.md).
-- **Test:** `HealthTest.soDoesOneThatOnlyCannotCallItsOwnSequencer` was an expected failure. It now waits for the word, and also for its end. The first reproduction now exits with 0.
-- **Cost:** One request a second to each worker that runs apart from its sequencer.
-- **Tried and failed:** A header on the usual greeting: servers drop a request's headers.
+- **Cause:** A worker says that its replica votes only if it can ask its sequencer. It is what remains of [B285](B285.md), seen at the authorities.
+- **Fix:** None.
+- **Test:** `HealthTest.soDoesOneThatOnlyCannotCallItsOwnSequencer` is expected to fail, under B285.
+- **Cost:** None.
+- **Tried and failed:** A ready sequencer told its own workers so each second. The first reproduction passed, but that brought in [B409](B409.md) and was undone. Undoing B332 would bring back a false all-clear, which is worse.

@@ -298,22 +298,27 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B400](B400.md) | A saved head that cannot be synced stops a start | fixed |
 | [B401](B401.md) | A restart drops blocks whose stretches are not sealed yet | fixed |
 | [B402](B402.md) | On a long link a sequencer asks for the least chunk for good, and falls ever further behind | fixed |
-| [B403](B403.md) | Authorities say `cut_off` while members vote past a worker that cannot call its sequencer | fixed |
+| [B403](B403.md) | Authorities say `cut_off` while members vote past a worker that cannot call its sequencer | open |
 | [B404](B404.md) | `status` believes workers that have not read their log | fixed |
 | [B405](B405.md) | `status` says that nobody has opened, on the word of a replica that missed the close | fixed |
 | [B406](B406.md) | The close is signed and never logged if the authorities have no worker in common | fixed |
 | [B407](B407.md) | A running node does not mend its saved head or its leaves | fixed |
 | [B408](B408.md) | Receipts can resume a little over 3 s after a quorum returns | open |
+| [B409](B409.md) | `status` exits with 0 while the count is stuck behind a worker that has missed the close | fixed |
 | [B410](B410.md) | Only a member's first lost change is seen and posted again | fixed |
 | [B411](B411.md) | A lost addition is posted again for someone whose revoked code has voted | fixed |
 | [B412](B412.md) | The same command does not post a lost change while its file of codes is there | fixed |
 | [B413](B413.md) | Postal corrections in a file of codes are missed, or block a new code | fixed |
 | [B414](B414.md) | Mails and letters double the name if the list has only surnames | fixed |
 | [B415](B415.md) | The help desk refuses its own lists if ids begin with a plus | fixed |
+| [B416](B416.md) | A lost addition is posted again though a later revocation can no longer be made | fixed |
+| [B417](B417.md) | A member whose addition is held back is said to stand as before | fixed |
+| [B418](B418.md) | An old list brings back a postal address that was dropped as outdated | fixed |
 | [B430](B430.md) | The monitor passes a page that a header changes | fixed |
 | [B431](B431.md) | A following mirror vouches for a copy that has lost files | fixed |
 | [B432](B432.md) | One failed answer of a web host condemns a valid record | fixed |
 | [B433](B433.md) | A mirror forgets a bundle that a failed update has filled | fixed |
+| [B434](B434.md) | A damaged manifest or checkpoint in its own copy stops `mirror --follow` | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |

@@ -61,3 +61,16 @@ The same on 0.4.0 and 64f9aa96. Every run cast 37,676 ballots.
 | Replicas' CPU for each ballot, µs | 7,765, 7,122, 6,699 | 7,324, 8,571, 8,055 |
 
 The two worse new runs are those that waited longest for their host's cores.
+
+The same on 0.4.0 and 0956f9ad. Every run cast 37,676 ballots, kept every promise and used no standby slot.
+
+| in the order of the runs | 0.4.0 | 0956f9ad |
+|---|---|---|
+| Median wait, ms | 63, 50, 50 | 51, 50, 49 |
+| p99, ms | 268, 77, 80 | 77, 77, 78 |
+| Longest wait, ms | 489, 115, 111 | 122, 116, 314 |
+| Connections for a member, mean | 1.06, 1.06, 1.06 | 1.09, 1.13, 1.27 |
+| Authorities' CPU for each ballot, µs | 12,005, 10,407, 10,264 | 10,535, 10,234, 10,340 |
+| Replicas' CPU for each ballot, µs | 8,049, 6,767, 6,619 | 7,394, 7,232, 7,017 |
+
+The first run of 0.4.0 waited 214 s for its host's cores, and no other run over 8 s. The replicas' CPU is 7% higher at the median.

@@ -357,6 +357,20 @@ class FinishedSiteTest {
   }
 
   @Test
+  void aFollowingMirrorRestoresAnyFileThatIsCut() throws Exception {
+    Mirror following = mirrorOf(log);
+    following.update();
+    try (Stream<Path> files = Files.walk(site.resolve("record"))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] right = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(right, right.length / 2));
+        following.update();
+        assertArrayEquals(right, Files.readAllBytes(file), file::toString);
+      }
+    }
+  }
+
+  @Test
   void aFollowingMirrorFillsASiteThatIsWrittenAnew() throws Exception {
     Files.move(site.resolve("record"), dir.resolve("first"));
     Mirror following = mirrorOf(log.subList(0, 3));

@@ -211,6 +211,15 @@ class CorrectedAddressTest extends DeskFixture {
   }
 
   @Test
+  void anOldListDoesNotBringBackAnAddressThatWasDropped() throws Exception {
+    printLettersWith("11 Ash", "9 Elm");
+    roll(0, 1, "replace", "1", SITE, "--email=a@x.org", "--out", dir.resolve("new.csv"));
+    Path old = file("member_id,Flat,Address,Town,Postcode\n1,2,11 Ash Rd,Leeds,LS1\n");
+    refused(
+        "another postal address", "replace", "--list", old, SITE, "--out", dir.resolve("b.csv"));
+  }
+
+  @Test
   void aNewAddressFromAListIsNoDoubtAtHerNextChange() throws Exception {
     open(1, 10, "");
     mail(dir.resolve("codes-1"));

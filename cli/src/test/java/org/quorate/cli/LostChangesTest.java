@@ -115,6 +115,31 @@ class LostChangesTest extends DeskFixture {
   }
 
   @Test
+  void soDoesOneBeforeIt() throws Exception {
+    open(1, 10, "");
+    Object[] add = {"add", "250", "--name=Ada", "--email=ada@example.net", SITE};
+    roll(0, 1, add);
+    roll(0, 1, "revoke", "01");
+    loseTheLog();
+    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
+    awaitLookUp("01", " has voted.");
+    assertHolds("--another-person", roll(0, 1, "lookup", "250"));
+    refused("--another-person", add);
+  }
+
+  @Test
+  void oneWhoseAdditionIsHeldBackIsNotSaidToStandAsBefore() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "revoke", "01");
+    roll(0, 1, "revoke", "02");
+    roll(0, 1, "add", "02", SITE);
+    loseTheLog();
+    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
+    awaitLookUp("01", " has voted.");
+    assertHolds("but not her new code", Cli.notesOf(() -> roll(1, 1, "revoke", "02")));
+  }
+
+  @Test
   void twoRegistrarsRepeatAllOfHerChangesInOneRequest() throws Exception {
     open(2, 10, "");
     Object[] replace = {"replace", "01", SITE, "--request", dir.resolve("request")};

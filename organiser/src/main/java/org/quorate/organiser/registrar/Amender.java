@@ -264,7 +264,8 @@ public final class Amender {
                   .findFirst()
                   .map(request -> amendment.encode(List.of(request.signature(), own)));
         };
-    List<String> said = new ArrayList<>(LostChanges.post(desk, lost, entry));
+    List<String> said =
+        new ArrayList<>(new LostChanges(register.journal(), states).post(desk, lost, entry));
     said.add("nothing else was changed. Only for a further change, run this again.");
     return new Report(List.of(), List.of(), said, sparesLeft(register, states));
   }

@@ -168,9 +168,11 @@ final class ChangePlan {
     boolean differs = !now.postalWords().equals(earlier.details().postalWords());
     boolean meant = differs || (addresses.typed() && !asked.details().postalWords().isEmpty());
     boolean outdated = mailed.outdatesPostal(earlier, register.journal());
+    // Against an address that was dropped, an old list differs too.
+    boolean isNews = addresses.typed() || !earlier.details().postalWords().isEmpty();
     if (meant
         && (!outdated
-            || now.hasPostalWhollyFrom(asked.details())
+            || (isNews && now.hasPostalWhollyFrom(asked.details()))
             || (differs && mailed.hadPostal(earlier, now, register.journal())))) {
       moved.add(holder);
       return holder;

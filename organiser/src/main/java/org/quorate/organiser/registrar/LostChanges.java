@@ -3,7 +3,6 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,8 +25,8 @@ import org.quorate.protocol.entries.Amendment;
  * One that was restored from a copy may have lost its last entries.
  *
  * <p>They are posted again all together and in their order, since any of them may rest on an
- * earlier one, even on another member's. So an addition waits for the registrar's word if a
- * revocation before it can no longer be made.
+ * earlier one, even on another member's. So every addition waits for the registrar's word if a
+ * revocation can no longer be made.
  */
 final class LostChanges {
   /** How long the replicas' states may be behind a receipt, before its change counts as lost. */
@@ -37,9 +36,7 @@ final class LostChanges {
   private final List<Change> inOrder = new ArrayList<>();
   private final Map<String, List<Change>> byId = new LinkedHashMap<>();
 
-  /** For each addition in doubt, the last member before it who voted with a revoked code. */
-  private final Map<Change, String> doubts = new HashMap<>();
-
+  /** The last member who voted with a code whose revocation was lost. */
   private @Nullable String lastVoter;
 
   LostChanges(ChangeJournal journal, CredentialStates states) {
@@ -53,9 +50,6 @@ final class LostChanges {
       if (journal.codesOf(holder).stream().noneMatch(states.voted()::get)) {
         inOrder.add(change);
         byId.computeIfAbsent(holder.id(), _ -> new ArrayList<>()).add(change);
-        if (lastVoter != null && Action.of(change) == Action.ADD) {
-          doubts.put(change, lastVoter);
-        }
       } else if (Action.of(change) == Action.REVOKE) {
         lastVoter = holder.id();
       }
@@ -80,12 +74,16 @@ final class LostChanges {
     if (hers == null) {
       return Optional.empty();
     }
-    String voter = doubts.get(hers.getFirst());
+    String voter = isInDoubt(hers.getFirst()) ? lastVoter : null;
     return Optional.of(
         voter != null
             ? " has a code that the board has lost. She" + mayBe(voter)
             : " has a change that the board has lost. Run %s for her again."
                 .formatted(Action.of(hers.getLast()).command()));
+  }
+
+  private boolean isInDoubt(Change change) {
+    return lastVoter != null && Action.of(change) == Action.ADD;
   }
 
   private static String mayBe(String voter) {
@@ -143,7 +141,7 @@ final class LostChanges {
     Set<String> waiting = new HashSet<>();
     for (Change change : inOrder) {
       String id = change.holder().id();
-      if (doubts.containsKey(change) && !vouchedFor.contains(id)) {
+      if (isInDoubt(change) && !vouchedFor.contains(id)) {
         waiting.add(id);
       } else if (!waiting.contains(id)) {
         due.add(change);
@@ -157,8 +155,7 @@ final class LostChanges {
    *
    * @param entry is empty for one that the first registrar has not asked for
    */
-  static List<String> post(
-      HelpDesk desk, List<Change> changes, Function<Change, Optional<byte[]>> entry)
+  List<String> post(HelpDesk desk, List<Change> changes, Function<Change, Optional<byte[]>> entry)
       throws IOException {
     Set<String> stopped = new HashSet<>();
     Map<String, String> outcomes = new LinkedHashMap<>();
@@ -176,7 +173,10 @@ final class LostChanges {
         outcome = "waits for an earlier one.";
         stopped.add(id);
       } else if (new AmendmentPost(desk.board(), signed.get()).send(desk.patience())) {
-        outcome = "was posted again, so she stands as she did before.";
+        outcome =
+            changes.containsAll(byId.getOrDefault(id, List.of()))
+                ? "was posted again, so she stands as she did before."
+                : "was posted again, but not her new code. Run `quorate roll lookup` for her.";
       } else {
         outcome = "was refused by the board.";
         stopped.add(id);

@@ -1,12 +1,10 @@
 package org.quorate.replica.node;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.quorate.base.Futures;
 import org.quorate.client.health.ReplicaStatus;
@@ -14,7 +12,6 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
-import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.replica.worker.PeerPorts;
 
@@ -33,9 +30,6 @@ final class PeerContact implements AutoCloseable {
   /** A replica counts for this long after its call, and after the port has opened. */
   private static final Duration SILENCE = Duration.ofSeconds(5);
 
-  /** A ready sequencer's greeting to its own workers, which may be unable to ask. */
-  private static final Request READY = Request.post("/own/1/ready", new byte[0]);
-
   /** The states of a sequencer that its workers cannot tell for themselves. */
   private static final Set<Health.State> PASSED_ON =
       Set.of(Health.State.JOINING, Health.State.CUT_OFF, Health.State.DAMAGED, Health.State.HALTED);
@@ -51,7 +45,6 @@ final class PeerContact implements AutoCloseable {
   private volatile Health sequencer = Health.READY;
 
   private volatile boolean sequencerIsReady;
-  private volatile long greetedAsReadyAt = System.nanoTime() - TIMEOUT.toNanos();
   private volatile long sequencerHeardAt = System.nanoTime();
   private volatile boolean closed;
 
@@ -70,22 +63,13 @@ final class PeerContact implements AutoCloseable {
     }
     calls.put(address, last);
     return request -> {
-      int sender = peers.sender(request);
-      last.lazySet(sender - 1, System.nanoTime());
-      if (sender == peers.self() && request.path().equals(READY.path())) {
-        greetedAsReadyAt = System.nanoTime();
-        return Response.ok(new byte[0]).now();
-      }
+      last.lazySet(peers.sender(request) - 1, System.nanoTime());
       return routes.handle(request);
     };
   }
 
-  /**
-   * For a sequencer. Every process asks the sequencers' health, so it need not greet those.
-   *
-   * @param here the lanes of the workers in this process
-   */
-  void greetWorkers(List<Integer> here, Supplier<Health> own) {
+  /** For a sequencer. Every process asks the sequencers' health, so it need not greet those. */
+  void greetWorkers() {
     if (closed) {
       return;
     }
@@ -97,12 +81,7 @@ final class PeerContact implements AutoCloseable {
         }
       }
     }
-    for (int lane = 0; lane < peers.workerCount(peers.self()); lane++) {
-      if (!here.contains(lane) && own.get().ready()) {
-        var _ = peers.ask(peers.worker(peers.self(), lane, 0), READY, TIMEOUT);
-      }
-    }
-    peers.after(EVERY, () -> greetWorkers(here, own));
+    peers.after(EVERY, this::greetWorkers);
   }
 
   /** For a process without the sequencer, whose own port the public cannot ask. */
@@ -116,10 +95,7 @@ final class PeerContact implements AutoCloseable {
         (response, _) -> {
           Health said = response == null ? unanswered(own) : answered(own, Health.of(response));
           sequencer = PASSED_ON.contains(said.state()) ? said : Health.READY;
-          sequencerIsReady =
-              response == null
-                  ? System.nanoTime() - greetedAsReadyAt < TIMEOUT.toNanos()
-                  : said.ready();
+          sequencerIsReady = response != null && said.ready();
           peers.after(said.ready() ? EVERY : WHILE_UNWELL, this::followSequencer);
         });
   }
@@ -145,18 +121,13 @@ final class PeerContact implements AutoCloseable {
    * acknowledges the batches that reach it.
    */
   Health and(Health own) {
-    Health all = own.and(health());
-    return all.state() == Health.State.CUT_OFF && ports().ready() && sequencerIsReady
-        ? ReplicaStatus.onlyCannotCall(all.cause())
-        : all;
+    Health heard = health();
+    return own.state() == Health.State.CUT_OFF && heard.ready() && sequencerIsReady
+        ? ReplicaStatus.onlyCannotCall(own.cause())
+        : own.and(heard);
   }
 
   Health health() {
-    Health ports = ports();
-    return ports.ready() ? sequencer : ports;
-  }
-
-  private Health ports() {
     long now = System.nanoTime();
     for (var port : calls.entrySet()) {
       int others = 0;
@@ -169,7 +140,7 @@ final class PeerContact implements AutoCloseable {
                 .formatted(others, place.apply(port.getKey()), quorum - 1));
       }
     }
-    return Health.READY;
+    return sequencer;
   }
 
   @Override

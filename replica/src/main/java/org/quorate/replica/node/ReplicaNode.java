@@ -146,14 +146,19 @@ public final class ReplicaNode implements AutoCloseable {
     WitnessPoll witnesses = null;
     if (hasSequencer) {
       LocalSequencer sequencer = own(new LocalSequencer(replica, folder(data, SEQUENCER_FOLDER)));
-      Supplier<Health> health = () -> board.health().and(contact.health()).and(sequencer.health());
       sequencer.route(
           peerPorts.computeIfAbsent(
-              own.sequencer(), _ -> new Routes().observed(replica.metrics(), election, health)));
+              own.sequencer(),
+              _ ->
+                  new Routes()
+                      .observed(
+                          replica.metrics(),
+                          election,
+                          () -> board.health().and(contact.health()).and(sequencer.health()))));
       storage = () -> files.health().and(sequencer.trouble());
       ordering = sequencer;
       witnesses = own(sequencer.witnessPoll(manifest, network, ownWorkers));
-      contact.greetWorkers(workers, health);
+      contact.greetWorkers();
     } else {
       contact.followSequencer();
     }
