@@ -195,6 +195,8 @@ final class SessionSteps {
               Map<Integer, List<Integer>> reports = new HashMap<>();
               Map<Integer, byte[]> masks = new HashMap<>();
               Set<Integer> liars = new HashSet<>();
+              Set<Integer> unopened = new HashSet<>(delivery.notes().keySet());
+              unopened.removeAll(notes.keySet());
               notes.forEach(
                   (j, bytes) -> {
                     try {
@@ -211,7 +213,7 @@ final class SessionSteps {
                         blame.forEach(one -> liars.add(one.authority()));
                         totals.add(Event.LIES_CAUGHT, liars.size());
                         reports.keySet().removeAll(liars);
-                        return new Answer.Masks(reports, liars, standby);
+                        return new Answer.Masks(reports, liars, unopened, standby);
                       });
             });
   }

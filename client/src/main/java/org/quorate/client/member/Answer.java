@@ -29,13 +29,18 @@ public sealed interface Answer {
   record Greeted(Ticket ticket, List<Integer> silent) implements Answer {}
 
   /**
-   * The notes that opened, in the answer to an open or a fetch.
+   * The notes in the answer to an open or a fetch.
    *
    * @param reports for each authority whose mask she has taken, those that its note names
    * @param liars the authorities whose notes opened and held a wrong mask
-   * @param standby in the answer to an open, the authorities that the session goes without
+   * @param unopened the authorities whose notes came and did not open
+   * @param standby in the answer to an open, the standby slots that the sealer has fixed
    */
-  record Masks(Map<Integer, List<Integer>> reports, Set<Integer> liars, Set<Integer> standby)
+  record Masks(
+      Map<Integer, List<Integer>> reports,
+      Set<Integer> liars,
+      Set<Integer> unopened,
+      Set<Integer> standby)
       implements Answer {}
 
   /** Her sealer has provably lied. */

@@ -11,12 +11,12 @@ import java.util.random.RandomGenerator;
  * Goes round some organisations in a random order. Each round repeats the last one's order, so she
  * tries all the others before she tries one again.
  */
-final class Turns {
+public final class Turns {
   private final List<Integer> left = new ArrayList<>();
   private final List<Integer> had = new ArrayList<>();
   private int round;
 
-  Turns(int count, RandomGenerator random) {
+  public Turns(int count, RandomGenerator random) {
     for (int number = 1; number <= count; number++) {
       left.add(number);
     }
@@ -24,7 +24,7 @@ final class Turns {
   }
 
   /** The next that suits her. If none does, the next of any. */
-  int next(IntPredicate suits) {
+  public int next(IntPredicate suits) {
     for (int rounds = 0; rounds < 2; rounds++) {
       while (!left.isEmpty()) {
         int next = takeFirst();
@@ -55,7 +55,7 @@ final class Turns {
   }
 
   /** Which of an organisation's processes a member asks. It is the next one in each round. */
-  int index(int member, int processes) {
+  public int index(int member, int processes) {
     return Math.floorMod((long) member + round, processes);
   }
 

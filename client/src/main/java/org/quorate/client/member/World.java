@@ -7,10 +7,10 @@ public interface World extends Observer {
   /**
    * The numbers of an election that a member's decisions depend on.
    *
-   * @param maxStandby how many authorities she may go without
+   * @param maxAbsent how many authorities she may go without
    * @param faults how many replicas may lie
    */
-  record Sizes(int authorities, int threshold, int maxStandby, int replicas, int faults) {}
+  record Sizes(int authorities, int threshold, int maxAbsent, int replicas, int faults) {}
 
   Sizes sizes();
 

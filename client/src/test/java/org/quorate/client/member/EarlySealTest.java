@@ -20,7 +20,7 @@ final class EarlySealTest {
   private static final byte[] SECOND = {2};
 
   private final ScriptedWorld world = new ScriptedWorld();
-  private final BallotMaker maker = new BallotMaker(world, new Standing(), 0, List.of());
+  private final BallotMaker maker = world.maker(new Standing(), 0);
 
   @Test
   void itWaitsForCastHoweverLongSheReviews() {
@@ -68,7 +68,7 @@ final class EarlySealTest {
     assertInstanceOf(Ask.Open.class, world.asks.getLast().question);
     Map<Integer, List<Integer>> notes = new HashMap<>();
     IntStream.rangeClosed(1, 7).forEach(j -> notes.put(j, List.of()));
-    world.answer(maker, new Answer.Masks(notes, Set.of(), Set.of()));
+    world.answer(maker, new Answer.Masks(notes, Set.of(), Set.of(), Set.of()));
     assertArrayEquals(
         answers, assertInstanceOf(Ask.Commit.class, world.asks.getLast().question).answers());
     world.answer(maker, new Answer.Committed());

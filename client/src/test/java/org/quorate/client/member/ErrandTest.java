@@ -2,15 +2,11 @@ package org.quorate.client.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,12 +26,12 @@ final class ErrandTest {
 
   private final ScriptedWorld world = new ScriptedWorld();
   private final Standing standing = new Standing();
-  private final BallotMaker maker = new BallotMaker(world, standing, 0, List.of());
+  private final BallotMaker maker = world.maker(standing, 0);
 
   @Test
   void reloadsBuyNoConnections() {
     for (int second = 0; second < 600; second++) {
-      BallotMaker reloaded = new BallotMaker(world, standing, 0, List.of());
+      BallotMaker reloaded = world.maker(standing, 0);
       reloaded.cast(YES);
       world.pass(1_000, reloaded);
       reloaded.end();
@@ -46,7 +42,7 @@ final class ErrandTest {
 
   @Test
   void beingCalledBackBuysNoTriesAndOnlyAFewReturns() {
-    var _ = open();
+    var _ = world.open(maker);
     for (int answered = 1; world.now() < 600_000; world.pass(100, maker)) {
       for (; answered < world.asks.size(); answered++) {
         Ask ask = world.asks.get(answered);
@@ -69,7 +65,7 @@ final class ErrandTest {
     List<Integer> countAt = new ArrayList<>();
     for (int second = 0; second < 120; second++) {
       countAt.add(world.asks.size());
-      BallotMaker reloaded = new BallotMaker(world, standing, 0, List.of());
+      BallotMaker reloaded = world.maker(standing, 0);
       reloaded.cast(YES);
       world.pass(1_000, reloaded);
       reloaded.end();
@@ -95,58 +91,8 @@ final class ErrandTest {
   }
 
   @Test
-  void sheCommitsWithAStandbySlotOnlyIfFourNotesNameIt() {
-    int absent = open() % 7 + 1;
-    world.answer(maker, masks(absent, 4, Set.of(absent)));
-    assertInstanceOf(Ask.Commit.class, latest());
-  }
-
-  /** Only a server that is up can hold her until they return, or tell her of the close. */
-  @Test
-  void whenEveryHelperHasFailedSheGoesToASealerWhoseMaskSheHad() {
-    int sealer = open();
-    Set<Integer> up = Set.of(sealer, sealer % 7 + 1, (sealer + 1) % 7 + 1);
-    List<Integer> down = IntStream.rangeClosed(1, 7).filter(j -> !up.contains(j)).boxed().toList();
-    Map<Integer, List<Integer>> notes = new HashMap<>();
-    up.forEach(j -> notes.put(j, down));
-    world.answer(maker, new Answer.Masks(notes, Set.of(), Set.of()));
-    world.pass(60_000, maker);
-    List<Ask> later = world.asks.subList(2, world.asks.size());
-    assertEquals(down, later.stream().limit(4).map(ask -> ask.to.number()).sorted().toList());
-    assertInstanceOf(Ask.Hello.class, later.get(4).question);
-    assertTrue(up.contains(later.get(4).to.number()));
-  }
-
-  @Test
-  void withFewerSheAsksAnotherAuthorityForTheMask() {
-    int sealer = open();
-    int absent = sealer % 7 + 1;
-    world.answer(maker, masks(absent, 0, Set.of(absent)));
-    world.pass(CastingLimits.LEAST_PATIENCE, maker);
-    assertEquals(new Ask.Fetch(1, Set.of(absent)), latest());
-    assertNotEquals(sealer, world.asks.getLast().to.number());
-  }
-
-  @Test
-  void aSlotThatWasNotFixedBeforeHerMasksNeedsANewSession() {
-    int absent = open() % 7 + 1;
-    world.answer(maker, masks(absent, 4, Set.of()));
-    Ask.Open again = assertInstanceOf(Ask.Open.class, latest());
-    assertEquals(2, again.session());
-    assertEquals(Set.of(absent), again.without());
-  }
-
-  @Test
-  void sheLeavesASealerThatFixesASlotWhoseMaskSheHas() {
-    int sealer = open();
-    world.answer(maker, masks(0, 0, Set.of(sealer % 7 + 1)));
-    world.pass(CastingLimits.LEAST_PATIENCE, maker);
-    assertInstanceOf(Ask.Hello.class, latest());
-  }
-
-  @Test
   void noServerCanCallHerBackAtOnce() {
-    var _ = open();
+    var _ = world.open(maker);
     world.answer(maker, COME_BACK);
     world.pass(CastingLimits.SHORTEST_ABSENCE - 1, maker);
     assertEquals(2, world.asks.size());
@@ -165,13 +111,13 @@ final class ErrandTest {
 
   @Test
   void afterALongWaitSheIsSlowerToDoubt() {
-    var _ = open();
+    var _ = world.open(maker);
     for (int beat = 0; beat < 8; beat++) {
       maker.beat(world.asks.getLast(), new Beat(Beat.Cause.CROWD, 9_000));
       world.pass(400, maker);
     }
     long waited = world.now();
-    world.answer(maker, masks(0, 0, Set.of()));
+    world.answer(maker, ScriptedWorld.notes(1, 2, 3, 4, 5, 6, 7));
     world.pass(waited / 4 - 1, maker);
     assertInstanceOf(Ask.Commit.class, latest());
     world.pass(1, maker);
@@ -215,7 +161,7 @@ final class ErrandTest {
       world.pass(100, maker);
     }
     world.answer(maker, new Answer.Greeted(new Ticket(1, 0, new byte[0]), List.of()));
-    world.answer(maker, masks(0, 0, Set.of()));
+    world.answer(maker, ScriptedWorld.notes(1, 2, 3, 4, 5, 6, 7));
     world.answer(maker, new Answer.Committed());
     world.answer(maker, new Answer.Sealed(new byte[1]));
     Posting posting = Posting.throughSealer(world, standing, 0, (Peer) world.ends.getFirst());
@@ -223,22 +169,6 @@ final class ErrandTest {
     posting.wake();
     world.pass(13_000, posting);
     assertTrue(world.asks.size() - before >= 5, world.asks.size() - before + " posts");
-  }
-
-  @Test
-  void runningOutOfHelpersCostsHerNoTry() {
-    int absent = open() % 7 + 1;
-    world.answer(maker, masks(absent, 0, Set.of()));
-    long longest = 0;
-    long askedAt = 0;
-    for (int asked = world.asks.size(); !(latest() instanceof Ask.Hello); world.pass(100, maker)) {
-      if (world.asks.size() > asked) {
-        asked = world.asks.size();
-        askedAt = world.now();
-      }
-      longest = Math.max(longest, world.now() - askedAt);
-    }
-    assertTrue(longest <= CastingLimits.LONGEST_CONNECTION_GAP, longest + " ms with no try");
   }
 
   @Test
@@ -280,7 +210,7 @@ final class ErrandTest {
   @ParameterizedTest
   @CsvSource({"EARLY, AUTHORITIES_SAY_EARLY", "LATE, AUTHORITIES_SAY_CLOSED"})
   void thatSheIsOutOfHoursTakesFourSealers(Beat.Cause cause, Observer.Delay delay) {
-    var _ = open();
+    var _ = world.open(maker);
     for (int sealers = 1; sealers <= 4; sealers++) {
       assertEquals(List.of(), world.told);
       Ask held = world.asks.getLast();
@@ -308,26 +238,6 @@ final class ErrandTest {
     assertEquals(opens > 0, world.told.contains(Observer.Delay.AUTHORITIES_SAY_EARLY));
     world.pass(60_000, maker);
     assertEquals(4, world.asks.size());
-  }
-
-  /** Takes her as far as her open, and gives her sealer. */
-  private int open() {
-    maker.cast(YES);
-    int sealer = world.asks.getLast().to.number();
-    world.answer(maker, new Answer.Greeted(new Ticket(sealer, 0, new byte[0]), List.of()));
-    assertInstanceOf(Ask.Open.class, latest());
-    return sealer;
-  }
-
-  /** Every note but one. So many of them name that one. */
-  private static Answer masks(int absent, int naming, Set<Integer> standby) {
-    Map<Integer, List<Integer>> reports = new HashMap<>();
-    for (int j = 1; j <= 7; j++) {
-      if (j != absent) {
-        reports.put(j, reports.size() < naming ? List.of(absent) : List.of());
-      }
-    }
-    return new Answer.Masks(reports, Set.of(), standby);
   }
 
   private Ask.Question latest() {

@@ -14,7 +14,7 @@ class GrowingSealerTest {
   void sheMovesWithinOneAuthorityOnlyOnce() {
     ScriptedWorld world = new ScriptedWorld();
     // Her index leaves the largest remainder by every number up to 16.
-    BallotMaker maker = new BallotMaker(world, new Standing(), 720_719, List.of());
+    BallotMaker maker = world.maker(new Standing(), 720_719);
     maker.cast(new boolean[] {true});
     for (int hello = 1; hello <= 2; hello++) {
       world.pass(CastingLimits.LEAST_PATIENCE * (hello - 1L), maker);

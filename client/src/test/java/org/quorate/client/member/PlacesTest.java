@@ -10,7 +10,7 @@ import org.quorate.protocol.line.Ticket;
 
 final class PlacesTest {
   private final ScriptedWorld world = new ScriptedWorld();
-  private final BallotMaker maker = new BallotMaker(world, new Standing(), 0, List.of());
+  private final BallotMaker maker = world.maker(new Standing(), 0);
 
   /** One server holds her in a line that stands still, and every other that she tries is silent. */
   @Test

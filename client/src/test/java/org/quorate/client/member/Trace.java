@@ -13,6 +13,8 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.quorate.client.member.escrow.EscrowRule;
+import org.quorate.client.member.standby.StandbyRule;
 import org.quorate.protocol.line.Beat;
 
 /**
@@ -40,6 +42,7 @@ final class Trace implements World {
   private final int roundTrip;
   private final long opens;
   private final long votingEnds;
+  private final boolean escrow;
   private Errand<?> errand;
   private long now = START;
   private int servers;
@@ -48,24 +51,26 @@ final class Trace implements World {
   private int alarms;
   private int events;
 
-  private Trace(int seed) {
+  private Trace(int seed, boolean escrow) {
+    this.escrow = escrow;
     dice = new Random(new Random(seed).nextLong());
     sizes = SIZES.get(seed % SIZES.size());
-    nodes = new TracedNodes(this, dice, seed);
+    nodes = new TracedNodes(this, dice, seed, escrow);
     member = dice.nextInt(1000);
     roundTrip = List.of(0, 0, 150, 3000).get(dice.nextInt(4));
     votingEnds = START + (dice.nextBoolean() ? 20_000 : 10_000_000);
     opens = START + (seed % 4 == 0 ? 3_000 : -500_000);
     servers = 1 + dice.nextInt(2);
-    event("sizes", sizes.authorities(), sizes.threshold(), sizes.maxStandby());
+    event("rule", escrow ? "escrow" : "standby");
+    event("sizes", sizes.authorities(), sizes.threshold(), sizes.maxAbsent());
     event("board", sizes.replicas(), sizes.faults());
     event("member", member, roundTrip, votingEnds, deadline(), opens);
     event("servers", servers);
     errand = seed % 5 == 4 ? askBoard(dice.nextBoolean()) : arrive();
   }
 
-  static String of(int seed) {
-    Trace trace = new Trace(seed);
+  static String of(int seed, boolean escrow) {
+    Trace trace = new Trace(seed, escrow);
     trace.wake();
     while (trace.events < MAX_EVENTS && !trace.due.isEmpty()) {
       Due next = trace.due.remove();
@@ -77,7 +82,8 @@ final class Trace implements World {
 
   private BallotMaker arrive() {
     event("arrive");
-    BallotMaker maker = new BallotMaker(this, standing, member, List.of());
+    MaskRule rule = escrow ? new EscrowRule(sizes) : new StandbyRule(this, member);
+    BallotMaker maker = new BallotMaker(this, standing, member, List.of(), rule);
     int wait = 0;
     for (int reviews = dice.nextInt(6); reviews >= 0; reviews--) {
       boolean cast = reviews == 0;
@@ -343,6 +349,7 @@ final class Trace implements World {
       case Answer.Masks masks ->
           line(
               set(masks.liars()),
+              set(masks.unopened()),
               set(masks.standby()),
               line(
                   new TreeMap<>(masks.reports())

@@ -31,7 +31,10 @@ final class TracedNodes {
   /** Bit i is set if the nodes have the i-th fault. */
   private final int faults;
 
-  TracedNodes(Trace trace, Random dice, int faults) {
+  private final boolean escrow;
+
+  TracedNodes(Trace trace, Random dice, int faults, boolean escrow) {
+    this.escrow = escrow;
     this.trace = trace;
     this.dice = dice;
     this.faults = faults;
@@ -82,6 +85,7 @@ final class TracedNodes {
     return switch (ask.question) {
       case Ask.Hello _ -> greeting(ask.to.number());
       case Ask.Open _ when has(Fault.REFUSALS, 40) -> new Answer.Unrecognised();
+      case Ask.Open open when escrow -> delivered(ask.to.number(), open.without());
       case Ask.Open open -> opened(ask.to.number(), open.without());
       case Ask.Fetch _ when has(Fault.REFUSALS, 80) -> new Answer.Failed();
       case Ask.Fetch fetch -> masks(fetch.wanted(), Set.of(), List.of());
@@ -127,10 +131,32 @@ final class TracedNodes {
     return masks(delivered, standby, reported ? sorted(absent) : List.of());
   }
 
+  private Answer delivered(int sealer, Set<Integer> without) {
+    Set<Integer> authors = has(Fault.MISSING_MASKS, 80) ? some(65) : some(100);
+    if (!has(Fault.LIES, 10)) {
+      authors.removeAll(without);
+      authors.add(sealer);
+    }
+    Map<Integer, List<Integer>> reports = new HashMap<>();
+    Set<Integer> liars = new HashSet<>();
+    Set<Integer> unopened = new HashSet<>();
+    int naming = has(Fault.SLOWNESS, 40) ? 80 : 0;
+    for (int author : sorted(authors)) {
+      if (has(Fault.LIES, 5)) {
+        liars.add(author);
+      } else if (has(Fault.MISSING_MASKS, author == sealer ? 3 : 30)) {
+        unopened.add(author);
+      } else {
+        reports.put(author, dice.nextInt(100) < naming ? List.of(sealer) : List.of());
+      }
+    }
+    return new Answer.Masks(reports, liars, unopened, Set.of());
+  }
+
   private Answer masks(Set<Integer> authors, Set<Integer> standby, List<Integer> silent) {
     Map<Integer, List<Integer>> reports = new HashMap<>();
     Set<Integer> liars = new HashSet<>();
-    int lost = authors.size() > trace.sizes().maxStandby() ? 3 : 70;
+    int lost = authors.size() > trace.sizes().maxAbsent() ? 3 : 70;
     for (int author : sorted(authors)) {
       if (has(Fault.LIES, 5)) {
         liars.add(author);
@@ -138,7 +164,7 @@ final class TracedNodes {
         reports.put(author, silent);
       }
     }
-    return new Answer.Masks(reports, liars, standby);
+    return new Answer.Masks(reports, liars, Set.of(), standby);
   }
 
   private Set<Integer> some(int percent) {

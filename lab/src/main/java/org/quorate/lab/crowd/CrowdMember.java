@@ -15,6 +15,7 @@ import org.quorate.client.member.Posting;
 import org.quorate.client.member.Standing;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.member.World;
+import org.quorate.client.member.standby.StandbyRule;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.protocol.line.Beat;
 
@@ -63,7 +64,7 @@ final class CrowdMember implements World {
     this.crowd = crowd;
     this.member = member;
     this.story = story;
-    errand = new BallotMaker(this, standing, member, List.of());
+    errand = newMaker();
   }
 
   void arrive() {
@@ -242,6 +243,10 @@ final class CrowdMember implements World {
     return 0;
   }
 
+  private BallotMaker newMaker() {
+    return new BallotMaker(this, standing, member, List.of(), new StandbyRule(this, member));
+  }
+
   private void at(long time, Runnable event) {
     crowd.time.after(
         time - now(),
@@ -281,7 +286,7 @@ final class CrowdMember implements World {
             int replica = 1 + crowd.random.nextInt(sizes().replicas());
             begin(Posting.direct(this, standing, member, replica));
           } else {
-            BallotMaker maker = new BallotMaker(this, standing, member, List.of());
+            BallotMaker maker = newMaker();
             errand = maker;
             maker.cast(ANSWERS);
           }

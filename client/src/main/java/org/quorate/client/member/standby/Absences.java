@@ -1,4 +1,4 @@
-package org.quorate.client.member;
+package org.quorate.client.member.standby;
 
 import java.util.HashMap;
 import java.util.HashSet;
