@@ -39,7 +39,7 @@ final class TwoRegistrars {
     }
     SetUp setUp = SetUp.open(folder, Progress.NONE);
     for (int j = 1; j <= definition.authorities().size(); j++) {
-      setUp.publishTable(made.authorityKeys(j));
+      setUp.publishPart(made.authorityKeys(j));
     }
     for (int j = 1; j <= definition.authorities().size(); j++) {
       setUp.sign(made.authorityKeys(j));

@@ -121,7 +121,7 @@ final class ElectionCommand {
       description = "Authority: check the roll, and make and sign this authority's standby table.",
       footer = {"%nExample:", "  quorate election table --election election --keys north.key"})
   void table(@Mixin Folder folder, @Mixin Keys keys) throws IOException {
-    askToSend(folder.open().publishTable(keys.read(folder)));
+    askToSend(folder.open().publishPart(keys.read(folder)));
   }
 
   @Command(

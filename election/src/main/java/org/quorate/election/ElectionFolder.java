@@ -15,6 +15,7 @@ import org.quorate.base.Content;
 import org.quorate.base.PendingFile;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.roll.PublicFiles;
 import org.quorate.protocol.roll.RollProof;
@@ -33,7 +34,7 @@ public final class ElectionFolder implements PublicFiles {
   private final Path dir;
   private final Manifest manifest;
 
-  /** The roll, then the tables of authorities 1 to n. */
+  /** The roll, then any tables of authorities 1 to n. */
   private final List<Column> columns;
 
   private ElectionFolder(Path dir, Manifest manifest, List<Column> columns) {
@@ -104,9 +105,11 @@ public final class ElectionFolder implements PublicFiles {
       throw mismatch(dir.resolve(POLICY));
     }
     Definition definition = manifest.definition();
-    Column[] columns = new Column[definition.authorities().size() + 1];
+    Column[] columns = new Column[definition.tables() + 1];
     long total = (long) columns.length * definition.rollSize();
-    try (Progress.Task task = progress.start("Hashing the roll and tables", total)) {
+    try (Progress.Task task =
+        progress.start(
+            columns.length == 1 ? "Hashing the roll" : "Hashing the roll and tables", total)) {
       Parallel.forEachChunk(
           columns.length, 1, (j, _) -> columns[j] = openColumn(dir, manifest, j, check, task));
     }
@@ -179,7 +182,7 @@ public final class ElectionFolder implements PublicFiles {
     return dir;
   }
 
-  /** The roll, then the tables of authorities 1 to n. */
+  /** The roll, then up to version 2 the tables of authorities 1 to n. */
   public List<Column> columns() {
     return columns;
   }
@@ -280,13 +283,18 @@ public final class ElectionFolder implements PublicFiles {
   }
 
   public List<String> fileNames() {
-    return fileNames(columns.size() - 1);
+    return fileNames(definition());
   }
 
   /** The files that the public record holds too, at the same paths. */
-  public static List<String> fileNames(int authorities) {
+  public static List<String> fileNames(Definition definition) {
+    return fileNames(definition.version(), definition.authorities().size());
+  }
+
+  /** The same, before there is a definition. */
+  public static List<String> fileNames(int version, int authorities) {
     List<String> names = new ArrayList<>(List.of(MANIFEST, POLICY));
-    for (int j = 0; j <= authorities; j++) {
+    for (int j = 0; j <= Scheme.of(version).tables(authorities); j++) {
       names.add(columnName(j));
     }
     return List.copyOf(names);

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
 import org.quorate.group.Group;
@@ -25,7 +24,7 @@ import org.quorate.protocol.roll.Roll;
  * <ol>
  *   <li>{@link #define}, by the organiser
  *   <li>{@link #publishRoll}, by the registrar
- *   <li>{@link #publishTable}, by each authority
+ *   <li>{@link #publishPart}, by each authority
  *   <li>{@link #sign}, by each authority, and {@link #check} by each replica
  *   <li>{@link #assemble}, by anyone
  * </ol>
@@ -45,14 +44,14 @@ public final class SetUp {
   private final Definition definition;
   private final Progress progress;
 
-  /** The roll, once its keys have been checked, then the tables that have been hashed. */
+  /** The roll, once its keys have been checked, then any tables that have been hashed. */
   private final @Nullable Column[] columns;
 
   private SetUp(Path dir, Definition definition, Progress progress) {
     this.dir = dir;
     this.definition = definition;
     this.progress = progress;
-    this.columns = new Column[definition.authorities().size() + 1];
+    this.columns = new Column[definition.tables() + 1];
   }
 
   /** Starts a folder with this definition. It refuses a folder that holds an election. */
@@ -136,9 +135,24 @@ public final class SetUp {
     }
   }
 
-  /** Checks the roll, and writes and signs this authority's table. Returns the files to send. */
-  public List<Path> publishTable(AuthorityKeyring keys) throws IOException {
-    var _ = keys.numberIn(definition);
+  /** The files in which an authority publishes its part of the manifest. */
+  public static List<String> partFiles(Definition definition, int authority) {
+    return definition.tables() == 0
+        ? List.of(EscrowKeyFile.name(authority))
+        : List.of(columnName(authority), "signatures/table-" + authority);
+  }
+
+  /**
+   * Checks the roll, and writes and signs this authority's part of the manifest: its escrow key, or
+   * up to version 2 its table. Returns the files to send.
+   */
+  public List<Path> publishPart(AuthorityKeyring keys) throws IOException {
+    int authority = keys.numberIn(definition);
+    if (definition.tables() == 0) {
+      requireUnfinished();
+      return List.of(
+          EscrowKeyFile.write(dir, definition, roll().root(), authority, keys.secrets()));
+    }
     ColumnFile roll = roll().file();
     return publishTable(
         keys,
@@ -156,26 +170,34 @@ public final class SetUp {
     return List.of(dir.resolve(columnName(j)), tableSignature(j));
   }
 
-  /** Checks the roll and every table whole, and returns the manifest that they lead to. */
+  /** Checks the whole roll and every authority's part, and returns the manifest that they give. */
   public Manifest.Draft check() throws IOException {
-    requireFromAll(j -> dir.resolve(columnName(j)), "table");
-    requireFromAll(this::tableSignature, "table");
+    requireFromAll(
+        j -> partFiles(definition, j).stream().map(dir::resolve).toList(),
+        definition.tables() == 0 ? "escrow-key" : "table");
     byte[] rollRoot = roll().root();
-    List<byte[]> tableRoots = new ArrayList<>();
-    for (int j = 1; j < columns.length; j++) {
-      byte[] root = column(j).root();
-      byte[] signature = readSignature(TABLE_SIGNATURE, tableSignature(j));
-      try {
-        StandbyTable.verify(definition, j, rollRoot, root, signature);
-      } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(
-            "%s is not the table that %s signed for this definition and roll. Get both files again."
-                .formatted(dir.resolve(columnName(j)), name(j)),
-            e);
-      }
-      tableRoots.add(root);
+    List<byte[]> parts = new ArrayList<>();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      parts.add(
+          definition.tables() == 0
+              ? EscrowKeyFile.read(dir, definition, rollRoot, j)
+              : signedTableRoot(j, rollRoot));
     }
-    return new Manifest.Draft(definition, rollRoot, tableRoots);
+    return new Manifest.Draft(definition, rollRoot, parts);
+  }
+
+  private byte[] signedTableRoot(int j, byte[] rollRoot) throws IOException {
+    byte[] root = column(j).root();
+    byte[] signature = readSignature(TABLE_SIGNATURE, tableSignature(j));
+    try {
+      StandbyTable.verify(definition, j, rollRoot, root, signature);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s is not the table that %s signed for this definition and roll. Get both files again."
+              .formatted(dir.resolve(columnName(j)), name(j)),
+          e);
+    }
+    return root;
   }
 
   /** Runs {@link #check}, and signs the manifest as this authority. Returns the file to send. */
@@ -191,10 +213,10 @@ public final class SetUp {
     if (isFinished()) {
       return ElectionFolder.openAndCheck(dir, progress).manifest();
     }
-    requireFromAll(this::manifestSignature, "sign");
+    requireFromAll(j -> List.of(manifestSignature(j)), "sign");
     Manifest.Draft draft = check();
     List<byte[]> signatures = new ArrayList<>();
-    for (int j = 1; j < columns.length; j++) {
+    for (int j = 1; j <= definition.authorities().size(); j++) {
       signatures.add(readSignature(MANIFEST_SIGNATURE, manifestSignature(j)));
       try {
         draft.verify(j, signatures.getLast());
@@ -284,12 +306,15 @@ public final class SetUp {
     }
   }
 
-  private void requireFromAll(IntFunction<Path> file, String command) {
-    List<String> missing =
-        IntStream.range(1, columns.length)
-            .filter(j -> !Files.exists(file.apply(j)))
-            .mapToObj(j -> "  " + file.apply(j) + ", from " + name(j))
-            .toList();
+  private void requireFromAll(IntFunction<List<Path>> files, String command) {
+    List<String> missing = new ArrayList<>();
+    for (int j = 1; j <= definition.authorities().size(); j++) {
+      for (Path file : files.apply(j)) {
+        if (!Files.exists(file)) {
+          missing.add("  " + file + ", from " + name(j));
+        }
+      }
+    }
     if (!missing.isEmpty()) {
       throw new IllegalArgumentException(
           "these files are missing. Each authority makes its own with `quorate election %s`.%n%s"
@@ -302,7 +327,7 @@ public final class SetUp {
   }
 
   private Path tableSignature(int j) {
-    return dir.resolve("signatures/table-" + j);
+    return dir.resolve(partFiles(definition, j).getLast());
   }
 
   private Path manifestSignature(int j) {

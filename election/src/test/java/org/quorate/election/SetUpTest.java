@@ -101,14 +101,14 @@ class SetUpTest {
     setEntry("roll", 140, election.folder().rollKey(7));
     SetUp setUp = beforeAssembly();
     assertRefused(
-        "members 7 and 140 have the same key", () -> setUp.publishTable(election.authorityKeys(1)));
+        "members 7 and 140 have the same key", () -> setUp.publishPart(election.authorityKeys(1)));
   }
 
   @Test
   void aRollWithTheIdentityIsRefused() throws IOException {
     setEntry("roll", 9, new byte[32]);
     SetUp setUp = beforeAssembly();
-    assertRefused("member 9", () -> setUp.publishTable(election.authorityKeys(1)));
+    assertRefused("member 9", () -> setUp.publishPart(election.authorityKeys(1)));
   }
 
   @Test

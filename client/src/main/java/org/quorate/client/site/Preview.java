@@ -3,7 +3,6 @@ package org.quorate.client.site;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,9 +27,7 @@ public final class Preview {
       words.put(language.tag(), own);
     }
     int authorities = definition.authorities().size();
-    byte[] noRoot = new byte[32];
-    byte[] draft =
-        new Manifest.Draft(definition, noRoot, Collections.nCopies(authorities, noRoot)).encode();
+    byte[] draft = Manifest.Draft.blank(definition).encode();
     String script = Site.text("preview.js");
     return HtmlTemplate.fill(
         Site.text("preview.html"),

@@ -49,7 +49,7 @@ class ElectionRepairTest {
   }
 
   private Path copy(Path to) throws IOException {
-    for (String name : ElectionFolder.fileNames(3)) {
+    for (String name : ElectionFolder.open(good).fileNames()) {
       PendingFile.replace(to.resolve(name), Files.readAllBytes(good.resolve(name)));
     }
     return to;

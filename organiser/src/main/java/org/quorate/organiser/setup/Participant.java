@@ -194,7 +194,8 @@ public final class Participant {
             List.of(SetUpApi.halves(definition, 3 - registrar).get(step)));
         own.publishRoll(registrar);
       }
-      // The second keeps the roll that she made, so she accepts only tables that are for that one.
+      // The second keeps the roll that she made, so she accepts only escrow keys that are for that
+      // one.
       if (registrar < 2) {
         client.upload(hash, dir, SetUpApi.ROLL);
       }
@@ -202,16 +203,16 @@ public final class Participant {
     fetch(client, hash, dir, definition, List.of(SetUpApi.ROLL));
     if (keys instanceof AuthorityKeyring authority) {
       int j = authority.numberIn(definition);
-      setUp.publishTable(authority);
-      for (String name : SetUpApi.table(j)) {
+      setUp.publishPart(authority);
+      for (String name : SetUp.partFiles(definition, j)) {
         client.upload(hash, dir, name);
       }
-      fetch(client, hash, dir, definition, SetUpApi.tables(definition));
+      fetch(client, hash, dir, definition, SetUpApi.parts(definition));
       SigningRecord.claim(secret, setUp.check());
       setUp.sign(authority);
       client.upload(hash, dir, SetUpApi.signature(j));
     }
-    fetch(client, hash, dir, definition, SetUpApi.tables(definition));
+    fetch(client, hash, dir, definition, SetUpApi.parts(definition));
     fetch(client, hash, dir, definition, SetUpApi.signatures(definition));
     return setUp.assemble();
   }

@@ -5,6 +5,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.RollHalves;
+import org.quorate.election.SetUp;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.encoding.Entry;
 
@@ -51,10 +52,6 @@ final class SetUpApi {
 
   private SetUpApi() {}
 
-  static List<String> table(int authority) {
-    return List.of(ElectionFolder.columnName(authority), "signatures/table-" + authority);
-  }
-
   static String signature(int authority) {
     return "signatures/manifest-" + authority;
   }
@@ -66,9 +63,9 @@ final class SetUpApi {
         : List.of();
   }
 
-  static List<String> tables(Definition d) {
+  static List<String> parts(Definition d) {
     return IntStream.rangeClosed(1, d.authorities().size())
-        .mapToObj(SetUpApi::table)
+        .mapToObj(j -> SetUp.partFiles(d, j))
         .flatMap(List::stream)
         .toList();
   }
@@ -78,8 +75,7 @@ final class SetUpApi {
   }
 
   static List<String> allFiles(Definition d) {
-    return Stream.of(
-            List.of(DEFINITION, ROLL), halves(d, 1), halves(d, 2), tables(d), signatures(d))
+    return Stream.of(List.of(DEFINITION, ROLL), halves(d, 1), halves(d, 2), parts(d), signatures(d))
         .flatMap(List::stream)
         .toList();
   }

@@ -180,7 +180,7 @@ final class SetUpState {
         files.add(SetUpApi.ROLL);
       }
     } else if (seat.role().equals(AUTHORITY)) {
-      files.addAll(SetUpApi.table(seat.number()));
+      files.addAll(SetUp.partFiles(sketch, seat.number()));
       files.add(SetUpApi.signature(seat.number()));
     }
     return files;
@@ -210,7 +210,7 @@ final class SetUpState {
         s -> filesOf(s).contains(SetUpApi.ROLL) && !files.contains(SetUpApi.ROLL));
     steps.put(
         "to confirm and send a table",
-        s -> s.role().equals(AUTHORITY) && !files.containsAll(SetUpApi.table(s.number())));
+        s -> s.role().equals(AUTHORITY) && !files.containsAll(SetUp.partFiles(sketch, s.number())));
     steps.put("to sign", s -> !files.containsAll(filesOf(s)));
     steps.put("to fetch the finished election", s -> !s.done().equals(hash));
     for (var step : steps.entrySet()) {

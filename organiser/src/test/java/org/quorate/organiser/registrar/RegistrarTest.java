@@ -67,7 +67,7 @@ class RegistrarTest {
     List<AuthorityKeyring> authorities =
         List.of(parties.authorityKeys(1), parties.authorityKeys(2));
     for (AuthorityKeyring keys : authorities) {
-      setUp.publishTable(keys);
+      setUp.publishPart(keys);
     }
     for (AuthorityKeyring keys : authorities) {
       setUp.sign(keys);

@@ -9,6 +9,9 @@ public interface AuthoritySigner {
   /** Gives the same signature every time. */
   byte[] signRepeatably(Label label, byte[] statement);
 
+  /** Returns its {@link EscrowKey} as authority j of the definition with this hash. */
+  byte[] escrowKey(byte[] definitionHash, int authority);
+
   /** Returns this signer, having checked that its keys are those of authority j. */
   AuthoritySigner requireOf(Definition definition, int authority);
 }

@@ -34,7 +34,12 @@ public final class BallotLayout {
   private final int answers;
   private final int sent;
 
+  /** The questions of one ballot. */
   public BallotLayout(List<QuestionRule> rules) {
+    this(rules, MAX_BITS);
+  }
+
+  private BallotLayout(List<QuestionRule> rules, int maxBits) {
     Parameters.within(rules.size(), 1, Parameters.MAX_QUESTIONS, "the number of questions");
     this.rules = List.copyOf(rules);
     firstAnswers = new int[rules.size()];
@@ -51,11 +56,16 @@ public final class BallotLayout {
       answer += rule.answers();
     }
     sent = slack;
-    if (bits() > MAX_BITS) {
+    if (bits() > maxBits) {
       throw new IllegalArgumentException(
           "the questions and options take %d bits, and a ballot holds %d: leave some out"
-              .formatted(bits(), MAX_BITS));
+              .formatted(bits(), maxBits));
     }
+  }
+
+  /** The questions of a whole election, which may be more than one ballot could hold. */
+  public static BallotLayout ofElection(List<QuestionRule> rules) {
+    return new BallotLayout(rules, Integer.MAX_VALUE);
   }
 
   /** Questions of yes or no, each of which is one answer. */

@@ -23,8 +23,8 @@ import org.quorate.tlog.Sha256;
  * @param grace how long after {@code closes} the board still takes ballots
  * @param salt 32 random bytes, which make every derived secret this election's own
  * @param officerKey the key whose signed order may close the election early, if there is one
- * @param version 1 for an election that release 0.2.0 defined, and otherwise {@link #VERSION}
- * @param terms the fields that version 2 adds
+ * @param version the ballot protocol's: 1 from release 0.2.0, 2 up to release 0.5.0, and then 3
+ * @param terms the fields that later versions add
  */
 public record Definition(
     String title,
@@ -44,7 +44,10 @@ public record Definition(
     Terms terms) {
 
   /** The version of every new definition. */
-  public static final int VERSION = Format.DEFINITION_VERSION;
+  public static final int VERSION = 2;
+
+  /** The latest version that this release reads. */
+  public static final int LATEST_VERSION = Format.DEFINITION_VERSION;
 
   /** An early close needs a tenth of the roll by default, and on a small roll this many. */
   private static final int SMALL_TURNOUT = 10;
@@ -103,10 +106,16 @@ public record Definition(
     terms
         .get(Term.OWN_REPLICAS)
         .ifPresent(own -> DefinitionRules.checkOwnReplicas(own, authorityCount, replicaCount));
-    int rollSize = rollSize(members, terms);
     BallotLayout layout = layout(questions, terms);
     var _ =
-        new Parameters(authorities.size(), threshold, layout, answersPerLane, rollSize, version);
+        new Parameters(
+            authorities.size(),
+            threshold,
+            layout,
+            answersPerLane,
+            rollSize(members, terms),
+            version,
+            sections(questions, members, terms));
     terms.get(Term.LANGUAGES).ifPresent(languages -> languages.check(layout.rules()));
     Sizes.require(salt, Sizes.HASH, "the salt");
     DefinitionRules.checkTexts(title, questions);
@@ -169,7 +178,8 @@ public record Definition(
     return with(version, newTerms, newAnswersPerLane);
   }
 
-  private Definition with(int newVersion, Terms newTerms, int newAnswersPerLane) {
+  /** The same with another packing, since what fits depends on both. */
+  public Definition with(int newVersion, Terms newTerms, int newAnswersPerLane) {
     return new Definition(
         title,
         questions,
@@ -209,12 +219,33 @@ public record Definition(
     BallotLayout layout =
         terms
             .get(Term.QUESTION_RULES)
-            .map(BallotLayout::new)
+            .map(BallotLayout::ofElection)
             .orElseGet(() -> BallotLayout.plain(questions.size()));
     if (layout.rules().size() != questions.size()) {
       throw new IllegalArgumentException("each question needs one rule");
     }
     return layout;
+  }
+
+  /** Who answers which questions, and with what weight. */
+  public Sections sections() {
+    return sections(questions, members, terms);
+  }
+
+  private static Sections sections(List<String> questions, int members, Terms terms) {
+    Parameters.within(members, 1, Integer.MAX_VALUE, "the number of members");
+    int spares = terms.get(Term.SPARES).orElse(0);
+    Sections sections =
+        terms
+            .get(Term.SECTIONS)
+            .orElseGet(() -> Sections.single(questions.size(), members, spares));
+    sections.requireCover(questions.size(), members, spares);
+    return sections;
+  }
+
+  /** How many standby tables the election has: one for each authority, or none from version 3. */
+  public int tables() {
+    return Scheme.of(version).tables(authorities.size());
   }
 
   /** With fewer ballots than this, nothing is decided. It is 0 if there is no such rule. */
@@ -256,7 +287,14 @@ public record Definition(
     return members + spares() + Parameters.within(k, 1, registrars(), "a registrar's number") - 1;
   }
 
-  /** The most answers that fit in a lane, which is the default. */
+  /** The default for answers per lane, in a definition with these fields. */
+  public static int defaultPacking(int version, List<String> questions, int members, Terms terms) {
+    BallotLayout layout = layout(questions, terms);
+    return Parameters.defaultPacking(
+        version, rollSize(members, terms), layout, sections(questions, members, terms));
+  }
+
+  /** The most answers that fit in a lane of version 1 or 2, which is their default. */
   public static int widestPacking(int members, int answers) {
     return Parameters.widestPacking(members, answers);
   }
@@ -290,7 +328,8 @@ public record Definition(
         layout(questions, terms),
         answersPerLane,
         rollSize(),
-        version);
+        version,
+        sections());
   }
 
   /** Returns authority j, counting from 1. */

@@ -41,6 +41,10 @@ public final class DefinitionRules {
     }
   }
 
+  static void checkName(String name, String what) {
+    text(name, MAX_NAME_BYTES, what);
+  }
+
   static void checkOptions(List<String> options) {
     options.forEach(option -> text(option, MAX_TEXT_BYTES, "an option"));
     if (Set.copyOf(options).size() != options.size()) {
@@ -61,12 +65,19 @@ public final class DefinitionRules {
   }
 
   static void checkTerms(int version, Terms terms, int members) {
-    Parameters.within(version, 1, Definition.VERSION, "the definition's version");
+    Parameters.within(version, 1, Definition.LATEST_VERSION, "the definition's version");
     if (version == 1) {
       if (!terms.isEmpty()) {
         throw new IllegalArgumentException("a version 1 definition has no terms");
       }
       return;
+    }
+    if (version == 2 && terms.get(Term.SECTIONS).isPresent()) {
+      throw new IllegalArgumentException("a version 2 definition has no sections");
+    }
+    if (terms.get(Term.QUORUM).isPresent()
+        && terms.get(Term.SECTIONS).filter(s -> s.quorumByWeight() > 0).isPresent()) {
+      throw new IllegalArgumentException("the quorum is in ballots or in weight, and not in both");
     }
     int turnout =
         terms

@@ -27,15 +27,22 @@ public final class Generators {
   public final List<FixedBase> k;
   public final List<FixedBase> u;
 
-  /** J, in the order of a ballot's shares: by authority, then by lane. */
+  /** J, in the order of a ballot's shares: by authority, then by lane. Version 3 has none. */
   public final List<FixedBase> j;
 
+  /** The bases of all the election's lanes and bits. */
   public Generators(Parameters parameters) {
-    g = row('G', 0, parameters.lanes());
-    k = row('K', 0, parameters.layout().bits());
-    u = row('U', 0, parameters.layout().bits());
+    this(parameters.allPapers());
+  }
+
+  Generators(BallotShape shape) {
+    Parameters parameters = shape.parameters();
+    g = shape.ownLanes().stream().map(lane -> base('G', 0, lane.number())).toList();
+    int bits = Math.min(shape.layout().bits(), BallotLayout.MAX_BITS);
+    k = row('K', 0, bits);
+    u = row('U', 0, bits);
     j =
-        IntStream.rangeClosed(1, parameters.authorities())
+        IntStream.rangeClosed(1, parameters.tables())
             .boxed()
             .flatMap(authority -> row('J', authority, parameters.lanes()).stream())
             .toList();

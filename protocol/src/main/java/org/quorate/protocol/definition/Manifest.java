@@ -1,6 +1,8 @@
 package org.quorate.protocol.definition;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import org.quorate.base.ByteReader;
@@ -19,21 +21,34 @@ import org.quorate.tlog.ReplicaKeys;
 import org.quorate.tlog.Sha256;
 
 /**
- * Log entry 0: the definition and the roots of the roll and tables, signed by every authority. Its
+ * Log entry 0: the definition, the roll's root and the escrow keys, signed by every authority. Its
  * hash is the election id. An instance exists only if every signature holds.
  *
  * <p>Decode it once per process and share it, since it keeps the tables of the authorities' keys.
  */
 public final class Manifest {
-  /** A manifest before it is signed. Sign only after recomputing the roots from the whole files. */
-  public record Draft(Definition definition, byte[] rollRoot, List<byte[]> tableRoots) {
+  /**
+   * A manifest before it is signed. Sign only after recomputing the roots from the whole files.
+   *
+   * @param parts each authority's {@link EscrowKey}, or up to version 2 the root of its table
+   */
+  public record Draft(Definition definition, byte[] rollRoot, List<byte[]> parts) {
     public Draft {
-      tableRoots = List.copyOf(tableRoots);
+      parts = List.copyOf(parts);
       Sizes.require(rollRoot, Sizes.HASH, "the roll's root");
-      tableRoots.forEach(root -> Sizes.require(root, Sizes.HASH, "a table's root"));
-      if (tableRoots.size() != definition.authorities().size()) {
-        throw new IllegalArgumentException("a manifest needs one table for each authority");
+      int bytes = partBytes(definition);
+      parts.forEach(part -> Sizes.require(part, bytes, "an authority's part of the manifest"));
+      if (parts.size() != definition.authorities().size()) {
+        throw new IllegalArgumentException("a manifest needs one part from each authority");
       }
+    }
+
+    /** A draft with zeros for all but the definition, which shows a ballot before the set-up. */
+    public static Draft blank(Definition definition) {
+      return new Draft(
+          definition,
+          new byte[Sizes.HASH],
+          Collections.nCopies(definition.authorities().size(), new byte[partBytes(definition)]));
     }
 
     public static Draft decode(byte[] bytes) {
@@ -46,10 +61,33 @@ public final class Manifest {
 
     /**
      * Returns authority j's signature, which is the same every time. The id covers the signatures,
-     * so a new one would make a second election with the first one's standby masks.
+     * so a new one would make a second election with the first one's credentials.
+     *
+     * @throws IllegalArgumentException unless all escrow keys are proven, and j's is its own
      */
     public byte[] sign(int authority, AuthoritySigner key) {
-      return key.requireOf(definition, authority).signRepeatably(Label.MANIFEST, encode());
+      AuthoritySigner signer = key.requireOf(definition, authority);
+      if (!escrowKeys().isEmpty()
+          && !Arrays.equals(
+              parts.get(authority - 1), signer.escrowKey(definition.hash(), authority))) {
+        throw new IllegalArgumentException(
+            "the manifest gives authority " + authority + " an escrow key that is not its own");
+      }
+      return signer.signRepeatably(Label.MANIFEST, encode());
+    }
+
+    /** Returns the escrow keys, having checked their proofs and that they differ. */
+    private List<Point> escrowKeys() {
+      List<Point> keys = new ArrayList<>();
+      byte[] definitionHash = definition.hash();
+      for (byte[] part : parts.subList(definition.tables(), parts.size())) {
+        Point key = EscrowKey.verify(part, definitionHash, keys.size() + 1);
+        if (keys.contains(key)) {
+          throw new IllegalArgumentException("two authorities have the same escrow key");
+        }
+        keys.add(key);
+      }
+      return keys;
     }
 
     /**
@@ -68,7 +106,7 @@ public final class Manifest {
 
     /** Makes the manifest from every authority's signature, in order. */
     public Manifest seal(List<byte[]> signatures) {
-      if (signatures.size() != tableRoots.size()) {
+      if (signatures.size() != parts.size()) {
         throw new IllegalArgumentException("a manifest needs every authority's signature");
       }
       signatures.forEach(signature -> Sizes.require(signature, Sizes.SIGNATURE, "a signature"));
@@ -77,13 +115,14 @@ public final class Manifest {
 
     private static Draft read(ByteReader in) {
       Definition definition = Definition.decode(in.raw(in.u32()));
+      int bytes = partBytes(definition);
       return new Draft(
-          definition, in.bytes32(), in.list(definition.authorities().size(), ByteReader::bytes32));
+          definition, in.bytes32(), in.list(definition.authorities().size(), _ -> in.raw(bytes)));
     }
 
     private ByteWriter write(ByteWriter out) {
       byte[] encoded = definition.encode();
-      return out.u32(encoded.length).raw(encoded).raw(rollRoot).raw(tableRoots);
+      return out.u32(encoded.length).raw(encoded).raw(rollRoot).raw(parts);
     }
   }
 
@@ -98,6 +137,7 @@ public final class Manifest {
   private final List<VerifyingKey> signingKeys;
   private final List<FixedBase> standbyKeys;
   private final List<FixedBase> sessionKeys;
+  private final List<FixedBase> escrowKeys;
 
   private Manifest(Draft draft, byte[] entry) {
     this.draft = draft;
@@ -107,21 +147,26 @@ public final class Manifest {
     definitionHash = definition.hash();
     parameters = definition.parameters();
     policy = Policy.of(origin(id), definition.replicas().stream().map(Manifest::logKeys).toList());
-    generators = new Generators(parameters);
-    sharing = new Sharing(parameters);
+    generators = parameters.allPapers().generators();
+    sharing = parameters.allPapers().sharing();
     List<AuthorityKeys> keys =
         definition.authorities().stream().map(Definition.Authority::keys).toList();
     signingKeys = keys.stream().map(k -> VerifyingKey.decode(k.signing()).precomputed()).toList();
     standbyKeys = keys.stream().map(k -> FixedBase.of(Point.decode(k.standby()))).toList();
     sessionKeys = keys.stream().map(k -> FixedBase.of(Point.decode(k.session()))).toList();
+    escrowKeys = draft.escrowKeys().stream().map(FixedBase::of).toList();
   }
 
   /** Refuses a definition whose manifest would not fit in a log entry, before anyone signs it. */
   public static void requireRoomFor(Definition definition) {
-    int perAuthority = Sizes.HASH + Sizes.SIGNATURE;
+    int perAuthority = partBytes(definition) + Sizes.SIGNATURE;
     int fixed = Sizes.HEADER + Integer.BYTES + Sizes.HASH;
     requireFits(
         fixed + definition.encode().length + definition.authorities().size() * perAuthority);
+  }
+
+  private static int partBytes(Definition definition) {
+    return Scheme.of(definition.version()).partBytes();
   }
 
   private static void requireFits(int bytes) {
@@ -140,7 +185,7 @@ public final class Manifest {
             entry,
             in -> {
               Draft draft = Draft.read(in);
-              for (int j = 1; j <= draft.tableRoots().size(); j++) {
+              for (int j = 1; j <= draft.parts().size(); j++) {
                 draft.verify(j, FieldCodec.signature(in));
               }
               return draft;
@@ -185,8 +230,14 @@ public final class Manifest {
     return draft.rollRoot().clone();
   }
 
+  /** What the authorities signed. Its arrays must not be changed. */
+  public Draft draft() {
+    return draft;
+  }
+
   public byte[] tableRoot(int authority) {
-    return draft.tableRoots().get(parameters.checkAuthority(authority) - 1).clone();
+    Parameters.within(authority, 1, parameters.tables(), "a table's number");
+    return draft.parts().get(authority - 1).clone();
   }
 
   /** The log's name, so that no signed head is valid for another election. */
@@ -231,6 +282,11 @@ public final class Manifest {
   /** X_j. */
   public FixedBase standbyKey(int authority) {
     return standbyKeys.get(authority - 1);
+  }
+
+  /** EK_j, from version 3. */
+  public FixedBase escrowKey(int authority) {
+    return escrowKeys.get(authority - 1);
   }
 
   /** D_j. */

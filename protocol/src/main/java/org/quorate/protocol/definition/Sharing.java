@@ -17,15 +17,19 @@ import org.quorate.group.Scalar;
 public final class Sharing {
   private final Parameters parameters;
   private final int lanes;
-  private final Scalar base;
+  private final BallotShape shape;
 
   /** The Lagrange weights of authorities 1..t: first at 0, then at t+1..n. */
   private final List<List<Scalar>> lagrange = new ArrayList<>();
 
   public Sharing(Parameters parameters) {
-    this.parameters = parameters;
-    lanes = parameters.lanes();
-    base = Scalar.powerOfTwo(parameters.digitBits());
+    this(parameters.allPapers());
+  }
+
+  Sharing(BallotShape shape) {
+    this.shape = shape;
+    parameters = shape.parameters();
+    lanes = shape.lanes();
     List<Integer> first = IntStream.rangeClosed(1, parameters.threshold()).boxed().toList();
     lagrange.add(lagrange(first, 0));
     for (int p = parameters.threshold() + 1; p <= parameters.authorities(); p++) {
@@ -60,16 +64,7 @@ public final class Sharing {
    * pack(x): one scalar per answer becomes one per lane, the first lowest. Later bits are left out.
    */
   public List<Scalar> pack(List<Scalar> digits) {
-    List<Scalar> packed = new ArrayList<>(lanes);
-    for (int from = 0; from < parameters.answers(); from += parameters.answersPerLane()) {
-      int q = Math.min(from + parameters.answersPerLane(), parameters.answers()) - 1;
-      Scalar lane = digits.get(q);
-      while (--q >= from) {
-        lane = lane.multiplyAdd(base, digits.get(q));
-      }
-      packed.add(lane);
-    }
-    return packed;
+    return shape.pack(digits);
   }
 
   /** Reads each answer's count out of the lanes' sums, which are public by then. */
@@ -161,7 +156,7 @@ public final class Sharing {
   }
 
   /** Returns the weights that give a polynomial's value at {@code at} from those at the points. */
-  private static List<Scalar> lagrange(List<Integer> points, int at) {
+  public static List<Scalar> lagrange(List<Integer> points, int at) {
     List<Scalar> weights = new ArrayList<>(points.size());
     for (int j : points) {
       Scalar above = Scalar.ONE;

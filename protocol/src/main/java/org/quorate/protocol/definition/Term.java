@@ -7,8 +7,8 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 
 /**
- * One kind of field at the end of a version 2 definition. To add one, declare it here, list it in
- * {@link #ALL}, and put its rules in {@link DefinitionRules#checkTerms}.
+ * One kind of field at the end of a definition, from version 2. To add one, declare it here, list
+ * it in {@link #ALL}, and put its rules in {@link DefinitionRules#checkTerms}.
  *
  * @param <T> the field's value, which must be immutable and have exactly one encoding
  */
@@ -43,6 +43,10 @@ public final class Term<T> {
   public static final Term<Languages> LANGUAGES =
       new Term<>(0x12, "languages", Languages::read, (out, languages) -> languages.write(out));
 
+  /** From version 3. Without this term, the sections are {@link Sections#single}. */
+  public static final Term<Sections> SECTIONS =
+      new Term<>(0x20, "sections", Sections::read, (out, sections) -> sections.write(out));
+
   /**
    * For each authority, the number of the replica that the same organisation runs, or 0. Its
    * counter may take that replica's word that a ballot's proofs hold.
@@ -58,7 +62,15 @@ public final class Term<T> {
           });
 
   static final List<Term<?>> ALL =
-      List.of(MINIMUM_TURNOUT, REGISTRARS, SPARES, QUESTION_RULES, QUORUM, LANGUAGES, OWN_REPLICAS);
+      List.of(
+          MINIMUM_TURNOUT,
+          REGISTRARS,
+          SPARES,
+          QUESTION_RULES,
+          QUORUM,
+          LANGUAGES,
+          SECTIONS,
+          OWN_REPLICAS);
 
   private final int tag;
   private final String noun;

@@ -7,7 +7,7 @@ import java.util.Optional;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 
-/** The fields at the end of a version 2 definition, each at most once. Immutable. */
+/** The fields at the end of a definition from version 2, each at most once. Immutable. */
 public final class Terms {
   /** What a version 1 definition has. */
   public static final Terms NONE = new Terms(Map.of());

@@ -39,7 +39,7 @@ public enum Format {
   /** The first version of every format, and the only one of most. */
   static final int VERSION = 1;
 
-  public static final int DEFINITION_VERSION = 2;
+  public static final int DEFINITION_VERSION = 3;
 
   private final int tag;
 

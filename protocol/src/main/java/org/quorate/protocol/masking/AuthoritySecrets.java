@@ -11,7 +11,9 @@ import org.quorate.group.SigningKey;
 import org.quorate.protocol.definition.AuthorityKeys;
 import org.quorate.protocol.definition.AuthoritySigner;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.EscrowKey;
 import org.quorate.protocol.encoding.Format;
+import org.quorate.protocol.encoding.Hashes;
 import org.quorate.protocol.encoding.Label;
 
 /** An authority's secrets. It makes them alone: there is no dealer and no joint key. */
@@ -115,6 +117,21 @@ public final class AuthoritySecrets implements AuthoritySigner {
           "these are not the keys of authority " + authority + ": use that authority's key file");
     }
     return this;
+  }
+
+  @Override
+  public byte[] escrowKey(byte[] definitionHash, int authority) {
+    return EscrowKey.prove(
+        SigningKey.of(escrow(definitionHash, authority)), definitionHash, authority);
+  }
+
+  /**
+   * ex_j. It is not x_j itself, since a standby table of another election would give away x_j times
+   * any point that its roll held.
+   */
+  Scalar escrow(byte[] definitionHash, int authority) {
+    return Hashes.scalar(
+        Label.ESCROW_KEY.begin().raw(definitionHash).u8(authority).raw(standby().encode()));
   }
 
   SigningKey signing() {

@@ -215,10 +215,10 @@ public final class ReplicaNode implements AutoCloseable {
     }
   }
 
-  /** When authorities fail, every voter needs their tables at once, so these are read ahead. */
+  /** When authorities fail, every voter needs any tables at once, so these are read ahead. */
   private static void prepare(ElectionFolder election) {
     Group.warmUp();
-    for (int j = 1; j <= election.definition().authorities().size(); j++) {
+    for (int j = 1; j <= election.definition().tables(); j++) {
       election.table(j).readAhead();
     }
   }

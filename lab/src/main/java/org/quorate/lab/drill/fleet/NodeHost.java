@@ -21,6 +21,7 @@ import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Target;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.protocol.definition.Definition;
 
 /** Runs one machine's nodes, and plays on them the faults that the plan gives them. */
 public final class NodeHost {
@@ -110,7 +111,7 @@ public final class NodeHost {
   }
 
   private List<Path> publicFiles() {
-    return ElectionFolder.fileNames(Workload.AUTHORITIES).stream()
+    return ElectionFolder.fileNames(Definition.VERSION, Workload.AUTHORITIES).stream()
         .map(exchange.election().electionDir()::resolve)
         .toList();
   }
