@@ -1,6 +1,6 @@
 # B5: A second restore from one copy uses the same rounds again
 
-State: partly fixed
+State: partly fixed, and the rest is a limit
 
 - **Found by:** a model, as the review of the board
 - **How it showed:** A liar kept a nullification of the first run, and split two honest replicas with it in the second.

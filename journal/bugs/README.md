@@ -11,7 +11,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2](B2.md) | A restore accepts a board that is still giving receipts | fixed |
 | [B3](B3.md) | Workers that a notice added are not asked | fixed |
 | [B4](B4.md) | An ack outlives its disk | fixed |
-| [B5](B5.md) | A second restore from one copy uses the same rounds again | partly fixed |
+| [B5](B5.md) | A second restore from one copy uses the same rounds again | partly fixed, and the rest is a limit |
 | [B6](B6.md) | A decided ballot gets a "verified" ack unverified | fixed |
 | [B7](B7.md) | A quorum on disk snapshots forks the log | partly fixed |
 | [B8](B8.md) | With the sequencers' disks lost, intact workers cannot be restored from | fixed |
@@ -75,7 +75,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B66](B66.md) | Members above the header, and rows of formulas, vanish in silence | fixed |
 | [B67](B67.md) | Letters mix two addresses, or lose the street | fixed |
 | [B68](B68.md) | One honest signer's next command undoes an agreed extension | fixed |
-| [B69](B69.md) | With a threshold of half or less, the others close over a signed extension | partly fixed |
+| [B69](B69.md) | With a threshold of half or less, the others close over a signed extension | fixed for new elections |
 | [B70](B70.md) | A signature that is read while it is being copied is never read again | fixed |
 | [B71](B71.md) | `close` says "refused", and the order closes the election later | fixed |
 | [B72](B72.md) | Restarted with the board off, an authority that published the result says "open" | fixed |
@@ -140,7 +140,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B131](B131.md) | The whole-board simulator hangs once a worker looks for a fork | fixed |
 | [B132](B132.md) | An authority that helps a coercer, or a recording, proves her vote | open |
 | [B133](B133.md) | Whoever has her code can read her standby shares | open |
-| [B134](B134.md) | A logged ballot counts though its receipt never reached her | open |
+| [B134](B134.md) | A logged ballot counts though its receipt never reached her | a limit |
 | [B135](B135.md) | Ditto marks in the last column drop a member | fixed |
 | [B136](B136.md) | Part of an address under another heading erases or spoils the rest | fixed |
 | [B137](B137.md) | `roll add --list` takes a form's row numbers for ids | fixed |

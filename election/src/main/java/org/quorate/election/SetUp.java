@@ -85,7 +85,7 @@ public final class SetUp {
     return definition;
   }
 
-  /** An old version lets an election that was signed finish. Nobody may begin another with it. */
+  /** An old version or a low threshold lets a signed election finish. Nobody may begin another. */
   public SetUp requireCurrentVersion() {
     if (definition.version() < Definition.VERSION && !isFinished()) {
       throw new IllegalArgumentException(
@@ -93,6 +93,9 @@ public final class SetUp {
                   + " Nothing was signed. Ask the organiser to define the election again with this"
                   + " release of Quorate.")
               .formatted(definition.version(), Definition.VERSION));
+    }
+    if (!isFinished()) {
+      NewThreshold.require(definition);
     }
     return this;
   }

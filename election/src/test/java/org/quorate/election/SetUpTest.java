@@ -186,4 +186,13 @@ class SetUpTest {
     int[] other = CredentialSeed.generate(election.folder().definition(), new byte[32]).rollOrder();
     assertFalse(Arrays.equals(order, other));
   }
+
+  @Test
+  void nobodySignsForAThresholdOfHalfOrLessButASignedElectionGoesOn(@TempDir Path other)
+      throws IOException {
+    LocalElection low = LocalElection.offline(4, 4).threshold(2).members(2).create(other);
+    SetUp.open(low.electionDir(), Progress.NONE).requireCurrentVersion();
+    SetUp draft = SetUp.define(other.resolve("draft"), low.folder().definition(), Progress.NONE);
+    assertRefused("at least 3", draft::requireCurrentVersion);
+  }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.quorate.client.site.Explanations;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.Card;
+import org.quorate.election.NewThreshold;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
@@ -230,6 +231,7 @@ public final class ElectionFile {
             authorities,
             replicas);
     definition = paper.addTo(withRollTerms(withOwnReplicas(definition)));
+    NewThreshold.require(definition);
     requireEnoughReplicas(definition);
     if (definition.replicas().size() > MAX_REPLICAS) {
       throw new IllegalArgumentException(

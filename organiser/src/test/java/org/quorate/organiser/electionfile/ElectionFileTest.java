@@ -252,4 +252,18 @@ class ElectionFileTest {
             .getMessage();
     assertTrue(message.contains(expected), message);
   }
+
+  @Test
+  void aThresholdOfHalfOrLessIsRefusedWithTheReason() throws IOException {
+    String more = "[[authority]]\nname = \"%1$s\"\naddress = \"%1$s.example:443\"\n";
+    String four =
+        FILE.replace("[[replica]]", more.formatted("c") + more.formatted("d") + "[[replica]]");
+    Path file = dir.resolve("four.toml");
+    Files.writeString(file, "threshold = 3\n" + four);
+    assertEquals(3, ElectionFile.sketch(file).threshold());
+    Files.writeString(file, "threshold = 2\n" + four);
+    String said =
+        assertThrows(IllegalArgumentException.class, () -> ElectionFile.sketch(file)).getMessage();
+    assertTrue(said.contains("could close the election") && said.contains("at least 3"), said);
+  }
 }
