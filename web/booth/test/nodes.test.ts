@@ -1,10 +1,8 @@
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { Network } from "../src/client/network.ts";
 import { fetchNodes } from "../src/client/nodes.ts";
 import type { Manifest } from "../src/protocol/manifest.ts";
-import { ROOT } from "./support/programs.ts";
 
 const node = (address: string) => ({ counter: address, servers: [address], workers: [address] });
 const manifest = {
@@ -18,9 +16,6 @@ const manifest = {
 } as unknown as Manifest;
 
 test("replicas that serve while they await or check ballots are a quorum", async () => {
-  const java = `${ROOT}client/src/main/java/org/quorate/client/health/ReplicaStatus.java`;
-  const causeOf = (name: string) =>
-    new RegExp(`${name} =[^"]+"(.*)"`).exec(readFileSync(java, "utf8"))?.[1];
   const canCast = async (said: object) => {
     const network: Network = async ({ address }) => {
       const status = { election: "id", state: "ready", ...(address > "r2" && said) };
@@ -28,10 +23,8 @@ test("replicas that serve while they await or check ballots are a quorum", async
     };
     return (await fetchNodes(manifest, network)).canCast;
   };
-  for (const name of ["AWAITS_UNORDERED", "CHECKS_BALLOTS"]) {
-    assert.equal(await canCast({ state: "starting", cause: causeOf(name) }), true, name);
-  }
-  assert.equal(await canCast({ state: "starting", cause: "it is catching up" }), false);
+  assert.equal(await canCast({ state: "starting", serves: true }), true);
+  assert.equal(await canCast({ state: "starting", cause: "it serves, or so it says" }), false);
 });
 
 for (const state of ["constructor", "__proto__", { toString: 1 }, ["ready"]]) {

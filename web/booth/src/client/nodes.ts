@@ -32,14 +32,11 @@ const STATES = new Map<unknown, Health>([
   ["cut_off", "cut-off"],
 ]);
 
-/** As in Java's ReplicaStatus. A worker whose cause begins so is not healthy yet, but takes ballots. */
-const SERVES = "it serves, ";
-
 function healthOf(manifest: Manifest, status: Json | undefined): Health {
   if (status === undefined) return "down";
   if (status.election !== manifest.idHex) return "faulty";
-  if (typeof status.cause === "string" && status.cause.startsWith(SERVES)) return "partly";
   const health = STATES.get(status.state) ?? "faulty";
+  if (health !== "up" && status.serves === true) return "partly";
   return health === "up" && status.opened === true ? "opened" : health;
 }
 

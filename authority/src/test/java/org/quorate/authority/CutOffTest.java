@@ -14,7 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.DiskWatch;
-import org.quorate.client.health.ReplicaStatus;
+import org.quorate.net.Fault;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
@@ -109,7 +109,7 @@ class CutOffTest extends CounterHarness {
   @Test
   void workersThatOnlyCannotCallCountWhileMoreThanMayLieAreReady() throws IOException {
     startFour();
-    board.health = ReplicaStatus.onlyCannotCall("it reaches 2 replicas");
+    board.health = Health.of(Fault.Kind.CANNOT_CALL, "it reaches 2 replicas");
     eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
     Response ready =
         Health.READY

@@ -1,22 +1,37 @@
 package org.quorate.net;
 
+import static java.util.Comparator.comparing;
+
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.quorate.net.Fault.Kind;
 
 /**
- * Whether a process can do its job now, and if not, why, in words for its operator.
+ * All that is wrong with a process now. Its state, and each other fact here, follows from the kinds
+ * of its faults.
  *
- * @param contact {@code JOINING} or {@code CUT_OFF} if it is that, even under a worse state, and
- *     otherwise {@code READY}
+ * @param faults the worst first
+ * @param note what a process that is ready has to say, such as that it is busy
  */
-public record Health(State state, String cause, State contact) {
-  public static final Health READY = new Health(State.READY, "");
+public record Health(List<Fault> faults, String note) {
+  public static final Health READY = new Health(List.of());
 
-  private static final String CONTACT_HEADER = "quorate-contact";
+  private static final String FAULTS_HEADER = "quorate-faults";
 
-  public Health(State state, String cause) {
-    this(state, cause, state == State.JOINING || state == State.CUT_OFF ? state : State.READY);
+  public Health {
+    faults =
+        faults.stream()
+            .distinct()
+            .sorted(comparing((Fault fault) -> fault.kind().state()).reversed())
+            .toList();
+  }
+
+  public Health(List<Fault> faults) {
+    this(faults, "");
   }
 
   /** From well to worst. */
@@ -43,66 +58,102 @@ public record Health(State state, String cause, State contact) {
     }
   }
 
+  public static Health of(Kind kind, String cause) {
+    return new Health(List.of(new Fault(kind, cause)));
+  }
+
+  /**
+   * Reads what {@link #response} wrote. A refusal that names no fault is from a process that is not
+   * serving yet.
+   */
+  public static Health of(Response response) {
+    List<String> labels =
+        List.of(response.headers().getOrDefault(FAULTS_HEADER, "").split(",", -1));
+    List<String> lines = response.text().lines().skip(response.status() == 200 ? 1 : 0).toList();
+    List<Fault> faults = new ArrayList<>();
+    for (int i = 0; i < Math.min(labels.size(), lines.size()); i++) {
+      for (Kind kind : Kind.values()) {
+        if (kind.label().equals(labels.get(i))) {
+          faults.add(new Fault(kind, lines.get(i).replaceFirst("^[a-z_]+: ", "")));
+        }
+      }
+    }
+    Health said = new Health(faults);
+    return response.status() != 200 && said.ready() ? said.and(starting("")) : said;
+  }
+
   public static Health starting(String cause) {
-    return new Health(State.STARTING, cause);
+    return of(Kind.CATCHING_UP, cause);
   }
 
   public static Health joining(String cause) {
-    return new Health(State.JOINING, cause);
+    return of(Kind.JOINING, cause);
   }
 
   public static Health cutOff(String cause) {
-    return new Health(State.CUT_OFF, cause);
+    return of(Kind.CUT_OFF, cause);
   }
 
   public static Health damaged(String cause) {
-    return new Health(State.DAMAGED, cause);
+    return of(Kind.DAMAGED, cause);
   }
 
   public static Health halted(String cause) {
-    return new Health(State.HALTED, cause);
+    return of(Kind.HALTED, cause);
   }
 
+  /** That of its worst fault. */
+  public State state() {
+    return faults.isEmpty() ? State.READY : faults.getFirst().kind().state();
+  }
+
+  /** That of its worst fault, for people to read. */
+  public String cause() {
+    return faults.isEmpty() ? "" : faults.getFirst().cause();
+  }
+
+  /** Whether it has no fault but warnings. */
   public boolean ready() {
-    return state == State.READY;
+    return state() == State.READY;
   }
 
-  /** A process that is ready may still have something to say, such as that it is busy. */
-  public Health noting(String note) {
-    return ready() ? new Health(state, note) : this;
+  /** Whether it would be ready without any faults of these kinds. */
+  public boolean readyBut(Kind... kinds) {
+    return faults.stream()
+        .map(Fault::kind)
+        .allMatch(kind -> kind.state() == State.READY || List.of(kinds).contains(kind));
   }
 
-  /** The worse of the two. */
+  /** Whether any fault has this state, even under a worse one. */
+  public boolean has(State state) {
+    return faults.stream().anyMatch(fault -> fault.kind().state() == state);
+  }
+
+  public Health noting(String text) {
+    return ready() ? new Health(faults, text) : this;
+  }
+
+  /** The faults of both. */
   public Health and(Health other) {
-    Health worse = other.state.compareTo(state) > 0 ? other : this;
-    return new Health(
-        worse.state, worse.cause, other.contact.compareTo(contact) > 0 ? other.contact : contact);
+    return new Health(Stream.concat(faults.stream(), other.faults.stream()).toList());
   }
 
-  /** The answer to {@code GET /health}. */
+  /** The answer to {@code GET /health}: a line for each fault, and their kinds in a header. */
   public Response response() {
-    return ready()
-        ? Response.text(200, cause.isEmpty() ? "ok\n" : "ok\n" + cause + "\n")
-        : Response.text(503, state.label() + ": " + cause + "\n")
-            .withHeader(CONTACT_HEADER, contact.label());
+    String lines = faults.stream().map(Health::line).collect(Collectors.joining());
+    Response response =
+        ready()
+            ? Response.text(200, "ok\n" + lines + (note.isEmpty() ? "" : note + "\n"))
+            : Response.text(503, lines);
+    return faults.isEmpty()
+        ? response
+        : response.withHeader(
+            FAULTS_HEADER,
+            faults.stream().map(fault -> fault.kind().label()).collect(Collectors.joining(",")));
   }
 
-  /** Reads such an answer. A 503 in other words is from a process that is not serving yet. */
-  public static Health of(Response response) {
-    if (response.status() == 200) {
-      return READY;
-    }
-    String text = response.text().strip();
-    Health said =
-        Stream.of(State.values())
-            .filter(state -> state != State.READY && text.startsWith(state.label() + ": "))
-            .map(state -> new Health(state, text.substring(state.label().length() + 2)))
-            .findFirst()
-            .orElse(starting(""));
-    return Stream.of(State.JOINING, State.CUT_OFF)
-        .filter(contact -> contact.label().equals(response.headers().get(CONTACT_HEADER)))
-        .map(contact -> new Health(said.state, said.cause, contact))
-        .findFirst()
-        .orElse(said);
+  private static String line(Fault fault) {
+    State state = fault.kind().state();
+    return (state == State.READY ? "warning" : state.label()) + ": " + fault.cause() + "\n";
   }
 }

@@ -28,9 +28,16 @@ public final class Metrics {
 
   public Metrics() {
     for (Health.State state : Health.State.values()) {
-      Gauge.builder("quorate.state", () -> state() == state ? 1 : 0)
+      Gauge.builder("quorate.state", () -> health().state() == state ? 1 : 0)
           .description("1 for the state that /health gives")
           .tag("state", state.label())
+          .strongReference(true)
+          .register(registry);
+    }
+    for (Fault.Kind kind : Fault.Kind.values()) {
+      Gauge.builder("quorate.fault", () -> has(kind) ? 1 : 0)
+          .description("1 for each kind of fault that /health gives")
+          .tag("kind", kind.label())
           .strongReference(true)
           .register(registry);
     }
@@ -57,8 +64,12 @@ public final class Metrics {
     healths.add(health);
   }
 
-  private Health.State state() {
-    return healths.stream().map(Supplier::get).reduce(Health.READY, Health::and).state();
+  private boolean has(Fault.Kind kind) {
+    return health().faults().stream().anyMatch(fault -> fault.kind() == kind);
+  }
+
+  private Health health() {
+    return healths.stream().map(Supplier::get).reduce(Health.READY, Health::and);
   }
 
   private static double peakResidentBytes() {

@@ -70,7 +70,7 @@ public final class PublicCertificate {
   }
 
   private static Health bad(String why) {
-    return new Health(
-        Health.State.BAD_CERTIFICATE, "its certificate " + why + ", so browsers refuse it");
+    return Health.of(
+        Fault.Kind.BAD_CERTIFICATE, "its certificate " + why + ", so browsers refuse it");
   }
 }

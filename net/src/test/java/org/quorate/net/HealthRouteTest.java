@@ -35,7 +35,7 @@ class HealthRouteTest {
       Endpoint node = new Endpoint("127.0.0.1:" + port, identity.pin());
       health.set(Health.cutOff("alone").and(Health.damaged("rot")).and(Health.starting("late")));
       assertEquals(
-          new Health(Health.State.DAMAGED, "rot", Health.State.CUT_OFF),
+          Health.damaged("rot").and(Health.cutOff("alone")).and(Health.starting("late")),
           Health.of(network.send(node, Request.get("/health"), Duration.ofSeconds(30)).join()));
     }
   }

@@ -1,6 +1,8 @@
 package org.quorate.client.health;
 
+import java.util.List;
 import java.util.Objects;
+import org.quorate.net.Fault;
 import org.quorate.net.Health;
 
 /**
@@ -16,11 +18,13 @@ public record AuthorityStatus(
     boolean ready,
     Health.State state,
     String cause,
+    List<Fault> faults,
     long size,
     long ballots,
     boolean closed,
     boolean opened) {
   public AuthorityStatus {
+    faults = List.copyOf(faults);
     Objects.requireNonNull(state);
     Objects.requireNonNull(cause);
     Claimed.counts(size, ballots);
@@ -40,6 +44,7 @@ public record AuthorityStatus(
         health.ready(),
         health.state(),
         health.cause(),
+        health.faults(),
         size,
         ballots,
         closed,
@@ -47,10 +52,10 @@ public record AuthorityStatus(
   }
 
   public Health health() {
-    return new Health(state, cause);
+    return new Health(faults);
   }
 
-  /** The same figures, with the worse of the two healths. */
+  /** The same figures, with these faults too. */
   public AuthorityStatus and(Health other) {
     return new AuthorityStatus(
         election, authority, health().and(other), size, ballots, closed, opened);

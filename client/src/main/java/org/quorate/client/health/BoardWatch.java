@@ -12,6 +12,7 @@ import org.quorate.base.Futures;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Fault;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
 import org.quorate.net.Pin;
@@ -111,7 +112,10 @@ public final class BoardWatch implements AutoCloseable {
           Health.State said = response == null ? null : stateOf(response);
           if (named == null
               && response != null
-              && ReplicaStatus.votesDespite(Health.of(response).cause())) {
+              && !Health.of(response).ready()
+              && Health.of(response)
+                  .readyBut(
+                      Fault.Kind.CANNOT_CALL, Fault.Kind.INCOMPLETE, Fault.Kind.CATCHING_UP)) {
             votes.put(asked, new Vote(System.nanoTime(), replica));
           } else {
             votes.remove(asked);
@@ -138,9 +142,7 @@ public final class BoardWatch implements AutoCloseable {
   /** A damaged disk or a bad certificate leaves a replica in the quorum only if it was in it. */
   private static Health.State stateOf(Response response) {
     Health said = Health.of(response);
-    return OUT.contains(said.state()) || said.contact() == Health.State.READY
-        ? said.state()
-        : said.contact();
+    return OUT.stream().filter(said::has).findFirst().orElse(said.state());
   }
 
   private synchronized void logChange() {
@@ -172,8 +174,8 @@ public final class BoardWatch implements AutoCloseable {
               .count();
     }
     if (astray > definition.faults()) {
-      return new Health(
-          Health.State.WRONG_ELECTION,
+      return Health.of(
+          Fault.Kind.WRONG_ELECTION,
           "%d replicas serve another election than %s. Check its --election folder."
               .formatted(astray, election));
     }

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Objects;
+import org.quorate.net.Fault;
 import org.quorate.net.Health;
 import org.quorate.protocol.definition.Parameters;
 
@@ -42,7 +43,8 @@ public record LineStatus(
   public Health health(Parameters parameters) {
     return unreached.size() <= parameters.maxStandby()
         ? Health.READY
-        : Health.cutOff(
+        : Health.of(
+            Fault.Kind.FEW_AUTHORITIES,
             "it cannot seal ballots, since these authorities do not answer it: "
                 + unreached.stream().limit(32).map(String::valueOf).collect(joining(" ")));
   }

@@ -3,6 +3,7 @@ package org.quorate.client.health;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import org.quorate.net.Fault;
 import org.quorate.net.Health;
 
 /**
@@ -10,6 +11,11 @@ import org.quorate.net.Health;
  * only.
  *
  * @param ready whether its state is that; otherwise the cause says why not
+ * @param serves whether it takes ballots and answers from a current log, which it does a little
+ *     before it is ready
+ * @param votes whether its sequencer has just told it that it takes part in consensus
+ * @param holdsEverything whether it stores its whole share of the log, and so can stand in for a
+ *     peer that loses its disk
  * @param size entries under its latest certified head
  * @param openings the authorities that have an opening in the log
  * @param timeMs its clock
@@ -23,6 +29,10 @@ public record ReplicaStatus(
     boolean ready,
     Health.State state,
     String cause,
+    List<Fault> faults,
+    boolean serves,
+    boolean votes,
+    boolean holdsEverything,
     long size,
     long ballots,
     boolean closed,
@@ -36,33 +46,18 @@ public record ReplicaStatus(
    * The health of a worker that takes and serves ballots, but cannot stand in for a lost peer yet.
    */
   public static final Health AWAITS_UNORDERED =
-      Health.starting(
+      Health.of(
+          Fault.Kind.INCOMPLETE,
           "it serves, and awaits the unordered ballots of a quorum, from all their workers");
 
   /** The same for one that has yet to find its disk whole. */
   public static final Health CHECKS_BALLOTS =
-      Health.starting("it serves, and is checking its ballots and fetching those that it lacks");
-
-  private static final String VOTES = "its replica votes, but ";
-
-  /**
-   * The health of a worker that cannot call the others, while they and its sequencer are in touch.
-   */
-  public static Health onlyCannotCall(String cause) {
-    return Health.cutOff(VOTES + cause);
-  }
-
-  /** Whether a worker that gives this cause helps to order the ballots that other replicas take. */
-  public static boolean votesDespite(String cause) {
-    return cause.startsWith(VOTES);
-  }
-
-  /** Whether a worker that gives this cause takes and serves ballots all the same. */
-  public static boolean servesDespite(String cause) {
-    return cause.startsWith("it serves, ");
-  }
+      Health.of(
+          Fault.Kind.INCOMPLETE,
+          "it serves, and is checking its ballots and fetching those that it lacks");
 
   public ReplicaStatus {
+    faults = List.copyOf(faults);
     openings = List.copyOf(openings);
     Objects.requireNonNull(state);
     Objects.requireNonNull(cause);
@@ -70,8 +65,46 @@ public record ReplicaStatus(
     Claimed.counts(size, ballots, members);
   }
 
-  /** Whether it takes and serves ballots, which it does a little before it is ready. */
-  public boolean serves() {
-    return ready || servesDespite(cause);
+  public ReplicaStatus(
+      String election,
+      int replica,
+      int worker,
+      Health health,
+      boolean votes,
+      long size,
+      long ballots,
+      boolean closed,
+      long round,
+      int leader,
+      List<Integer> openings,
+      long timeMs,
+      Instant deadline,
+      int members) {
+    this(
+        election,
+        replica,
+        worker,
+        health.ready(),
+        health.state(),
+        health.cause(),
+        health.faults(),
+        health.readyBut(Fault.Kind.INCOMPLETE),
+        votes,
+        !health.has(Health.State.STARTING)
+            && !health.has(Health.State.JOINING)
+            && !health.has(Health.State.DAMAGED),
+        size,
+        ballots,
+        closed,
+        round,
+        leader,
+        openings,
+        timeMs,
+        deadline,
+        members);
+  }
+
+  public Health health() {
+    return new Health(faults);
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.health.LineStatus;
+import org.quorate.net.Fault;
 import org.quorate.net.Health;
 import org.quorate.protocol.definition.Parameters;
 
@@ -89,6 +90,7 @@ public record ClusterStatus(
    * @param role "worker", "server", "counter" or "server+counter"
    * @param behind the log entries that it lacks, if it follows the log and answered
    * @param cause why it is not up
+   * @param faults all that it says is wrong with it
    * @param line the members who wait at a server that answered
    */
   public record Part(
@@ -97,18 +99,27 @@ public record ClusterStatus(
       State state,
       @Nullable Long behind,
       @Nullable String cause,
+      List<Fault> faults,
       @Nullable LineStatus line) {
     Part with(State other, String why) {
-      return new Part(role, address, other, behind, why, line);
+      return new Part(role, address, other, behind, why, faults, line);
     }
 
     /** A counter's status leaves out what ails the server beside it. */
     Part with(@Nullable LineStatus other, Parameters parameters) {
-      Part both = new Part(role, address, state, behind, cause, other);
       Health sealing = other == null ? Health.READY : other.health(parameters);
+      Part both =
+          new Part(
+              role, address, state, behind, cause, new Health(faults).and(sealing).faults(), other);
       return sealing.ready() || (state != State.UP && state != State.STARTING)
           ? both
           : both.with(State.CUT_OFF, sealing.cause());
+    }
+
+    /** Whether it answered, and would be up without any faults of these kinds. */
+    boolean isUpBut(Fault.Kind... kinds) {
+      Health health = new Health(faults);
+      return state == State.of(health.state()) && health.readyBut(kinds);
     }
   }
 }

@@ -7,11 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.health.LineStatus;
-import org.quorate.client.health.ReplicaStatus;
+import org.quorate.net.Fault;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Phase;
 import org.quorate.organiser.operators.ClusterStatus.State;
@@ -65,7 +63,15 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
             .filter(
                 r ->
                     takesBallots(r)
-                        || (phase != Phase.CLOSING && says(r, ReplicaStatus::votesDespite)))
+                        || (phase != Phase.CLOSING
+                            && r.parts().stream()
+                                .anyMatch(
+                                    p ->
+                                        p.state() == State.CUT_OFF
+                                            && p.isUpBut(
+                                                Fault.Kind.CANNOT_CALL,
+                                                Fault.Kind.INCOMPLETE,
+                                                Fault.Kind.CATCHING_UP))))
             .count();
     boolean orders = replicasUp > definition.faults() && voting >= definition.quorum();
     boolean finished =
@@ -165,25 +171,14 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   }
 
   /** It still gives masks to those that reach it, and counts. */
-  private boolean lacksOnlyPeers(Node authority, String role) {
+  private static boolean lacksOnlyPeers(Node authority, String role) {
     return authority.parts().stream()
         .filter(part -> part.role().contains(role) && part.state() == State.CUT_OFF)
-        .anyMatch(
-            part -> {
-              LineStatus line = part.line();
-              return line != null
-                  && line.health(definition.parameters()).cause().equals(part.cause());
-            });
+        .anyMatch(part -> part.isUpBut(Fault.Kind.FEW_AUTHORITIES, Fault.Kind.CATCHING_UP));
   }
 
   private static boolean takesBallots(Node replica) {
-    return anyUp(replica, "worker") || says(replica, ReplicaStatus::servesDespite);
-  }
-
-  private static boolean says(Node node, Predicate<String> cause) {
-    return node.parts().stream()
-        .map(ClusterStatus.Part::cause)
-        .anyMatch(said -> said != null && cause.test(said));
+    return replica.parts().stream().anyMatch(part -> part.isUpBut(Fault.Kind.INCOMPLETE));
   }
 
   /** A counter that is behind keeps no server in its process from members, and has time yet. */

@@ -25,6 +25,7 @@ import org.quorate.client.health.LineStatus;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Fault;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
 import org.quorate.net.Response;
@@ -46,10 +47,15 @@ public final class StatusProbe {
 
   private static final int MAX_CAUSE_CHARS = 160;
 
-  private record Reply<T>(Endpoint from, State state, @Nullable T status, @Nullable String cause) {
+  private record Reply<T>(
+      Endpoint from, State state, @Nullable T status, @Nullable String cause, List<Fault> faults) {
+    Reply(Endpoint from, State state, @Nullable String cause) {
+      this(from, state, null, cause, List.of());
+    }
+
     Part part(String role, long logSize, ToLongFunction<T> size) {
       Long behind = status == null ? null : Math.max(0, logSize - size.applyAsLong(status));
-      return new Part(role, from.address(), state, behind, cause, null);
+      return new Part(role, from.address(), state, behind, cause, faults, null);
     }
   }
 
@@ -230,9 +236,7 @@ public final class StatusProbe {
         .map(
             worker ->
                 askStatus(
-                    worker,
-                    ReplicaStatus.class,
-                    s -> reply(worker, s, s.election(), new Health(s.state(), s.cause()))))
+                    worker, ReplicaStatus.class, s -> reply(worker, s, s.election(), s.health())))
         .toList();
   }
 
@@ -284,6 +288,7 @@ public final class StatusProbe {
                     reply.state(),
                     null,
                     reply.cause(),
+                    reply.faults(),
                     reply.status() == null ? null : line.orElse(null)));
   }
 
@@ -305,14 +310,14 @@ public final class StatusProbe {
   private <T> Reply<T> unanswered(Endpoint node, Throwable failure) {
     Endpoint place = network.book().place(node);
     if (Knocking.wasIgnored(failure)) {
-      return new Reply<>(place, State.UNKNOWN, null, "no answer: it may be overloaded or down");
+      return new Reply<>(place, State.UNKNOWN, "no answer: it may be overloaded or down");
     }
     if (Knocking.foundNoWay(failure)) {
-      return new Reply<>(place, State.UNKNOWN, null, cause(failure));
+      return new Reply<>(place, State.UNKNOWN, cause(failure));
     }
     return Knocking.foundBusy(failure)
-        ? new Reply<>(place, State.BUSY, null, "it closes new connections")
-        : new Reply<>(place, State.DOWN, null, cause(failure));
+        ? new Reply<>(place, State.BUSY, "it closes new connections")
+        : new Reply<>(place, State.DOWN, cause(failure));
   }
 
   /**
@@ -343,10 +348,10 @@ public final class StatusProbe {
   private <T> Reply<T> read(
       Endpoint node, Response response, Class<T> type, Function<T, Reply<T>> judge) {
     if (response.status() == 503) {
-      return new Reply<>(network.book().place(node), State.STARTING, null, null);
+      return new Reply<>(network.book().place(node), State.STARTING, null);
     }
     if (response.status() != 200) {
-      return new Reply<>(network.book().place(node), State.DOWN, null, "HTTP " + response.status());
+      return new Reply<>(network.book().place(node), State.DOWN, "HTTP " + response.status());
     }
     return judge.apply(Json.read(response.body(), type));
   }
@@ -357,14 +362,16 @@ public final class StatusProbe {
       return new Reply<>(
           network.book().place(node),
           State.WRONG_ELECTION,
-          null,
           brief("it serves the election " + election));
     }
     return new Reply<>(
         network.book().place(node),
         State.of(health.state()),
         status,
-        health.ready() ? null : brief(health.cause()));
+        health.faults().isEmpty() ? null : brief(health.cause()),
+        health.faults().stream()
+            .map(fault -> new Fault(fault.kind(), brief(fault.cause())))
+            .toList());
   }
 
   private static String cause(Throwable failure) {

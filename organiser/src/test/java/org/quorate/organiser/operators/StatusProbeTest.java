@@ -28,6 +28,7 @@ import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Fault;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
 import org.quorate.organiser.operators.ClusterStatus.Node;
@@ -63,9 +64,8 @@ class StatusProbeTest {
                 election,
                 r,
                 1,
-                health.ready(),
-                health.state(),
-                health.cause(),
+                health,
+                true,
                 ballots + 1,
                 ballots,
                 closed,
@@ -131,6 +131,17 @@ class StatusProbeTest {
   }
 
   @Test
+  void theWordingOfACauseDecidesNothing() {
+    askAll();
+    health = Health.starting(ReplicaStatus.CHECKS_BALLOTS.cause());
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
+    assertEquals(1, ask().problems().size());
+    health = Health.of(Fault.Kind.INCOMPLETE, "other words");
+    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
+    assertEquals(List.of(), ask().problems());
+  }
+
+  @Test
   void itSaysWhatTheElectionLacks() {
     replica(1, 10, false);
     replica(2, Response.text(200, "{not json"));
@@ -191,7 +202,9 @@ class StatusProbeTest {
 
   private static Node node(int number, String role) {
     return new Node(
-        number, "", List.of(new Part(role, "", ClusterStatus.State.UP, null, null, null)));
+        number,
+        "",
+        List.of(new Part(role, "", ClusterStatus.State.UP, null, null, List.of(), null)));
   }
 
   @Test
@@ -244,7 +257,12 @@ class StatusProbeTest {
   @Test
   void nodesThatAnswerButCannotServeAreProblemsAndSayWhy() {
     for (Health.State state : Health.State.values()) {
-      health = new Health(state, "because");
+      health =
+          Stream.of(Fault.Kind.values())
+              .filter(kind -> kind.state() == state && state != Health.State.READY)
+              .findFirst()
+              .map(kind -> Health.of(kind, "because"))
+              .orElse(Health.READY);
       ClusterStatus status = askAll();
       assertEquals(health.ready(), status.problems().isEmpty());
       String table = StatusTable.of(manifest.definition(), status);
@@ -365,7 +383,7 @@ class StatusProbeTest {
   @Test
   void replicasWhoseWorkersCannotDialOutStillMakeAQuorum() {
     askAll();
-    health = ReplicaStatus.onlyCannotCall("it reaches 2 replicas, and a quorum is 3");
+    health = Health.of(Fault.Kind.CANNOT_CALL, "it reaches 2 replicas, and a quorum is 3");
     List.of(1, 2).forEach(r -> replica(r, 10, false));
     assertEquals(List.of(), ask().problems());
     Instant closes = manifest.definition().closes();

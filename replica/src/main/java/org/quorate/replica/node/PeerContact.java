@@ -2,13 +2,12 @@ package org.quorate.replica.node;
 
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.UnaryOperator;
 import org.quorate.base.Futures;
-import org.quorate.client.health.ReplicaStatus;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Fault;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
@@ -29,10 +28,6 @@ final class PeerContact implements AutoCloseable {
 
   /** A replica counts for this long after its call, and after the port has opened. */
   private static final Duration SILENCE = Duration.ofSeconds(5);
-
-  /** The states of a sequencer that its workers cannot tell for themselves. */
-  private static final Set<Health.State> PASSED_ON =
-      Set.of(Health.State.JOINING, Health.State.CUT_OFF, Health.State.DAMAGED, Health.State.HALTED);
 
   private final PeerPorts peers;
   private final int quorum;
@@ -94,10 +89,15 @@ final class PeerContact implements AutoCloseable {
         peers.ask(own, GREETING, TIMEOUT),
         (response, _) -> {
           Health said = response == null ? unanswered(own) : answered(own, Health.of(response));
-          sequencer = PASSED_ON.contains(said.state()) ? said : Health.READY;
+          sequencer = new Health(said.faults().stream().filter(PeerContact::isPassedOn).toList());
           sequencerIsReady = response != null && said.ready();
           peers.after(said.ready() ? EVERY : WHILE_UNWELL, this::followSequencer);
         });
+  }
+
+  /** A worker tells for itself that it is catching up, or that its election is the wrong one. */
+  private static boolean isPassedOn(Fault fault) {
+    return fault.kind() != Fault.Kind.CATCHING_UP && fault.kind() != Fault.Kind.WRONG_ELECTION;
   }
 
   private Health unanswered(Endpoint own) {
@@ -108,12 +108,15 @@ final class PeerContact implements AutoCloseable {
 
   private Health answered(Endpoint own, Health said) {
     sequencerHeardAt = System.nanoTime();
-    return said.state() == Health.State.DAMAGED
-        ? new Health(
-            said.state(),
-            "its sequencer at " + place.apply(own.address()) + " says: " + said.cause(),
-            said.contact())
-        : said;
+    String says = "its sequencer at " + place.apply(own.address()) + " says: ";
+    return new Health(
+        said.faults().stream()
+            .map(
+                fault ->
+                    fault.kind() == Fault.Kind.DAMAGED
+                        ? new Fault(fault.kind(), says + fault.cause())
+                        : fault)
+            .toList());
   }
 
   /**
@@ -123,7 +126,7 @@ final class PeerContact implements AutoCloseable {
   Health and(Health own) {
     Health heard = health();
     return own.state() == Health.State.CUT_OFF && heard.ready() && sequencerIsReady
-        ? ReplicaStatus.onlyCannotCall(own.cause())
+        ? Health.of(Fault.Kind.CANNOT_CALL, "its replica votes, but " + own.cause())
         : own.and(heard);
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
 import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.ReplicaStatus;
+import org.quorate.net.Fault;
 import org.quorate.net.Health;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
@@ -93,7 +94,9 @@ class HealthTest {
       board.stop(1, 1);
       board.start(1, 1, Clock.systemUTC());
       Supplier<Health> health = () -> Health.of(board.send(1, 1, Request.get("/health")).join());
-      TestBoard.eventually("it says so", () -> ReplicaStatus.votesDespite(health.get().cause()));
+      TestBoard.eventually(
+          "it says so",
+          () -> health.get().faults().stream().anyMatch(f -> f.kind() == Fault.Kind.CANNOT_CALL));
       board.stop(2);
       board.cast(List.of(board.ballot(0)), 1, 3);
       board.stop(3);
@@ -116,7 +119,8 @@ class HealthTest {
       board.stop(2);
       board.cast(List.of(board.ballot(0)), 1, 3);
       assertTrue(
-          ReplicaStatus.votesDespite(health.get().cause()), "a ballot was ordered through it");
+          health.get().faults().stream().anyMatch(f -> f.kind() == Fault.Kind.CANNOT_CALL),
+          "a ballot was ordered through it");
     }
   }
 

@@ -1,0 +1,53 @@
+package org.quorate.net;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+import java.util.Objects;
+import org.quorate.net.Health.State;
+
+/**
+ * One thing that is wrong with a process.
+ *
+ * @param kind what programs go by
+ * @param cause one line for the operator. No program reads it
+ */
+public record Fault(Kind kind, String cause) {
+  public Fault {
+    Objects.requireNonNull(kind);
+    cause = cause.replace('\n', ' ');
+  }
+
+  /** A kind whose state is {@code READY} is a warning, and leaves {@code /health} at 200. */
+  public enum Kind {
+    /** It is warming up or catching up. */
+    CATCHING_UP(State.STARTING),
+    /** A worker serves, and may still lack ballots that its peers have stored. */
+    INCOMPLETE(State.STARTING),
+    JOINING(State.JOINING),
+    /** Too few replicas hear it, answer it, or order its ballots. */
+    CUT_OFF(State.CUT_OFF),
+    /** A worker cannot call the other replicas, while they and its sequencer are in touch. */
+    CANNOT_CALL(State.CUT_OFF),
+    /** A server reaches too few authorities to seal a ballot. It still gives masks. */
+    FEW_AUTHORITIES(State.CUT_OFF),
+    BAD_CERTIFICATE(State.BAD_CERTIFICATE),
+    DAMAGED(State.DAMAGED),
+    WRONG_ELECTION(State.WRONG_ELECTION),
+    HALTED(State.HALTED);
+
+    private final State state;
+
+    Kind(State state) {
+      this.state = state;
+    }
+
+    public State state() {
+      return state;
+    }
+
+    @JsonValue
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+}
