@@ -22,6 +22,7 @@ import org.quorate.election.Progress;
 import org.quorate.group.Group;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
 
@@ -141,7 +142,7 @@ public final class Audit {
 
   private Outcome walk(ElectionFolder files, CertifiedLog log) throws IOException {
     Manifest manifest = files.manifest();
-    BallotVerifier verifier = new BallotVerifier(manifest, files);
+    BallotVerifier verifier = BallotScheme.of(manifest).verifier(files);
     LogWalk walk = new LogWalk(files, log);
     try (Progress.Task task = progress.start("Verifying the log's entries", log.size())) {
       log.read(

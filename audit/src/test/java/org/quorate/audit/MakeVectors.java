@@ -18,7 +18,6 @@ import org.quorate.group.Entropy;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fixture.memory.RehearsalChannel;
-import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.definition.AnswerText;
@@ -47,9 +46,10 @@ import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.OpenReply;
-import org.quorate.protocol.masking.PrivateSums;
 import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.MerkleTree;
@@ -269,7 +269,9 @@ public final class MakeVectors {
   /** The result rests on the authorities whose slots were not fresh. */
   private void count() {
     List<VerifiedBallot> verified =
-        new BallotVerifier(manifest, election).verify(ballots).stream().map(Result::value).toList();
+        BallotScheme.of(manifest).verifier(election).verify(ballots).stream()
+            .map(Result::value)
+            .toList();
     PublicSums sums = new PublicSums(manifest.parameters());
     sums.add(verified);
     put("public_sums", sums.encode());

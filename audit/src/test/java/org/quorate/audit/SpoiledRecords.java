@@ -17,9 +17,10 @@ import java.util.stream.IntStream;
 import org.quorate.base.Json;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Altered;
-import org.quorate.protocol.ballot.Ballot;
+import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.ballot.Responses;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.standby.StandbyBallot;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -147,7 +148,7 @@ public final class SpoiledRecords {
 
   private void spoiledBallots() throws IOException {
     byte[] entry = ballots.get(VICTIM);
-    Ballot ballot = Ballot.decode(test.manifest.parameters(), entry);
+    StandbyBallot ballot = StandbyBallot.decode(test.manifest.parameters(), entry);
     Responses r = ballot.responses();
     resigned("ballot-first-share", Altered.shares(ballot, bumped(ballot.shares(), 0)));
     resigned(
@@ -159,8 +160,11 @@ public final class SpoiledRecords {
     resigned("ballot-z1", Altered.responses(ballot, new Responses(r.f(), bumped(r.z1()), r.z2())));
     resigned("ballot-z2", Altered.responses(ballot, new Responses(r.f(), r.z1(), bumped(r.z2()))));
     resigned("ballot-seal", flippedIn(entry, ballot.seal(), 32));
-    resigned("ballot-slot-signature", flippedIn(entry, ballot.slots().get(4).signature(), 32));
-    resigned("ballot-slot-serial", flippedIn(entry, ballot.slots().get(4).serial(), 0));
+    resigned(
+        "ballot-slot-signature",
+        flippedIn(entry, ((FreshSlot) ballot.slots().get(4)).signature(), 32));
+    resigned(
+        "ballot-slot-serial", flippedIn(entry, ((FreshSlot) ballot.slots().get(4)).serial(), 0));
     replaced("ballot-member-signature", flipped(entry, -32));
     replaced("ballot-of-another-election", other.ballots(VICTIM, VICTIM + 1).getFirst());
     replaced("ballot-cut-short", Arrays.copyOf(entry, entry.length - 1));
@@ -233,7 +237,7 @@ public final class SpoiledRecords {
   }
 
   /** The member signs the spoiled ballot, so her signature does not give it away. */
-  private void resigned(String name, Ballot ballot) throws IOException {
+  private void resigned(String name, StandbyBallot ballot) throws IOException {
     replaced(name, ballot.sign(test.manifest, test.keys(VICTIM, VICTIM + 1).getFirst()));
   }
 
@@ -285,13 +289,13 @@ public final class SpoiledRecords {
   }
 
   /** The ballot with one bit changed, {@code offset} bytes into the place that holds the field. */
-  private Ballot flippedIn(byte[] entry, byte[] field, int offset) {
+  private StandbyBallot flippedIn(byte[] entry, byte[] field, int offset) {
     int at =
         IntStream.rangeClosed(0, entry.length - field.length)
             .filter(i -> Arrays.equals(entry, i, i + field.length, field, 0, field.length))
             .findFirst()
             .orElseThrow();
-    return Ballot.decode(test.manifest.parameters(), flipped(entry, at + offset));
+    return StandbyBallot.decode(test.manifest.parameters(), flipped(entry, at + offset));
   }
 
   private static Opening with(Opening opening, List<Scalar> masks, Scalar blinding) {

@@ -12,14 +12,14 @@ import java.util.stream.IntStream;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.LocalCaster;
-import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.masking.AuthoritySecrets;
-import org.quorate.protocol.masking.PrivateSums;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.HeadSigner;
@@ -110,11 +110,13 @@ final class TestElection {
   /** Each authority's opening of the valid ballots, for a log that ends with its close entry. */
   List<Opening> openings(List<byte[]> closedLog) {
     List<VerifiedBallot> valid =
-        new BallotVerifier(manifest, election.folder())
-            .verify(closedLog.subList(1, closedLog.size() - 1)).stream()
-                .filter(Result::ok)
-                .map(Result::value)
-                .toList();
+        BallotScheme.of(manifest)
+            .verifier(election.folder())
+            .verify(closedLog.subList(1, closedLog.size() - 1))
+            .stream()
+            .filter(Result::ok)
+            .map(Result::value)
+            .toList();
     PublicSums sums = new PublicSums(manifest.parameters());
     sums.add(valid);
     byte[] root = tree(closedLog).root(closedLog.size()).bytes();

@@ -23,6 +23,7 @@ import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.standby.StandbyVoter;
 
 /**
  * The vectors' session, from fixed random bytes. Authority 1 seals and relays for 3, she asks 2
@@ -37,13 +38,13 @@ final class VectorSession {
   }
 
   private final Manifest manifest;
-  private final Voter voter;
+  private final StandbyVoter voter;
   private final VoterSession session;
   final UnwrapKey key;
 
   VectorSession(Manifest manifest, String code, String keyRandom, String commitRandom) {
     this.manifest = manifest;
-    voter = new Voter(manifest);
+    voter = new StandbyVoter(manifest);
     MemberKey member =
         MemberKey.derive(manifest, List.of(Credential.parse(manifest, code))).getFirst();
     session = voter.begin(member, 1, reading(commitRandom));

@@ -22,7 +22,6 @@ import org.quorate.base.ByteWriter;
 import org.quorate.base.Json;
 import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.PublicRecord;
-import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.definition.Definition;
@@ -41,19 +40,20 @@ import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.masking.Authenticator;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.CastingRequest;
-import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskReply;
 import org.quorate.protocol.masking.OpenReply;
-import org.quorate.protocol.masking.PrivateSums;
 import org.quorate.protocol.masking.RelayFrame;
-import org.quorate.protocol.masking.SealReply;
-import org.quorate.protocol.masking.StandbyTable;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.PublicFiles;
 import org.quorate.protocol.roll.RollProof;
 import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.standby.StandbyCommitReply;
+import org.quorate.protocol.standby.StandbySealReply;
+import org.quorate.protocol.standby.StandbyTable;
 import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.ForkEvidence;
@@ -142,9 +142,9 @@ class VectorsTest {
     Parameters p = manifest.parameters();
     same("open_reply", OpenReply.decode(p, vectors.bytes("open_reply")).encode());
     same("mask_reply", MaskReply.decode(p, vectors.bytes("mask_reply")).encode());
-    same("commit_reply", CommitReply.decode(p, vectors.bytes("commit_reply")).encode());
-    same("commit_mismatch", CommitReply.decode(p, vectors.bytes("commit_mismatch")).encode());
-    same("seal_reply", SealReply.decode(p, vectors.bytes("seal_reply")).encode());
+    same("commit_reply", StandbyCommitReply.decode(vectors.bytes("commit_reply")).encode());
+    same("commit_mismatch", StandbyCommitReply.decode(vectors.bytes("commit_mismatch")).encode());
+    same("seal_reply", StandbySealReply.decode(p, vectors.bytes("seal_reply")).encode());
     same(
         "open_delivery",
         Delivery.decode(p, CastingRequest.Step.OPEN, vectors.bytes("open_delivery")).encode());
@@ -208,10 +208,9 @@ class VectorsTest {
 
     int size = (int) report.size();
     byte[] bundle = Files.readAllBytes(record.resolve("tile/entries/000.p/" + size));
-    new BallotVerifier(manifest, files)
-        .verify(EntryBundle.decode(bundle, size)).stream()
-            .filter(Result::ok)
-            .forEach(verdict -> ballots.add(verdict.value()));
+    BallotScheme.of(manifest).verifier(files).verify(EntryBundle.decode(bundle, size)).stream()
+        .filter(Result::ok)
+        .forEach(verdict -> ballots.add(verdict.value()));
     PublicSums sums = new PublicSums(manifest.parameters());
     sums.add(ballots);
     same("public_sums", sums.encode());

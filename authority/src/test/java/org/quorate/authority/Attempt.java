@@ -29,6 +29,7 @@ import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.standby.StandbyVoter;
 
 /** One casting session from the voter's side, a message at a time. */
 public final class Attempt {
@@ -36,14 +37,14 @@ public final class Attempt {
 
   public final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
 
-  private final Voter voter;
+  private final StandbyVoter voter;
   private final VoterSession session;
   private final Function<Request, Response> sealer;
   private final Parameters parameters;
 
   public Attempt(
       Manifest manifest, MemberKey member, int number, Function<Request, Response> sealer) {
-    this.voter = new Voter(manifest);
+    this.voter = new StandbyVoter(manifest);
     this.session = voter.begin(member, number);
     this.sealer = sealer;
     this.parameters = manifest.parameters();

@@ -14,8 +14,8 @@ import org.quorate.base.PendingFile;
 import org.quorate.group.Group;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.masking.StandbyTable;
 import org.quorate.protocol.roll.Roll;
+import org.quorate.protocol.standby.StandbyTable;
 
 /**
  * The steps that turn a definition into a signed manifest, with no dealer. Each party runs its own

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.Definition;
-import org.quorate.protocol.masking.StandbyTable;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.standby.StandbyTable;
 
 class SetUpTest {
   private static final int MEMBERS = 150;

@@ -27,12 +27,13 @@ import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskIssuer;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
-import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.masking.SealerSession;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.standby.MaskRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,8 +87,9 @@ final class CastingSteps implements AutoCloseable {
     this.door = door;
     this.peers = peers;
     this.authenticator = new Authenticator(self.manifest(), self.number(), self.election());
-    this.masks = new MaskIssuer(self.manifest(), self.number(), self.secrets());
-    this.sealer = new Sealer(self.manifest(), self.number(), self.election(), self.secrets());
+    this.masks = BallotScheme.of(self.manifest()).issuer(self.number(), self.secrets());
+    this.sealer =
+        BallotScheme.of(self.manifest()).sealer(self.number(), self.election(), self.secrets());
     this.stock = new SessionStock(sealer);
     this.sessions = sessions;
     this.seals = seals;

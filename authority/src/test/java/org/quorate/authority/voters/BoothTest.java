@@ -38,8 +38,8 @@ import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskJob;
-import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.standby.StandbySealReply;
 
 /** Voters in a booth against faulty authorities. */
 class BoothTest extends ClientFixture {
@@ -256,9 +256,10 @@ class BoothTest extends ClientFixture {
   }
 
   private Response spoil(Response honest) {
-    SealReply r = SealReply.decode(parameters, honest.body());
+    StandbySealReply r = StandbySealReply.decode(parameters, honest.body());
     Scalar u = r.u().add(Scalar.ONE);
-    return Response.ok(new SealReply(r.responses(), u, r.tau(), r.delta(), r.seal()).encode());
+    return Response.ok(
+        new StandbySealReply(r.responses(), u, r.tau(), r.delta(), r.seal()).encode());
   }
 
   private int memberOf(Call call) {

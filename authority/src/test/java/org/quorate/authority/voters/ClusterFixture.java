@@ -18,12 +18,12 @@ import org.quorate.authority.issuing.CastingServer;
 import org.quorate.authority.voters.Cluster.Call;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.standby.StandbyBallot;
 
 /** A fresh cluster for each test. The time limit only catches a voter who is stuck. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -88,7 +88,7 @@ abstract class ClusterFixture {
   }
 
   Set<Integer> slots(byte[] ballot, Slot.Kind kind) {
-    List<Slot> slots = Ballot.decode(parameters, ballot).slots();
+    List<Slot> slots = StandbyBallot.decode(parameters, ballot).slots();
     return Parties.ALL.stream()
         .filter(j -> slots.get(j - 1).kind() == kind)
         .collect(Collectors.toSet());

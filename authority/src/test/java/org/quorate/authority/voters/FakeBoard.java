@@ -12,6 +12,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.MerkleTree;
@@ -31,7 +32,7 @@ final class FakeBoard {
 
   FakeBoard(Parties parties) {
     this.parties = parties;
-    verifier = new BallotVerifier(parties.manifest, parties.folder);
+    verifier = BallotScheme.of(parties.manifest).verifier(parties.folder);
     append(parties.manifest.encode());
   }
 

@@ -39,13 +39,13 @@ import org.quorate.net.Hold;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.scheme.BallotScheme;
 
 /** A member at home: what she sends at which moment, and what she does when her sealer fails. */
 class HomeTest extends ClientFixture {
@@ -289,7 +289,8 @@ class HomeTest extends ClientFixture {
 
   /** What all the authorities together read in a ballot. */
   private boolean[] read(byte[] ballot) {
-    var verified = new BallotVerifier(parties.manifest, parties.folder).verify(List.of(ballot));
+    var verified =
+        BallotScheme.of(parties.manifest).verifier(parties.folder).verify(List.of(ballot));
     Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
     Parties.ALL.forEach(j -> secrets.put(j, parties.secrets(j)));
     return new Coalition(parties.manifest, secrets, verified.getFirst().value())

@@ -22,14 +22,14 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.masking.AuthoritySecrets;
-import org.quorate.protocol.masking.MaskIssuer;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskReply;
-import org.quorate.protocol.masking.StandbyTable;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.roll.Roll;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.standby.StandbyTable;
 import org.quorate.tlog.HeadSigner;
 
 /**
@@ -102,7 +102,8 @@ final class Parties {
 
   /** A note that this authority could wrap, with anything in it. */
   byte[] note(int authority, MaskJob job, List<Integer> silent, UnaryOperator<MaskReply> change) {
-    return new MaskIssuer(manifest, authority, secrets(authority))
+    return BallotScheme.of(manifest)
+        .issuer(authority, secrets(authority))
         .issue(List.of(job), (_, mask) -> new MaskNote(silent, change.apply(mask).encode()))
         .getFirst()
         .value();

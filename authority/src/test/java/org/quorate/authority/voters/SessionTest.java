@@ -27,14 +27,15 @@ import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.net.Caller;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.ballot.BallotVerifier;
-import org.quorate.protocol.ballot.FirstMove;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskOrder;
 import org.quorate.protocol.masking.MaskReply;
 import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.standby.FirstMove;
+import org.quorate.protocol.standby.StandbyCommitReply;
 
 /** A session's rules, with time in the test's hands. Authority 1 is the sealer. */
 class SessionTest extends ClusterFixture {
@@ -53,7 +54,7 @@ class SessionTest extends ClusterFixture {
     byte[] opened = voter.ask("/ahead/open", voter.openRequest());
     byte[] committed = voter.ask("/ahead/commit", voter.commitRequest(opened));
     byte[] ballot = voter.finish(voter.ask("/respond", voter.respondRequest(committed)));
-    var verifier = new BallotVerifier(parties.manifest, parties.folder);
+    var verifier = BallotScheme.of(parties.manifest).verifier(parties.folder);
     assertEquals(3, verifier.verify(List.of(ballot)).getFirst().value().member());
     assertEquals(0, gauge("booth.sessions"));
 
@@ -113,7 +114,7 @@ class SessionTest extends ClusterFixture {
 
       List<byte[]> replies = accepted("/commit", commits);
       assertEquals(1, replies.size());
-      if (commitReply(replies.getFirst()) instanceof CommitReply.Accepted) {
+      if (commitReply(replies.getFirst()) instanceof StandbyCommitReply) {
         byte[] response = honest.respondRequest(replies.getFirst());
         commits.forEach(commit -> assertEquals(404, status("/commit", commit)));
         List<byte[]> seals = accepted("/respond", Collections.nCopies(8, response));
@@ -137,10 +138,10 @@ class SessionTest extends ClusterFixture {
   void aSpoiledResponseGetsNothingBackAndNoSecondTry() {
     Attempt voter = attempt(3);
     var real =
-        (CommitReply.Accepted) commitReply(voter.ask("/commit", voter.commitRequest(open(voter))));
+        (StandbyCommitReply) commitReply(voter.ask("/commit", voter.commitRequest(open(voter))));
     FirstMove other =
         new FirstMove(Point.BASE.encode(), real.first().x(), real.first().y(), real.first().z());
-    byte[] spoiled = voter.respondRequest(new CommitReply.Accepted(other, real.n()).encode());
+    byte[] spoiled = voter.respondRequest(new StandbyCommitReply(other, real.n()).encode());
     Response reply = post(1, "/respond", spoiled);
     assertEquals(422, reply.status());
     assertEquals(Response.TEXT, reply.type());
@@ -304,7 +305,7 @@ class SessionTest extends ClusterFixture {
   }
 
   private CommitReply commitReply(byte[] bytes) {
-    return CommitReply.decode(parameters, bytes);
+    return StandbyCommitReply.decode(bytes);
   }
 
   private static byte[] forged(byte[] request) {

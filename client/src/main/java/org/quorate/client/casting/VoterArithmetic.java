@@ -26,6 +26,7 @@ import org.quorate.protocol.masking.Voter.In;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.standby.StandbyVoter;
 
 /** The voters' curve arithmetic, batched across all who are at the same step. */
 final class VoterArithmetic implements AutoCloseable {
@@ -80,7 +81,7 @@ final class VoterArithmetic implements AutoCloseable {
     }
   }
 
-  private final Voter voter;
+  private final StandbyVoter voter;
   private final RandomGenerator choices;
   private final List<Operation<?, ?>> operations = new ArrayList<>();
   private final Batcher<Job<?, ?>, Boolean> forWaiters;
@@ -104,7 +105,7 @@ final class VoterArithmetic implements AutoCloseable {
 
   VoterArithmetic(Manifest manifest, int threads, RandomGenerator choices) {
     this.choices = choices;
-    voter = new Voter(manifest);
+    voter = new StandbyVoter(manifest);
     // A batch runs them in this order, so that no cheap step waits for a dear one.
     derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
     open = new Operation<>(voter::open);

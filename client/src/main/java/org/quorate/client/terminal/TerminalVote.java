@@ -31,7 +31,6 @@ import org.quorate.client.member.Verdict;
 import org.quorate.client.reading.Proven;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
-import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
@@ -42,6 +41,7 @@ import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.roll.MemberMessage;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.tlog.ForkEvidence;
 
 /**
@@ -323,7 +323,7 @@ public final class TerminalVote {
   /** The board answers a post about whichever member the bytes name. */
   private boolean names(byte[] ballot, int member) {
     try {
-      return Ballot.decode(manifest.parameters(), ballot).member() == member;
+      return BallotScheme.of(manifest).decode(ballot).member() == member;
     } catch (IllegalArgumentException noBallot) {
       return false;
     }

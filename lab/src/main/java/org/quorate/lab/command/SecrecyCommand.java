@@ -24,7 +24,6 @@ import org.quorate.lab.fixture.memory.CarriedNotes;
 import org.quorate.lab.fixture.memory.Coalition;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fixture.memory.SecondBallotTrial;
-import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Definition;
@@ -33,6 +32,7 @@ import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.roll.PublicFiles;
+import org.quorate.protocol.scheme.BallotScheme;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -185,7 +185,7 @@ final class SecrecyCommand implements Callable<Integer> {
         new Coalition(
             manifest,
             secrets,
-            new BallotVerifier(manifest, files).verify(List.of(entry)).getFirst().value());
+            BallotScheme.of(manifest).verifier(files).verify(List.of(entry)).getFirst().value());
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
         "The colluders hold the shares of authorities %s. It takes %d to read a ballot.%n",

@@ -19,22 +19,24 @@ import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskOrder;
 import org.quorate.protocol.masking.MaskReply;
-import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.OpenReply;
 import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.protocol.masking.RelayFrame;
-import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.masking.Step;
 import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.masking.WrapKey;
+import org.quorate.protocol.standby.MaskRequest;
+import org.quorate.protocol.standby.StandbyCommitReply;
+import org.quorate.protocol.standby.StandbySealReply;
+import org.quorate.protocol.standby.StandbyVoter;
 
 /** The decoders of a casting session's messages. */
 final class CastingDecoders extends Samples {
   CastingDecoders() {
-    Voter voter = new Voter(manifest);
+    StandbyVoter voter = new StandbyVoter(manifest);
     VoterSession session = voter.begin(election.key(2), 1);
     List<LocalAuthority> authorities =
         IntStream.rangeClosed(1, 3)
@@ -115,14 +117,14 @@ final class CastingDecoders extends Samples {
         input -> MaskReply.decode(parameters, input));
     canonical(
         "commit-reply",
-        CommitReply.decode(parameters, committed),
+        StandbyCommitReply.decode(committed),
         CommitReply::encode,
-        input -> CommitReply.decode(parameters, input));
+        input -> StandbyCommitReply.decode(input));
     canonical(
         "seal-reply",
-        SealReply.decode(parameters, sealed),
-        SealReply::encode,
-        input -> SealReply.decode(parameters, input));
+        StandbySealReply.decode(parameters, sealed),
+        StandbySealReply::encode,
+        input -> StandbySealReply.decode(parameters, input));
   }
 
   private static <I, O> O step(

@@ -41,12 +41,13 @@ import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.masking.AuthoritySecrets;
-import org.quorate.protocol.masking.PrivateSums;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.RollProof;
 import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
@@ -153,7 +154,7 @@ final class Decoders extends Samples {
         new PrivateSums(manifest, 1, election.secrets(1)),
         PrivateSums::encode,
         input -> PrivateSums.decode(manifest, 1, election.secrets(1), input));
-    BallotVerifier verifier = new BallotVerifier(manifest, election);
+    BallotVerifier verifier = BallotScheme.of(manifest).verifier(election);
     add("ballot", ballot, input -> verifier.verify(List.of(input)).getFirst().value());
     add(
         "opening",
@@ -203,7 +204,7 @@ final class Decoders extends Samples {
         Definition::decode);
     String answers = "yes,abstain,2,1+3";
     add("answers", utf8(answers), input -> AnswerText.parse(layout, text(input)));
-    BallotVerifier verifier = new BallotVerifier(mixed.manifest(), mixed);
+    BallotVerifier verifier = BallotScheme.of(mixed.manifest()).verifier(mixed);
     add(
         "ballot-with-pads",
         mixed.ballots(0, List.of(AnswerText.parse(layout, answers)), Set.of(2)).getFirst(),

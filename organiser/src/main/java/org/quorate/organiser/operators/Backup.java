@@ -14,7 +14,7 @@ import org.quorate.election.SafeText;
 import org.quorate.election.SetUp;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.Definition;
-import org.quorate.protocol.masking.StandbyTable;
+import org.quorate.protocol.standby.StandbyTable;
 
 /**
  * Proves that a copy of a party's keys would bring it back. The public keys are computed afresh

@@ -1,7 +1,6 @@
 package org.quorate.protocol.ballot;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.quorate.group.MultiScalar;
@@ -26,22 +25,25 @@ public final class BallotVerifier {
    */
   private static final int MAX_BALLOTS_AT_ONCE = 256;
 
-  private record Decoded(Point memberKey, Proof proof) {}
+  private record Decoded(Point memberKey, BallotChecks.Statement statement) {}
 
   /** The signatures are the seal, and then each fresh slot's. */
-  private record Prepared(Point memberKey, Proof proof, List<Schnorr.Equation> signatures) {
+  private record Prepared(
+      Point memberKey, BallotChecks.Statement statement, List<Schnorr.Equation> signatures) {
     void addAll(MultiScalar sum) {
       signatures.forEach(signature -> signature.addTo(sum));
-      proof.addAll(sum);
+      statement.addEquations(sum);
     }
   }
 
   private final Manifest manifest;
   private final PublicFiles files;
+  private final BallotChecks checks;
 
-  public BallotVerifier(Manifest manifest, PublicFiles files) {
+  public BallotVerifier(Manifest manifest, PublicFiles files, BallotChecks checks) {
     this.manifest = manifest;
     this.files = files;
+    this.checks = checks;
   }
 
   /**
@@ -60,10 +62,10 @@ public final class BallotVerifier {
                   Label.BALLOT,
                   StagedBatch.of(entries.subList(from, to)).each(this::parse),
                   () -> Refusal.UNAUTHENTICATED.because("the member's signature is wrong"))
-              .decode(BallotVerifier::points, this::decoded)
+              .decode(this::points, this::decoded)
               .pooled(this::claims, MemberMessage::prepare, BallotVerifier::prepared)
               .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)))
-              .each(b -> new VerifiedBallot(b.proof.ballot(), b.proof.commitments(), b.memberKey))
+              .each(b -> b.statement.verified(b.memberKey))
               .results());
     }
     return verdicts;
@@ -74,88 +76,36 @@ public final class BallotVerifier {
    * entries that the caller's own organisation has passed through {@link #verify}.
    */
   public List<Result<VerifiedBallot>> readVerified(List<byte[]> entries) {
-    return StagedBatch.of(entries)
-        .each(entry -> Ballot.decode(manifest.parameters(), entry))
-        .decode(this::summedPoints, this::vouchedFor)
-        .results();
-  }
-
-  /** Each slot's points, and then the member's key if a mask depends on it. */
-  private List<byte[]> summedPoints(Ballot ballot) {
-    List<byte[]> points = new ArrayList<>(1 + ballot.slots().size());
-    ballot.slots().forEach(slot -> points.addAll(slot.commitments()));
-    if (hasStandby(ballot)) {
-      points.add(files.rollKey(ballot.member()));
-    }
-    return points;
-  }
-
-  private VerifiedBallot vouchedFor(Ballot ballot, List<Point> points) {
-    return new VerifiedBallot(
-        ballot,
-        commitments(ballot, points),
-        hasStandby(ballot) ? points.getLast() : Point.IDENTITY);
-  }
-
-  private static boolean hasStandby(Ballot ballot) {
-    return ballot.slots().stream().anyMatch(slot -> slot.kind() == Slot.Kind.STANDBY);
-  }
-
-  /** Takes the slots' points from the start of the list. */
-  private Commitments commitments(Ballot ballot, List<Point> points) {
-    List<List<Point>> bySlot = new ArrayList<>(ballot.slots().size());
-    int at = 0;
-    for (Slot slot : ballot.slots()) {
-      bySlot.add(points.subList(at, at + slot.commitments().size()));
-      at += slot.commitments().size();
-    }
-    return new Commitments(bySlot, Pads.x(manifest, ballot.name(), ballot.slots()));
+    return checks.readVerified(StagedBatch.of(entries)).results();
   }
 
   private MemberMessage.Message<Ballot> parse(byte[] entry) {
-    Ballot ballot = Ballot.decode(manifest.parameters(), entry);
-    for (int j = 1; j <= ballot.slots().size(); j++) {
-      Slot slot = ballot.slots().get(j - 1);
-      if (slot.kind() == Slot.Kind.STANDBY
-          && !Arrays.equals(slot.tableEntry(), files.standbyEntry(j, ballot.member()))) {
-        throw Refusal.INVALID.because("standby slot " + j + " is not the table's entry");
-      }
-    }
+    Ballot ballot = checks.decode(entry);
     return new MemberMessage.Message<>(ballot.member(), entry, ballot);
   }
 
-  /** E, the first move, and each slot's points. */
-  private static List<byte[]> points(MemberMessage.Checked<Ballot> signed) {
-    Ballot ballot = signed.item();
-    List<byte[]> points = new ArrayList<>(1 + FirstMove.POINTS + ballot.slots().size());
-    points.add(ballot.session());
-    points.addAll(ballot.first().points());
-    ballot.slots().forEach(slot -> points.addAll(slot.commitments()));
+  /** The version's points, and then E. */
+  private List<byte[]> points(MemberMessage.Checked<Ballot> signed) {
+    List<byte[]> points = new ArrayList<>(checks.points(signed.item()));
+    points.add(signed.item().name().id());
     return points;
   }
 
   private Decoded decoded(MemberMessage.Checked<Ballot> signed, List<Point> points) {
-    Ballot ballot = signed.item();
-    if (points.getFirst().isIdentity()) {
+    if (points.getLast().isIdentity()) {
       throw Refusal.INVALID.because("the session id is the identity");
     }
-    Proof proof =
-        new Proof(
-            manifest,
-            ballot,
-            Challenge.of(manifest, ballot),
-            points.subList(1, 1 + FirstMove.POINTS),
-            commitments(ballot, points.subList(1 + FirstMove.POINTS, points.size())));
-    return new Decoded(signed.key().point(), proof);
+    return new Decoded(
+        signed.key().point(),
+        checks.statement(signed.item(), points.subList(0, points.size() - 1)));
   }
 
   private List<Schnorr.Claim> claims(Decoded decoded) {
-    Ballot ballot = decoded.proof.ballot();
+    Ballot ballot = decoded.statement.ballot();
     List<Schnorr.Claim> claims = new ArrayList<>(1 + ballot.slots().size());
-    claims.add(decoded.proof.challenge().sealClaim(manifest, ballot));
+    claims.add(decoded.statement.seal(manifest));
     for (int j = 1; j <= ballot.slots().size(); j++) {
-      Slot slot = ballot.slots().get(j - 1);
-      if (slot.isFresh()) {
+      if (ballot.slots().get(j - 1) instanceof FreshSlot slot) {
         claims.add(slot.claim(manifest, ballot.name(), j));
       }
     }
@@ -164,7 +114,7 @@ public final class BallotVerifier {
 
   private static Prepared prepared(Decoded decoded, List<Result<Schnorr.Equation>> signatures) {
     return new Prepared(
-        decoded.memberKey, decoded.proof, signatures.stream().map(Result::value).toList());
+        decoded.memberKey, decoded.statement, signatures.stream().map(Result::value).toList());
   }
 
   /** Names the first failed check of a ballot known to be bad. */
@@ -176,13 +126,14 @@ public final class BallotVerifier {
     if (fails(sum -> signatures.subList(1, signatures.size()).forEach(s -> s.addTo(sum)))) {
       return "an authority's signature on a fresh slot is wrong";
     }
-    if (fails(ballot.proof::addBinding)) {
-      return "the proof fails: the shares are not those fixed before the challenge";
-    }
-    if (fails(ballot.proof::addSharing)) {
-      return "the proof fails: the shares are not a sharing of the answers";
-    }
-    return "the proof fails: an answer is neither 0 nor 1, or a question has too many";
+    List<BallotChecks.Equation> equations = ballot.statement.equations();
+    BallotChecks.Equation failed =
+        equations.stream()
+            .limit(equations.size() - 1L)
+            .filter(equation -> fails(equation.terms()))
+            .findFirst()
+            .orElse(equations.getLast());
+    return "the proof fails: " + failed.fault();
   }
 
   private static boolean fails(Consumer<MultiScalar> equation) {

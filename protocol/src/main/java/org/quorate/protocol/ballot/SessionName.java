@@ -10,7 +10,7 @@ import org.quorate.protocol.definition.Parameters;
  * @param id the session id E
  */
 public record SessionName(int member, int sealer, byte[] id) {
-  static SessionName read(Parameters parameters, ByteReader in) {
+  public static SessionName read(Parameters parameters, ByteReader in) {
     return new SessionName(
         parameters.checkMember(in.u32()), parameters.checkAuthority(in.u8()), in.bytes32());
   }

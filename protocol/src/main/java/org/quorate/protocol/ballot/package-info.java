@@ -1,2 +1,2 @@
-/** A ballot, its proof, and their public verification. */
+/** What the ballots of all versions share: slots, the bit proof, and verification in batches. */
 package org.quorate.protocol.ballot;

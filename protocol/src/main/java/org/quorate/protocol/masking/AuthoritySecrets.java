@@ -129,7 +129,7 @@ public final class AuthoritySecrets implements AuthoritySigner {
    * ex_j. It is not x_j itself, since a standby table of another election would give away x_j times
    * any point that its roll held.
    */
-  Scalar escrow(byte[] definitionHash, int authority) {
+  public Scalar escrow(byte[] definitionHash, int authority) {
     return Hashes.scalar(
         Label.ESCROW_KEY.begin().raw(definitionHash).u8(authority).raw(standby().encode()));
   }
@@ -139,7 +139,7 @@ public final class AuthoritySecrets implements AuthoritySigner {
   }
 
   /** x_j. */
-  Scalar standby() {
+  public Scalar standby() {
     return masking().standby.scalar();
   }
 
@@ -148,7 +148,7 @@ public final class AuthoritySecrets implements AuthoritySigner {
     return masking().session.scalar();
   }
 
-  byte[] seed() {
+  public byte[] seed() {
     return masking().seed;
   }
 

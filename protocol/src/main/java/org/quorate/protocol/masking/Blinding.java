@@ -2,8 +2,10 @@ package org.quorate.protocol.masking;
 
 import java.util.List;
 import org.quorate.group.Scalar;
+import org.quorate.protocol.ballot.Responses;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.encoding.Hashes;
 import org.quorate.protocol.encoding.Label;
@@ -12,32 +14,47 @@ import org.quorate.protocol.encoding.Label;
  * A sealer's random choices for one session, other than k. They come from a seed at each step, so
  * that a waiting session holds 32 bytes in their place.
  *
- * @param delta coefficients 1 to t - 1 of a sharing of zero
+ * @param more what the version needs besides
  */
-record Blinding(
+public record Blinding(
     List<Scalar> b,
     List<Scalar> beta,
-    List<Scalar> delta,
-    Scalar tau,
     Scalar xi,
     Scalar eta,
     Scalar zeta,
-    Scalar nu) {
-
-  static Blinding from(Manifest manifest, Scalar seed) {
+    Scalar nu,
+    List<Scalar> more) {
+  /** Asking for more changes none of the others. */
+  public static Blinding from(Manifest manifest, Scalar seed, int more) {
     BallotLayout layout = manifest.parameters().layout();
     int bits = layout.bits();
-    int lists = 2 * bits + Sharing.coefficients(manifest.parameters());
     byte[] hash = Hashes.hash(Label.SEALER_SESSION.begin().raw(manifest.id()).raw(seed.encode()));
-    List<Scalar> drawn = Hashes.expand(hash, lists + 5);
+    List<Scalar> drawn = Hashes.expand(hash, 2 * bits + 4 + more);
     return new Blinding(
         layout.complete(drawn.subList(0, bits), Scalar.ZERO),
         drawn.subList(bits, 2 * bits),
-        drawn.subList(2 * bits, lists),
-        drawn.get(lists),
-        drawn.get(lists + 1),
-        drawn.get(lists + 2),
-        drawn.get(lists + 3),
-        drawn.get(lists + 4));
+        drawn.get(2 * bits),
+        drawn.get(2 * bits + 1),
+        drawn.get(2 * bits + 2),
+        drawn.get(2 * bits + 3),
+        drawn.subList(2 * bits + 4, drawn.size()));
+  }
+
+  /**
+   * f, z1 and z2, from hers.
+   *
+   * @param hiddenBlinding the sum of w_j sigma_j
+   */
+  public Responses complete(
+      Parameters parameters, Responses hers, Scalar e, Scalar hiddenBlinding) {
+    Scalar cross = Scalar.ZERO;
+    List<Scalar> f = hers.allF(parameters, e);
+    for (int q = 0; q < f.size(); q++) {
+      cross = f.get(q).multiplyAdd(beta.get(q), cross);
+    }
+    return new Responses(
+        Sharing.plus(hers.f(), b),
+        hers.z1().add(xi.multiplyAdd(e, eta)).subtract(cross.add(cross)),
+        hers.z2().add(zeta).subtract(e.multiply(hiddenBlinding)));
   }
 }

@@ -14,7 +14,7 @@ import org.quorate.protocol.roll.MemberMessage;
  * and session, so it is of no use anywhere else. Decoding does not authenticate it.
  *
  * @param session the session id E; for {@link Step#OPEN}, her stamp
- * @param body an order, a {@link MaskRequest}, a commit or a response
+ * @param body an order, a mask request, a commit or a response
  */
 public record CastingRequest(
     Step step, int recipient, int member, byte[] session, byte[] body, byte[] signature) {
@@ -51,10 +51,13 @@ public record CastingRequest(
         });
   }
 
-  /** The size of the longest request. */
+  /** No request of any version is longer. */
   public static int maxBytes(Parameters parameters) {
     int frame = Sizes.HEADER + 2 + Integer.BYTES + Sizes.POINT + Sizes.SIGNATURE;
-    int proof = Math.max(CommitRequest.maxBytes(parameters), RespondRequest.bytes(parameters));
+    // A slot takes at most four words of 32 bytes, and a share one for each lane.
+    int commitWords = (parameters.authorities() + 1) * (4 + parameters.lanes()) + 2;
+    int responseWords = parameters.layout().sent() + parameters.lanes() + 7;
+    int proof = Math.max(commitWords, responseWords) * Sizes.SCALAR;
     return frame + Math.max(proof, OpenRequest.maxBytes(parameters));
   }
 
@@ -62,7 +65,7 @@ public record CastingRequest(
     return write(step, recipient, member, session, body).raw(signature).bytes();
   }
 
-  static MemberMessage.Draft draft(
+  public static MemberMessage.Draft draft(
       MemberKey key, Step step, int recipient, byte[] session, byte[] body) {
     return new MemberMessage.Draft(
         key, write(step, recipient, key.member(), session, body).bytes());

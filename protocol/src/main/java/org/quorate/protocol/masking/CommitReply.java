@@ -1,21 +1,14 @@
 package org.quorate.protocol.masking;
 
+import java.util.function.Function;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.ballot.FirstMove;
-import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
 
-/** The sealer's reply in step 3. */
-public sealed interface CommitReply {
-  /** The residues matched: the re-randomised first move, and N. */
-  record Accepted(FirstMove first, byte[] n) implements CommitReply {
-    @Override
-    public byte[] encode() {
-      return Format.COMMIT_REPLY.writer().u8(0).raw(first.points()).raw(n).bytes();
-    }
-  }
-
+/** The sealer's reply in step 3: a mismatch, or what the election's version sends otherwise. */
+public interface CommitReply {
   /** A residue differed. The session is over, and k lets the voter see who lied. */
   record Mismatch(Scalar k) implements CommitReply {
     @Override
@@ -24,14 +17,15 @@ public sealed interface CommitReply {
     }
   }
 
-  /** Its size is the same in every election; the parameters keep all replies' decoders alike. */
-  static CommitReply decode(Parameters parameters, byte[] bytes) {
-    return Format.COMMIT_REPLY.<CommitReply>read(
-        bytes,
-        in ->
-            in.flag()
-                ? new Mismatch(FieldCodec.scalar(in))
-                : new Accepted(FirstMove.read(in), in.bytes32()));
+  /** {@code accepted} reads the fields of a reply that is no mismatch. */
+  static CommitReply decode(byte[] bytes, Function<ByteReader, CommitReply> accepted) {
+    return Format.COMMIT_REPLY.read(
+        bytes, in -> in.flag() ? new Mismatch(FieldCodec.scalar(in)) : accepted.apply(in));
+  }
+
+  /** Begins a reply that is no mismatch. */
+  static ByteWriter accepted() {
+    return Format.COMMIT_REPLY.writer().u8(0);
   }
 
   byte[] encode();

@@ -6,9 +6,8 @@ import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Entropy;
 import org.quorate.group.Point;
-import org.quorate.group.Scalar;
+import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.ballot.SessionName;
-import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.batch.StagedBatch;
@@ -25,17 +24,19 @@ public final class MaskIssuer {
   private record Asked(MaskJob job, List<Point> points) {}
 
   private record Drawn(
-      MaskJob job, byte[] serial, Mask mask, Scalar sigma, Wrapping.@Nullable Context wrapping) {}
+      MaskJob job, byte[] serial, Mask mask, Mask hidden, Wrapping.@Nullable Context wrapping) {}
 
   private record Committed(Drawn drawn, byte[] commitment) {}
 
   private final Manifest manifest;
   private final int authority;
   private final AuthoritySecrets secrets;
+  private final HiddenPart hidden;
 
-  public MaskIssuer(Manifest manifest, int authority, AuthoritySecrets secrets) {
+  public MaskIssuer(Manifest manifest, int authority, AuthoritySecrets secrets, HiddenPart hidden) {
     this.manifest = manifest;
     this.authority = authority;
+    this.hidden = hidden;
     this.secrets = secrets.requireOf(manifest.definition(), authority);
   }
 
@@ -87,7 +88,7 @@ public final class MaskIssuer {
         asked.job,
         serial,
         Mask.fresh(manifest, secrets, name, serial),
-        Mask.sigma(manifest, name, authority, serial, shared.getFirst()),
+        hidden.of(manifest, name, authority, serial, shared.getFirst()),
         key == null
             ? null
             : new Wrapping.Context(manifest, name, authority, key, shared.getLast()));
@@ -97,14 +98,16 @@ public final class MaskIssuer {
     List<byte[]> statements = new ArrayList<>(all.size());
     for (Committed c : all) {
       statements.add(
-          Slot.statement(manifest, c.drawn.job.name(), authority, c.drawn.serial, c.commitment));
+          FreshSlot.statement(
+              manifest, c.drawn.job.name(), authority, c.drawn.serial, c.commitment));
     }
     return List.of(secrets.signing().signAll(Label.SLOT.text(), statements));
   }
 
   private static MaskReply reply(Committed committed, byte[] signature) {
     Drawn drawn = committed.drawn;
-    Scalar rho = drawn.mask.blinding().subtract(drawn.sigma);
-    return new MaskReply(drawn.serial, drawn.mask.values(), rho, committed.commitment, signature);
+    Mask hers = drawn.mask.minus(drawn.hidden);
+    return new MaskReply(
+        drawn.serial, hers.values(), hers.blinding(), committed.commitment, signature);
   }
 }

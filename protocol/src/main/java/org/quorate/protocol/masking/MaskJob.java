@@ -10,7 +10,7 @@ import org.quorate.protocol.ballot.SessionName;
  * @param key to which the note is wrapped, or null to leave it unwrapped
  */
 public record MaskJob(int member, int sealer, byte[] session, @Nullable WrapKey key) {
-  SessionName name() {
+  public SessionName name() {
     return new SessionName(member, sealer, session);
   }
 }

@@ -19,7 +19,7 @@ public record MaskOrder(List<Integer> wanted, @Nullable WrapKey key) {
     return 2 + parameters.authorities() + WrapKey.BYTES;
   }
 
-  static MaskOrder read(Parameters parameters, ByteReader in, int recipient) {
+  public static MaskOrder read(Parameters parameters, ByteReader in, int recipient) {
     MaskOrder order =
         new MaskOrder(AuthoritySet.read(parameters, in), in.flag() ? WrapKey.read(in) : null);
     if (order.wanted.isEmpty()) {
@@ -31,7 +31,7 @@ public record MaskOrder(List<Integer> wanted, @Nullable WrapKey key) {
     return order;
   }
 
-  ByteWriter write(ByteWriter out) {
+  public ByteWriter write(ByteWriter out) {
     AuthoritySet.write(out, wanted);
     return key == null ? out.u8(0) : key.write(out.u8(1));
   }

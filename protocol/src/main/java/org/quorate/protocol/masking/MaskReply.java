@@ -3,7 +3,7 @@ package org.quorate.protocol.masking;
 import java.util.List;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
@@ -33,7 +33,7 @@ public record MaskReply(
     return out.raw(commitment).raw(signature).bytes();
   }
 
-  Slot slot() {
-    return Slot.fresh(serial, commitment, signature);
+  public FreshSlot slot() {
+    return new FreshSlot(serial, commitment, signature);
   }
 }

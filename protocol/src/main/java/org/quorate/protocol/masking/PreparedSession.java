@@ -1,6 +1,5 @@
 package org.quorate.protocol.masking;
 
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -9,11 +8,9 @@ import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
-import org.quorate.protocol.ballot.FirstMove;
 import org.quorate.protocol.batch.StagedBatch;
 import org.quorate.protocol.definition.Generators;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.definition.Sharing;
 
 /**
  * All of a sealer's arithmetic for one session that needs nothing from the voter, which is most of
@@ -28,23 +25,10 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
     private final Generators bases;
     private final RandomGenerator random;
 
-    /** For each coefficient of a sharing of zero, Bind of the shares that it alone gives. */
-    private final List<FixedBase> zeroShares = new ArrayList<>();
-
     Maker(Manifest manifest, RandomGenerator random) {
       this.manifest = manifest;
       this.bases = manifest.generators();
       this.random = random;
-      int count = Sharing.coefficients(manifest.parameters());
-      Sums sums = new Sums();
-      for (int i = 0; i < count; i++) {
-        List<Scalar> unit = new ArrayList<>(Collections.nCopies(count, Scalar.ZERO));
-        unit.set(i, Scalar.ONE);
-        bases.bind(sums.next(), manifest.sharing().shareZero(unit), Scalar.ZERO);
-      }
-      for (Point point : sums.evaluate()) {
-        zeroShares.add(FixedBase.of(point));
-      }
     }
 
     List<PreparedSession> make(int count) {
@@ -62,11 +46,11 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
       return new Drawn(k, Scalar.random(random));
     }
 
-    /** What the sealer adds to T, X, Y and Z; then N, E and each B_q. */
+    /** What the sealer adds to X, Y and Z; then N, E and each B_q. */
     private void terms(Drawn drawn, Supplier<Sums.Sum> sums) {
-      Blinding blinding = Blinding.from(manifest, drawn.seed);
+      Blinding blinding = Blinding.from(manifest, drawn.seed, 0);
       List<Scalar> b = blinding.b();
-      Generators.dot(sums.get(), blinding.delta(), zeroShares).add(blinding.tau(), bases.h);
+
       // The B_q add up to the sum of b_q U_q, but for their blinding. They are added afterwards.
       sums.get().add(blinding.beta().stream().reduce(blinding.xi(), Scalar::subtract), bases.h);
       List<Scalar> minusSquares = b.stream().map(x -> x.square().negate()).toList();
@@ -80,16 +64,12 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
     }
 
     private PreparedSession prepared(Drawn drawn, List<Point> points) {
-      List<Point> blinders = points.subList(FirstMove.POINTS + 2, points.size());
+      List<Point> blinders = points.subList(5, points.size());
       List<Point> added =
-          List.of(
-              points.get(0), points.get(1).add(Point.sum(blinders)), points.get(2), points.get(3));
+          List.of(points.get(0).add(Point.sum(blinders)), points.get(1), points.get(2));
       return new PreparedSession(
-          new OpenReply(
-              points.get(FirstMove.POINTS + 1).encode(),
-              blinders.stream().map(Point::encode).toList()),
-          new SealerSession.BeforeCommit(
-              drawn.k, drawn.seed, added, points.get(FirstMove.POINTS).encode()));
+          new OpenReply(points.get(4).encode(), blinders.stream().map(Point::encode).toList()),
+          new SealerSession.BeforeCommit(drawn.k, drawn.seed, added, points.get(3)));
     }
   }
 }

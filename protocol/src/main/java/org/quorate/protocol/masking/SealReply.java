@@ -1,37 +1,9 @@
 package org.quorate.protocol.masking;
 
-import java.util.List;
-import org.quorate.base.ByteWriter;
-import org.quorate.group.Scalar;
-import org.quorate.protocol.ballot.Responses;
-import org.quorate.protocol.definition.Parameters;
-import org.quorate.protocol.definition.Sharing;
-import org.quorate.protocol.encoding.FieldCodec;
-import org.quorate.protocol.encoding.Format;
+/** The sealer's reply in step 4, in the election's version. */
+public interface SealReply {
+  /** The sealer's signature, which the ballot will hold. */
+  byte[] seal();
 
-/**
- * The sealer's reply in step 4.
- *
- * @param tau tau'
- * @param delta coefficients 1 to t - 1 of the sharing of zero. There is no room for a constant,
- *     which would change her answers.
- */
-public record SealReply(
-    Responses responses, Scalar u, Scalar tau, List<Scalar> delta, byte[] seal) {
-  public static SealReply decode(Parameters parameters, byte[] bytes) {
-    return Format.SEAL_REPLY.read(
-        bytes,
-        in ->
-            new SealReply(
-                Responses.read(parameters, in),
-                FieldCodec.scalar(in),
-                FieldCodec.scalar(in),
-                FieldCodec.scalars(in, Sharing.coefficients(parameters)),
-                FieldCodec.signature(in)));
-  }
-
-  public byte[] encode() {
-    ByteWriter out = responses.write(Format.SEAL_REPLY.writer());
-    return out.raw(u.encode()).raw(tau.encode()).raw(FieldCodec.encode(delta)).raw(seal).bytes();
-  }
+  byte[] encode();
 }

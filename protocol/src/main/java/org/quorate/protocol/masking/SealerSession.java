@@ -6,7 +6,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.ballot.Challenge;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.batch.Refusal;
@@ -20,14 +19,13 @@ public final class SealerSession {
   /**
    * What the commit takes. The seed gives all of the sealer's random choices but k.
    *
-   * @param added what the sealer adds to her T, X, Y and Z
-   * @param n N
+   * @param added what the sealer adds to her X, Y and Z
+   * @param n nu H
    */
-  record BeforeCommit(Scalar k, Scalar seed, List<Point> added, byte[] n) {}
+  public record BeforeCommit(Scalar k, Scalar seed, List<Point> added, Point n) {}
 
-  /** What the response takes. It has no k. */
-  record BeforeResponse(
-      Scalar seed, Challenge challenge, Scalar s, Point x, Point y, byte[] challengeHash) {}
+  /** What the response takes, which each version defines. It has no k. */
+  public interface BeforeResponse {}
 
   private final SessionName name;
   private @Nullable BeforeCommit beforeCommit;
@@ -50,15 +48,15 @@ public final class SealerSession {
   }
 
   /**
-   * Fixes the slots that are not fresh. Call it before she can read a mask, or a coercer's program
-   * could let her masks choose them.
+   * In versions 1 and 2, fixes the slots that are not fresh. Call it before she can read a mask, or
+   * a coercer's program could let her masks choose them.
    */
   public synchronized void goWithout(Collection<Integer> authorities) {
     standby = List.copyOf(authorities);
   }
 
   /** Refuses a commit that has any other slots than those. */
-  synchronized void requireSlots(List<Slot> slots) {
+  public synchronized void requireSlots(List<Slot> slots) {
     for (int j = 1; j <= slots.size(); j++) {
       if (slots.get(j - 1).isFresh() == standby.contains(j)) {
         throw Refusal.INVALID.because("this session goes without exactly " + standby);
@@ -77,7 +75,7 @@ public final class SealerSession {
     beforeResponse = null;
   }
 
-  SessionName name() {
+  public SessionName name() {
     return name;
   }
 
@@ -90,7 +88,7 @@ public final class SealerSession {
     }
   }
 
-  synchronized BeforeCommit takeForCommit() {
+  public synchronized BeforeCommit takeForCommit() {
     BeforeCommit taken = beforeCommit;
     if (taken == null) {
       throw Refusal.WRONG_STEP.because("the session has had its commit, or has ended");
@@ -99,14 +97,14 @@ public final class SealerSession {
     return taken;
   }
 
-  synchronized void awaitResponse(BeforeResponse secrets) {
+  public synchronized void awaitResponse(BeforeResponse secrets) {
     if (ended) {
       throw Refusal.WRONG_STEP.because("the session has ended");
     }
     beforeResponse = secrets;
   }
 
-  synchronized BeforeResponse takeForResponse() {
+  public synchronized BeforeResponse takeForResponse() {
     BeforeResponse taken = beforeResponse;
     if (taken == null) {
       throw Refusal.WRONG_STEP.because("the session is not waiting for a response");

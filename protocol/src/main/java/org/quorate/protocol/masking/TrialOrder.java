@@ -19,8 +19,10 @@ public final class TrialOrder {
   private final Scalar k = Scalar.random();
   private final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
   private final MaskJob job;
+  private final HiddenPart hidden;
 
-  public TrialOrder(Manifest manifest, int sealer) {
+  public TrialOrder(Manifest manifest, int sealer, HiddenPart hidden) {
+    this.hidden = hidden;
     this.manifest = manifest;
     int member = Entropy.secure().nextInt(manifest.parameters().members());
     job = new MaskJob(member, sealer, FixedBase.BASE.multiply(k).encode(), key.wrapKey());
@@ -37,10 +39,12 @@ public final class TrialOrder {
       Parameters parameters = manifest.parameters();
       MaskReply reply = MaskReply.decode(parameters, MaskNote.decode(parameters, note).mask());
       Point shared = manifest.sessionKey(authority).multiply(k);
-      Scalar sigma = Mask.sigma(manifest, job.name(), authority, reply.serial(), shared);
+      Mask whole =
+          hidden
+              .of(manifest, job.name(), authority, reply.serial(), shared)
+              .plus(new Mask(reply.mask(), reply.rho()));
       return Schnorr.verifyAll(List.of(reply.slot().claim(manifest, job.name(), authority)))[0]
-          && commitment(reply.mask(), reply.rho().add(sigma))
-              .equals(Point.decode(reply.commitment()));
+          && commitment(whole.values(), whole.blinding()).equals(Point.decode(reply.commitment()));
     } catch (IllegalArgumentException spoiled) {
       return false;
     }

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.quorate.group.Entropy;
@@ -20,7 +19,7 @@ import org.quorate.protocol.masking.VoterSession.Begun;
 import org.quorate.protocol.masking.VoterSession.Gathering;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.roll.MemberMessage;
-import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.standby.Choices;
 
 /**
  * The voter's side of casting, with every check and blame rule. Each step takes the last reply and
@@ -29,7 +28,7 @@ import org.quorate.protocol.roll.StandbyProofs;
  * <p>A step that blames an authority ends its session, and she begins another. A step taken out of
  * turn fails, blames nobody and changes nothing.
  */
-public final class Voter {
+public class Voter {
   /** One session's input to a step. */
   public record In<T>(VoterSession session, T value) {}
 
@@ -42,10 +41,10 @@ public final class Voter {
   private final SlotFiller filler;
   private final Prover prover;
 
-  public Voter(Manifest manifest) {
+  public Voter(Manifest manifest, Prover prover) {
     this.manifest = manifest;
     filler = new SlotFiller(manifest);
-    prover = new Prover(manifest);
+    this.prover = prover;
   }
 
   /** Starts an attempt. The sealer should be drawn at random from those that have not failed. */
@@ -84,19 +83,6 @@ public final class Voter {
             .decode(Voter::points, Voter::gather));
   }
 
-  /** Step 2: a signed mask request for each order, by recipient. It may be called again. */
-  public List<Step<Map<Integer, byte[]>>> requestMasks(List<In<Map<Integer, MaskOrder>>> orders) {
-    return steps(
-        orders,
-        StagedBatch.of(orders)
-            .each(Voter::maskRequests)
-            .pooled(
-                drafts -> List.copyOf(drafts.values()),
-                drafts -> MemberMessage.all(manifest, Label.REQUEST, drafts),
-                (drafts, signed) -> byAuthority(drafts.keySet(), signed)),
-        Voter::nobody);
-  }
-
   /**
    * Step 2: opens wrapped notes, by authority. One that does not open is left out and blames
    * nobody, since either its author or its carrier may have spoiled it.
@@ -119,18 +105,9 @@ public final class Voter {
   }
 
   /**
-   * Fills the slots named in {@link VoterSession#wantStandby} from a replica's {@link
-   * StandbyProofs}. The value lists the authorities whose tables are provably wrong, and whose
-   * slots are therefore clear. Bad proofs blame the replica, and the session goes on.
+   * Step 3: from her answers to the commit request. In versions 1 and 2 every slot must be filled.
+   * From version 3, each slot that is not goes into escrow.
    */
-  public List<Step<List<Integer>>> takeStandby(List<In<byte[]>> proofs) {
-    return steps(
-        proofs,
-        filler.standby(proofs),
-        (_, cause) -> List.of(new Blame(0, Blame.Role.REPLICA, cause)));
-  }
-
-  /** Step 3: from her answers to the commit request. Every slot must be filled. */
   public List<Step<byte[]>> commit(List<In<boolean[]>> answers) {
     return steps(answers, sign(prover.commit(answers), Label.REQUEST), Voter::nobody);
   }
@@ -172,25 +149,6 @@ public final class Voter {
     return name.id().clone();
   }
 
-  private static Map<Integer, MemberMessage.Draft> maskRequests(In<Map<Integer, MaskOrder>> in) {
-    SessionName name = in.session.peek(Gathering.class).name();
-    Map<Integer, MemberMessage.Draft> drafts = new TreeMap<>();
-    in.value.forEach(
-        (j, order) -> {
-          byte[] body = new MaskRequest(name.sealer(), order).encode();
-          drafts.put(
-              j,
-              CastingRequest.draft(in.session.key(), CastingRequest.Step.MASK, j, name.id(), body));
-        });
-    return drafts;
-  }
-
-  private static Map<Integer, byte[]> byAuthority(Set<Integer> authorities, List<byte[]> values) {
-    Map<Integer, byte[]> joined = new TreeMap<>();
-    authorities.forEach(j -> joined.put(j, values.get(joined.size())));
-    return joined;
-  }
-
   private static List<UnwrapKey.Wrapped> wrappedNotes(In<Wrapped> in) {
     SessionName name = in.session.peek(Gathering.class).name();
     List<UnwrapKey.Wrapped> notes = new ArrayList<>();
@@ -210,7 +168,7 @@ public final class Voter {
     return opened;
   }
 
-  private static List<Blame> nobody(VoterSession session, String cause) {
+  protected static List<Blame> nobody(VoterSession session, String cause) {
     return List.of();
   }
 
@@ -219,7 +177,7 @@ public final class Voter {
   }
 
   /** Who caused a refusal. */
-  private interface Culprit {
+  protected interface Culprit {
     List<Blame> of(VoterSession session, String cause);
   }
 
@@ -231,7 +189,8 @@ public final class Voter {
     return steps(inputs, batch, Voter::sealerAlone);
   }
 
-  private static <I, T> List<Step<T>> steps(
+  /** Makes steps of a batch's results, and ends each session in which an authority lied. */
+  protected static <I, T> List<Step<T>> steps(
       List<In<I>> inputs, StagedBatch<T> batch, Culprit culprit) {
     List<Step<T>> steps = new ArrayList<>(inputs.size());
     for (int i = 0; i < inputs.size(); i++) {

@@ -9,15 +9,13 @@ import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
-import org.quorate.group.Scalar;
-import org.quorate.protocol.ballot.Challenge;
-import org.quorate.protocol.ballot.FirstMove;
-import org.quorate.protocol.ballot.Pads;
+import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.roll.MemberMessage;
 
 /**
  * One attempt to make a ballot, driven by {@link Voter}. Each step takes its state out atomically,
@@ -25,11 +23,16 @@ import org.quorate.protocol.roll.MemberKey;
  * ends, either way, it drops all that it held.
  */
 public final class VoterSession {
-  /** A slot with what only she knows of it: the mask or pads, and the residue R_j. */
-  record Filled(Slot slot, List<Mask> pads, List<Point> commitments, Point residue) {}
+  /** A slot, with what only she knows of it. */
+  public interface Filled {
+    Slot slot();
+  }
 
-  /** Where the attempt stands. */
-  sealed interface State {}
+  /** A fresh slot, with her part of its mask, and C_j. */
+  public record Fresh(FreshSlot slot, Mask mask, Point commitment) implements Filled {}
+
+  /** Where the attempt stands. Each version defines the states from her commit on. */
+  public interface State {}
 
   /** She has sent nothing. */
   record Begun() implements State {}
@@ -38,39 +41,7 @@ public final class VoterSession {
   record AskedToOpen() implements State {}
 
   /** She is filling her slots. */
-  record Gathering(SessionName name, List<Point> blinders) implements State {}
-
-  /**
-   * She has sent her commit.
-   *
-   * @param x where the standby slots take their {@link Pads}
-   * @param shares y~
-   */
-  record Committed(
-      SessionName name,
-      List<Filled> slots,
-      Scalar x,
-      List<Scalar> bits,
-      Choices choices,
-      List<Scalar> shares)
-      implements State {
-    List<Slot> publicSlots() {
-      return slots.stream().map(Filled::slot).toList();
-    }
-
-    /** The residues of the fresh slots, in order. */
-    List<byte[]> residues() {
-      return slots.stream().filter(f -> f.slot.isFresh()).map(f -> f.residue.encode()).toList();
-    }
-  }
-
-  /**
-   * She has sent her response.
-   *
-   * @param points T, X, Y, Z and N
-   */
-  record Responded(Committed commit, FirstMove first, List<Point> points, Challenge challenge)
-      implements State {}
+  public record Gathering(SessionName name, List<Point> blinders) implements State {}
 
   private final Parameters parameters;
   private final MemberKey key;
@@ -128,20 +99,20 @@ public final class VoterSession {
     slots.clear();
   }
 
-  MemberKey key() {
+  public MemberKey key() {
     return key;
   }
 
-  RandomGenerator random() {
+  public RandomGenerator random() {
     return random;
   }
 
-  synchronized List<Integer> wanted() {
+  public synchronized List<Integer> wanted() {
     return List.copyOf(wanted);
   }
 
   /** Returns the state and leaves it, for steps that may be repeated. */
-  synchronized <S extends State> S peek(Class<S> expected) {
+  public synchronized <S extends State> S peek(Class<S> expected) {
     if (state == null || !expected.isInstance(state)) {
       throw Refusal.WRONG_STEP.because("the session is not at this step");
     }
@@ -149,34 +120,43 @@ public final class VoterSession {
   }
 
   /** Takes the state out, so that no second call can have it. */
-  synchronized <S extends State> S take(Class<S> expected) {
+  public synchronized <S extends State> S take(Class<S> expected) {
     S taken = peek(expected);
     state = null;
     return taken;
   }
 
-  synchronized void advance(State next) {
+  public synchronized void advance(State next) {
     state = next;
   }
 
   /** Fills a slot, unless it is filled or her commit is made: the first slot stands. */
-  synchronized void fill(int authority, Filled filled) {
+  public synchronized void fill(int authority, Filled filled) {
     if (state instanceof Gathering) {
       slots.putIfAbsent(authority, filled);
     }
   }
 
-  /** Takes the slots out for the commit, if they are complete and enough are fresh. */
-  synchronized List<Filled> takeSlots() {
+  /**
+   * Takes the filled slots out for the commit, by authority, so that no mask serves two.
+   *
+   * @param mayLack how many slots may be missing
+   */
+  public synchronized SortedMap<Integer, Filled> takeSlots(int mayLack) {
     var _ = peek(Gathering.class);
-    if (slots.size() < parameters.authorities()) {
+    if (missing().size() > mayLack) {
       throw Refusal.WRONG_STEP.because("there is no slot yet for authorities " + missing());
     }
-    List<Filled> all = List.copyOf(slots.values());
-    if (all.stream().filter(f -> !f.slot.isFresh()).count() > parameters.maxStandby()) {
+    long fresh = slots.values().stream().filter(Fresh.class::isInstance).count();
+    if (parameters.authorities() - fresh > parameters.maxStandby()) {
       throw Refusal.WRONG_STEP.because("too few slots are fresh");
     }
     state = null;
-    return all;
+    return new TreeMap<>(slots);
+  }
+
+  /** A request in this session, for her to sign. */
+  public MemberMessage.Draft toSealer(SessionName name, CastingRequest.Step step, byte[] body) {
+    return CastingRequest.draft(key, step, sealer, name.id(), body);
   }
 }

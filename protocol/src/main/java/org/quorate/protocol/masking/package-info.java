@@ -1,6 +1,5 @@
 /**
- * All that makes, holds or sums a mask: the casting session and its messages, the standby tables,
- * and an authority's secrets and private sums. It is one room so that none of their secrets need be
- * public.
+ * What the casting sessions of all versions share: requests, fresh masks and their wrapping, the
+ * steps of the voter and the sealer, and an authority's secrets.
  */
 package org.quorate.protocol.masking;

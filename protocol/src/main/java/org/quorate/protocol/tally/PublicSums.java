@@ -9,13 +9,14 @@ import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
-import org.quorate.protocol.ballot.Commitments;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.definition.Generators;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
+import org.quorate.protocol.standby.Commitments;
+import org.quorate.protocol.standby.VerifiedStandbyBallot;
 
 /**
  * What anyone can add up: each authority's sum of C_j and of y_j. Sums over disjoint sets of
@@ -53,8 +54,10 @@ public final class PublicSums {
     return out.raw(List.of(Point.encodeAll(commitments))).raw(FieldCodec.encode(shares)).bytes();
   }
 
-  public void add(List<VerifiedBallot> verified) {
-    List<Commitments> all = verified.stream().map(VerifiedBallot::commitments).toList();
+  public void add(List<VerifiedBallot> any) {
+    List<VerifiedStandbyBallot> verified =
+        any.stream().map(VerifiedStandbyBallot.class::cast).toList();
+    List<Commitments> all = verified.stream().map(VerifiedStandbyBallot::commitments).toList();
     for (int j = 1; j <= commitments.length; j++) {
       commitments[j - 1] = commitments[j - 1].add(Commitments.sum(all, j));
     }

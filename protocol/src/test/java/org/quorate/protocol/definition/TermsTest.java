@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.quorate.protocol.masking.Fixtures;
+import org.quorate.protocol.standby.Fixtures;
 
 class TermsTest {
   private static final Definition NEW = Fixtures.MANIFEST.definition();

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.ByteWriter;
 import org.quorate.protocol.encoding.Hashes;
-import org.quorate.protocol.masking.Fixtures;
+import org.quorate.protocol.standby.Fixtures;
 
 class CredentialTest {
   @Test

@@ -7,12 +7,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CertifiedLog;
-import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.tlog.Frontier;
@@ -75,7 +75,7 @@ final class ExtendedLog {
     if (rule == null) {
       rule = rules.rule();
     }
-    var asBallots = new BallotVerifier(rules.manifest(), rules.files()).verify(entries);
+    var asBallots = BallotScheme.of(rules.manifest()).verifier(rules.files()).verify(entries);
     for (int i = 0; i < entries.size(); i++) {
       byte[] entry = entries.get(i);
       try {

@@ -14,10 +14,10 @@ import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.lab.fixture.memory.LocalCaster;
-import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.standby.StandbyBallot;
 
 /**
  * An election that many runs share, and three ballots of each member. They fill more than a bundle.
@@ -68,7 +68,8 @@ public record SimElection(
         IntStream.range(0, MEMBERS)
             .mapToObj(
                 m ->
-                    Altered.tau(Ballot.decode(manifest.parameters(), ballots.get(m)), Scalar.ONE)
+                    Altered.tau(
+                            StandbyBallot.decode(manifest.parameters(), ballots.get(m)), Scalar.ONE)
                         .sign(manifest, members.get(m)))
             .toList());
   }

@@ -26,8 +26,8 @@ import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.standby.StandbyBallot;
 
 /** A healthy board. Each test has members of its own. */
 class CastingTest {
@@ -48,7 +48,8 @@ class CastingTest {
   }
 
   private static byte[] spoiled(int member) throws IOException {
-    return Altered.tau(Ballot.decode(board.manifest.parameters(), board.ballot(member)), Scalar.ONE)
+    return Altered.tau(
+            StandbyBallot.decode(board.manifest.parameters(), board.ballot(member)), Scalar.ONE)
         .sign(board.manifest, board.keys(member, member + 1).getFirst());
   }
 

@@ -25,8 +25,8 @@ import org.quorate.lab.drill.Folders;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.Definition;
-import org.quorate.protocol.masking.StandbyTable;
 import org.quorate.protocol.roll.Roll;
+import org.quorate.protocol.standby.StandbyTable;
 
 /**
  * Makes a plan's election on many hosts at once. The first host with a node makes the keys. Each

@@ -5,11 +5,11 @@ import java.util.List;
 import org.quorate.group.Scalar;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
 import org.quorate.lab.fixture.memory.Altered;
-import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.ballot.Responses;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.standby.StandbyBallot;
 
 /** Makes a ballot that decodes but does not verify. A bad proof or share is properly signed. */
 final class Spoiler {
@@ -21,7 +21,7 @@ final class Spoiler {
       spoiled[spoiled.length - Scalar.BYTES] ^= 1;
       return spoiled;
     }
-    Ballot ballot = Ballot.decode(manifest.parameters(), entry);
+    StandbyBallot ballot = StandbyBallot.decode(manifest.parameters(), entry);
     MemberKey key = MemberKey.derive(manifest.definition(), List.of(credential)).getFirst();
     if (how == Behaviour.BAD_PROOF) {
       Responses r = ballot.responses();

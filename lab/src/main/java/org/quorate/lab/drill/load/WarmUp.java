@@ -11,6 +11,7 @@ import org.quorate.group.Group;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.scheme.BallotScheme;
 
 /**
  * Gets a process's code compiled on a throwaway election before real load meets it. It includes
@@ -37,7 +38,7 @@ public final class WarmUp {
       long end = System.nanoTime() + time.toNanos();
       Thread.ofPlatform().name("warm-up").daemon().start(() -> LoopbackExercise.run(time));
       Rehearsal rehearsal = rehearsal(real);
-      BallotVerifier verifier = new BallotVerifier(rehearsal.manifest(), rehearsal);
+      BallotVerifier verifier = BallotScheme.of(rehearsal.manifest()).verifier(rehearsal);
       for (int round = 0; System.nanoTime() - end < 0; round++) {
         var _ = verifier.verify(ballots(rehearsal, round));
       }

@@ -28,7 +28,7 @@ import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskReply;
-import org.quorate.protocol.masking.SealReply;
+import org.quorate.protocol.standby.StandbySealReply;
 import org.quorate.protocol.tally.Opening;
 
 /** The lies of an authority. */
@@ -98,9 +98,10 @@ final class AuthorityLies {
                 ? Response.ok(new CommitReply.Mismatch(Scalar.random()).encode())
                 : reply;
         case "respond" -> {
-          SealReply s = SealReply.decode(parameters, reply.body());
+          StandbySealReply s = StandbySealReply.decode(parameters, reply.body());
           yield Response.ok(
-              new SealReply(s.responses(), s.u(), s.tau(), plusOne(s.delta()), s.seal()).encode());
+              new StandbySealReply(s.responses(), s.u(), s.tau(), plusOne(s.delta()), s.seal())
+                  .encode());
         }
         default -> reply;
       };

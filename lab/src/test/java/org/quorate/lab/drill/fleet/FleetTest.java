@@ -22,8 +22,8 @@ import org.quorate.lab.drill.report.TerminalReport;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.protocol.masking.StandbyTable;
 import org.quorate.protocol.roll.Roll;
+import org.quorate.protocol.standby.StandbyTable;
 
 /** The commands for separate machines, with each host a range of loopback ports and a folder. */
 @Timeout(600)

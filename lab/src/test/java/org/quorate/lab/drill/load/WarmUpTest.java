@@ -7,10 +7,11 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.lab.fixture.memory.Rehearsal;
-import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.standby.StandbyBallot;
 
 class WarmUpTest {
   @ParameterizedTest
@@ -25,7 +26,7 @@ class WarmUpTest {
       int n, int t, int questions, int perLane) {
     Parameters real = new Parameters(n, t, questions, perLane, 500_000);
     Rehearsal rehearsal = WarmUp.rehearsal(real);
-    BallotVerifier verifier = new BallotVerifier(rehearsal.manifest(), rehearsal);
+    BallotVerifier verifier = BallotScheme.of(rehearsal.manifest()).verifier(rehearsal);
     for (int round = 0; round < 4; round++) {
       List<byte[]> ballots = WarmUp.ballots(rehearsal, round);
       assertEquals(1 + round / 2, ballots.size());
@@ -33,7 +34,7 @@ class WarmUpTest {
         var _ = result.value();
       }
       for (byte[] ballot : ballots) {
-        List<Slot> slots = Ballot.decode(real, ballot).slots();
+        List<Slot> slots = StandbyBallot.decode(real, ballot).slots();
         long fresh = slots.stream().filter(Slot::isFresh).count();
         assertEquals(round % 2 == 0 ? n : n - real.maxStandby(), fresh);
       }
