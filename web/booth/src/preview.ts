@@ -27,7 +27,7 @@ function tour(screen: Screen): void {
   const show = (view: View) =>
     screen.show({ ...view, body: [notice("warn", t("preview.text")), ...view.body] });
   const again = actions(button(t("receipt.finish"), () => location.reload()));
-  const form = new BallotForm(site, show, {
+  const form = new BallotForm(site, [...manifest.questions.keys()], show, {
     review() {},
     cast: () => show({ title: "preview.title", step: "receipt", body: [again] }),
   });

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
-import { SessionSteps } from "../src/client/session-steps.ts";
+import { SCHEMES } from "../src/client/scheme.ts";
 import { at } from "../src/protocol/bytes.ts";
 import { FIRST_BEAT } from "../src/protocol/casting-limits.ts";
 import { readCode } from "../src/protocol/code.ts";
@@ -47,7 +47,7 @@ async function shutGate(ahead: number): Promise<void> {
     const read = readCode(manifest, code);
     assert.ok("member" in read);
     const open = { kind: "open", session: 1, ticket: undefined, ahead: false } as const;
-    const steps = new SessionSteps(manifest, memberKey(manifest, read));
+    const steps = SCHEMES[manifest.format.scheme].newSession(manifest, memberKey(manifest, read));
     const { path, body } = steps.exchange(1, { ...open, without: [] });
     const own = new AbortController();
     crowd.push(own);

@@ -9,7 +9,7 @@ const manifest = {
   idHex: "id",
   faults: 1,
   quorum: 3,
-  maxStandby: 1,
+  maxAbsent: 1,
   members: 5,
   authorities: ["a1", "a2", "a3"].map(node),
   replicas: ["r1", "r2", "r3", "r4"].map(node),

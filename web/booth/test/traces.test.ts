@@ -9,6 +9,7 @@ import type { Errand } from "../src/client/member/errand.ts";
 import { Posting } from "../src/client/member/posting.ts";
 import { Standing } from "../src/client/member/standing.ts";
 import type { Answer, World } from "../src/client/member/world.ts";
+import { SCHEMES } from "../src/client/scheme.ts";
 import { at } from "../src/protocol/bytes.ts";
 import * as limits from "../src/protocol/casting-limits.ts";
 import type { Beat } from "../src/protocol/line.ts";
@@ -42,7 +43,7 @@ const beatOf = ([cause, quote, returnIn]: string[]) =>
   ({ cause, quote: Number(quote), returnIn: Number(returnIn) }) as Beat;
 
 function answerOf([kind, ...words]: string[]): Answer {
-  const [first, second, ...notes] = words;
+  const [first, second, third, ...notes] = words;
   switch (kind) {
     case "come-back":
       return { kind, beat: beatOf(words) };
@@ -60,7 +61,7 @@ function answerOf([kind, ...words]: string[]): Answer {
         Number.parseInt(note, 10),
         set(note),
       ]);
-      return { kind, liars: set(first), standby: set(second), reports };
+      return { kind, liars: set(first), unopened: set(second), standby: set(third), reports };
     }
     default:
       return { kind } as Answer;
@@ -74,16 +75,17 @@ function replay(trace: string): void {
     .split(/\n(?! )/)
     .map((step) => step.split("\n  "));
   const numbers = (step: number) => at(at(steps, step), 0).split(" ").slice(2).map(Number);
-  const [authorities = 0, threshold = 0, maxStandby = 0] = numbers(0);
-  const [replicas = 0, faults = 0] = numbers(1);
-  const [member = 0, roundTrip = 0, votingEnds = 0, deadline = 0, opens = 0] = numbers(2);
+  const scheme = SCHEMES[at(at(at(steps, 0), 0).split(" "), 2) as keyof typeof SCHEMES];
+  const [authorities = 0, threshold = 0, maxAbsent = 0] = numbers(1);
+  const [replicas = 0, faults = 0] = numbers(2);
+  const [member = 0, roundTrip = 0, votingEnds = 0, deadline = 0, opens = 0] = numbers(3);
   const asks: Ask[] = [];
   const live = new Set<Ask>();
   let [now, servers] = [0, 0];
   let [expected, done]: [string[], string[]] = [[], []];
   const act = (...words: unknown[]) => void done.push(words.join(" "));
   const world: World = {
-    sizes: { authorities, threshold, maxStandby, replicas, faults },
+    sizes: { authorities, threshold, maxAbsent, replicas, faults },
     roundTrip,
     now: () => now,
     opens: () => opens,
@@ -116,12 +118,13 @@ function replay(trace: string): void {
       stored = JSON.stringify(kept);
     });
   let errand: Errand | BallotMaker | undefined;
-  for (const [event = "", ...acts] of steps.slice(3)) {
+  for (const [event = "", ...acts] of steps.slice(4)) {
     const [time, kind, first, ...rest] = event.split(" ");
     const ask = () => at(asks, Number(first) - 1);
     [now, expected, done] = [Number(time), acts, []];
     if (kind === "servers") servers = Number(first);
-    else if (kind === "arrive") errand = new BallotMaker(world, standing(), member);
+    else if (kind === "arrive")
+      errand = new BallotMaker(world, standing(), member, scheme.maskRule(world, member));
     else if (kind === "post" || kind === "look-up") {
       errand = new Posting(world, standing(), member, kind, Number(first));
     } else if (kind === "post-through") {
@@ -153,7 +156,7 @@ test("the page's limits are Java's", () => {
 
 test("the page's member does what Java's does", async (t) => {
   const names = readdirSync(FOLDER).filter((name) => name.endsWith(".trace"));
-  assert.equal(names.length, 64);
+  assert.equal(names.length, 128);
   for (const name of names) {
     await t.test(name, () => replay(readFileSync(`${FOLDER}/${name}`, "utf8")));
   }

@@ -6,10 +6,18 @@ import { bundle, STATIC } from "../bundle.ts";
 import { readAnswer } from "../src/client/held-answer.ts";
 import { at, type Bytes, concat, Invalid, times, u8, u16, utf8 } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/code.ts";
-import { randomScalar } from "../src/protocol/group.ts";
+import {
+  hashToPoint,
+  hashToScalar,
+  Point,
+  publicSum,
+  randomScalar,
+  type Term,
+} from "../src/protocol/group.ts";
 import { hash } from "../src/protocol/hash.ts";
 import type { Manifest } from "../src/protocol/manifest.ts";
-import { combine, share, weights } from "../src/protocol/sharing.ts";
+import { secretSum } from "../src/protocol/secret-sum.ts";
+import { combine, evaluate, weights } from "../src/protocol/sharing.ts";
 import { checkConsistency, checkInclusion, leafHash } from "../src/tlog/merkle.ts";
 import { type Files, TiledLog, tilePath } from "../src/tlog/tiles.ts";
 import { possibleCodes } from "../src/ui/pasted.ts";
@@ -51,19 +59,25 @@ test("the weights reconstruct a sharing, and notice any one changed share", () =
     [7, 4],
     [9, 8],
   ] as const) {
-    const shape = {
-      authorities: { length: n },
-      threshold,
-      lanes: 2,
-      rollSize: 9,
-      answersPerLane: 1,
-    };
-    const shares = share(shape, [5n, 8n], times(2 * (threshold - 1), randomScalar));
-    const w = weights(shape, times(n - threshold, randomScalar));
-    assert.deepEqual(combine(shape, w, shares), [5n, 8n]);
-    for (const i of shares.keys()) {
-      assert.notDeepEqual(combine(shape, w, shares.with(i, at(shares, i) + 1n)), [5n, 8n]);
+    const polynomials = [5n, 8n].map((value) => [value, ...times(threshold - 1, randomScalar)]);
+    const shares = times(n, (i) => polynomials.map((lane) => evaluate(lane, BigInt(i + 1))));
+    const w = weights(threshold, times(n - threshold, randomScalar));
+    assert.deepEqual(combine(w, shares), [5n, 8n]);
+    for (const [i, share] of shares.entries()) {
+      for (const [l, value] of share.entries()) {
+        assert.notDeepEqual(combine(w, shares.with(i, share.with(l, value + 1n))), [5n, 8n]);
+      }
     }
+  }
+});
+
+test("a secret sum is the library's sum, at the edges of its digits too", () => {
+  const { ORDER } = Point.Fn;
+  const edges = [0n, 1n, 2n, 15n, 16n, 2n ** 252n - 1n, 2n ** 252n, ORDER - 2n, ORDER - 1n, -3n];
+  const scalars = [...edges, ...times(6, (i) => hashToScalar("test", u8(i)))];
+  const all = scalars.map((scalar, i): Term => [scalar, hashToPoint("test", u8(i))]);
+  for (const some of [[], all, [[7n, Point.ZERO] as const], ...all.map((term) => [term])]) {
+    assert.ok(secretSum(...some).equals(publicSum(...some)), String(some[0]?.[0]));
   }
 });
 

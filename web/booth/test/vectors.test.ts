@@ -18,7 +18,8 @@ import {
   readOpened,
   UnwrapKey,
 } from "../src/protocol/relay.ts";
-import { Session } from "../src/protocol/session.ts";
+import { shapeOf } from "../src/protocol/shape.ts";
+import { StandbySession } from "../src/protocol/standby/session.ts";
 import { leafHash } from "../src/tlog/merkle.ts";
 import { checkLeaf, readReceipt } from "../src/tlog/receipt.ts";
 import { ROOT } from "./support/programs.ts";
@@ -53,7 +54,7 @@ for (const version of [1, 2]) {
       );
     const member = readCode(manifest, vectors.code);
     assert.ok("member" in member);
-    const session = new Session(manifest, memberKey(manifest, member));
+    const session = new StandbySession(manifest, memberKey(manifest, member));
     const key = drawing(t, hexToBytes(vectors.key_random), () => new UnwrapKey(manifest));
     const take = (delivery: Delivery | undefined) => {
       assert.ok(delivery);
@@ -79,7 +80,8 @@ for (const version of [1, 2]) {
 
     // The page draws her coefficients last, and the salt as 32 bytes.
     const random = hexToBytes(vectors.commit_random);
-    const coefficients = 64 * (manifest.threshold - 1) * manifest.lanes;
+    const coefficients =
+      64 * (manifest.threshold - 1) * shapeOf(manifest, member.member).lanes.length;
     const salt = encodeScalars(bytesToNumberLE(random.slice(-64)));
     drawing(t, concat(random.slice(coefficients, -64), salt), () => [...session.warmUp()]);
     const choices = (vectors.answers as string)

@@ -67,7 +67,7 @@ export class Board {
       if (status === 200) this.takeExtension(body);
       return status === 200 || status === 404 ? enough() : undefined;
     };
-    if (this.manifest.version > 1) await this.tryOnce("/extension", judge);
+    if (this.manifest.format.hasTerms) await this.tryOnce("/extension", judge);
     return this.closes;
   }
 

@@ -1,5 +1,5 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
-import { at, type Bytes, equal, Reader, unlessInvalid, utf8 } from "../protocol/bytes.ts";
+import { at, type Bytes, equal, unlessInvalid, utf8 } from "../protocol/bytes.ts";
 import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
@@ -23,7 +23,7 @@ import { checkReceipt, type Finding } from "./receipt-check.ts";
 import { PublicRecord } from "./record.ts";
 import { ReplyJudge } from "./reply-judge.ts";
 import { type Ending, fetchEnding, fetchMirroredEnding } from "./result.ts";
-import { SessionSteps } from "./session-steps.ts";
+import { SCHEMES, type Scheme } from "./scheme.ts";
 import { SpareSession } from "./spare-session.ts";
 import { REQUEST, sleep } from "./timing.ts";
 import { type Observer, Visit } from "./visit.ts";
@@ -31,24 +31,11 @@ import { type Observer, Visit } from "./visit.ts";
 /** For this many milliseconds, the board's word that she has not voted lets a ballot go out. */
 const LOOK_UP_LIFE = 2000;
 
-/** A fresh slot's serial, commitment and signature. */
-const FRESH_SLOT_BYTES = 16 + 32 + 64;
-
-/**
- * Whether another ballot of hers could share masks with this one. In an election of version 1, all
- * her ballots have the same standby masks, so two of them show which answers differ.
- */
-function repeatsMasks(manifest: Manifest, ballot: Bytes): boolean {
-  if (manifest.version > 1) return false;
-  const input = new Reader(ballot);
-  input.raw(2 + 4 + 1 + 32); // The header and the session.
-  return !manifest.authorities.every(() => input.u8() === 0 && input.raw(FRESH_SLOT_BYTES));
-}
-
 const verdictOf = (end: End) => (end.kind === "made" || end.kind === "not-voted" ? undefined : end);
 
 export class Client {
   private readonly board: Board;
+  private readonly scheme: Scheme;
   private visit: Visit | undefined;
   private making: ErrandRunner<BallotMaker> | undefined;
   private made: Made | undefined;
@@ -73,6 +60,8 @@ export class Client {
     for (const [i, { signingKey }] of manifest.authorities.entries()) {
       checkSignature(signingKey, "manifest", draft, at(signatures, i));
     }
+    this.scheme = SCHEMES[manifest.format.scheme];
+    this.scheme.checkContributions(manifest);
     // A new connection takes three round trips, and a node that she can vote through is not silent.
     const least = Math.min(GIVE_UP, 4 * roundTrip);
     this.board = new Board(manifest, async (call) => {
@@ -156,14 +145,14 @@ export class Client {
    * `ticket` is from an earlier visit.
    */
   async make(code: string, ticket?: Ticket): Promise<Bytes | Verdict> {
-    const { board, visit, connected } = this;
+    const { board, scheme, visit, connected } = this;
     const read = readCode(board.manifest, code);
     if ("slip" in read || read.member !== visit?.member) throw new Error("the code is not hers");
     if (ticket && unlessInvalid(() => isTicketFor(board.manifest, read.member, ticket))) {
       visit.standing.offer(ticket);
     }
-    const spare = new SpareSession(
-      () => new SessionSteps(board.manifest, memberKey(board.manifest, read)),
+    const spare = new SpareSession(() =>
+      scheme.newSession(board.manifest, memberKey(board.manifest, read)),
     );
     const hooks: Hooks = {
       delayed: (cause, quote) => visit.delayed(cause, quote),
@@ -177,7 +166,14 @@ export class Client {
       new ReplyJudge(board, read.member),
       this.roundTrip,
       hooks,
-      (world) => new BallotMaker(world, visit.standing, read.member, connected?.number),
+      (world) =>
+        new BallotMaker(
+          world,
+          visit.standing,
+          read.member,
+          scheme.maskRule(world, read.member),
+          connected?.number,
+        ),
     );
     this.making = runner;
     visit.arrive();
@@ -209,7 +205,9 @@ export class Client {
     const visit = this.visit?.member === member ? this.visit : undefined;
     const hooks: Hooks = {
       delayed: (cause, quote) => visit?.delayed(cause, quote),
-      beforePost: repeatsMasks(board.manifest, ballot) ? this.freshLookUp(judge) : undefined,
+      beforePost: this.scheme.repeatsMasks(board.manifest, ballot)
+        ? this.freshLookUp(judge)
+        : undefined,
     };
     const sealer = made && equal(made.ballot, ballot) ? made.sealer : undefined;
     const end = await this.askBoard(judge, "post", visit?.standing, hooks, sealer).result;

@@ -76,7 +76,7 @@ export async function fetchNodes(manifest: Manifest, network: Network): Promise<
   return {
     authorities: authorities.map(({ health }) => health),
     replicas,
-    canCast: replicas.filter(serves).length >= manifest.quorum && missing <= manifest.maxStandby,
+    canCast: replicas.filter(serves).length >= manifest.quorum && missing <= manifest.maxAbsent,
     turnout: ballots === undefined ? undefined : { ballots, members, confirmed },
     time: time.confirmed ? time.value : undefined,
   };

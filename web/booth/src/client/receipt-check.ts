@@ -1,5 +1,7 @@
 import { hexToBytes } from "@noble/curves/utils.js";
-import { check, equal, Invalid, Tag } from "../protocol/bytes.ts";
+import { check, equal, Invalid } from "../protocol/bytes.ts";
+import { isBallot } from "../protocol/entries.ts";
+import type { Manifest } from "../protocol/manifest.ts";
 import { leafHash, type TreeHead } from "../tlog/merkle.ts";
 import { checkLeaf, OtherElection, type Receipt, readReceipt } from "../tlog/receipt.ts";
 import type { TiledLog } from "../tlog/tiles.ts";
@@ -33,7 +35,7 @@ export async function checkReceipt(board: Board, text: string): Promise<Finding>
   let shorter = 0;
   const found = await record.anywhere(async (log, { isMirror }) => {
     if (latest && (await diverges(board, log, latest))) return "conflict";
-    const finding = await compare(log, receipt, ending);
+    const finding = await compare(board.manifest, log, receipt, ending);
     if (finding !== "missing" || result) return finding;
     // The mirror may be old, and so may any replica that did not sign her head.
     return isMirror || ++shorter < board.manifest.quorum ? undefined : finding;
@@ -49,7 +51,7 @@ async function diverges(board: Board, log: TiledLog, latest: TreeHead): Promise<
     : (await board.compare(log.head, latest)) === "conflict";
 }
 
-async function compare(log: TiledLog, receipt: Receipt, { count }: Ending) {
+async function compare(manifest: Manifest, log: TiledLog, receipt: Receipt, { count }: Ending) {
   // A copy that was made before the last openings is shorter than a later receipt's head.
   const isShort = log.head.size < receipt.head.size;
   const heads = isShort ? [] : [receipt.head];
@@ -63,7 +65,7 @@ async function compare(log: TiledLog, receipt: Receipt, { count }: Ending) {
   const entry = await log.entry(receipt.position);
   try {
     checkLeaf(receipt, leafHash(entry));
-    check(entry[1] === Tag.ballot, "not a ballot");
+    check(isBallot(manifest, entry), "not a ballot");
   } catch {
     return isShort ? "missing" : "changed";
   }

@@ -1,6 +1,6 @@
 // Reads the public record from whoever has it: a replica, or the mirror beside the pages.
 import { at, type Bytes, check, Invalid, Reader, Tag, u8 } from "../protocol/bytes.ts";
-import { type Close, readClose } from "../protocol/entries.ts";
+import { type Close, readClose, readOpener, voterOf } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { certifiedHead, signedText, writeReceipt } from "../tlog/receipt.ts";
 import { type Files, TiledLog } from "../tlog/tiles.ts";
@@ -51,19 +51,24 @@ export class PublicRecord {
       const position = list.u32();
       if (position === 0 || !(await this.ending(log))) return undefined;
       const entry = await log.entry(position);
-      check(Reader.of(Tag.ballot, entry).u32() === member, "another member's ballot");
+      check(voterOf(this.manifest, entry) === member, "another member's ballot");
       return { entry, proof: writeReceipt(position, await log.path(position), note) };
     });
   }
 
-  /** The close entry and the openings that follow it, if the log has closed. */
+  /** The close entry and how many authorities have openings after it, if the log has closed. */
   async ending(log: TiledLog): Promise<{ close: Close; openings: number } | undefined> {
+    const openers = new Set<number>();
     for (let position = log.head.size - 1; ; position--) {
       const entry = await log.entry(position);
-      if (entry[1] === Tag.opening) continue;
+      const opener = readOpener(this.manifest, entry);
+      if (opener !== undefined) {
+        openers.add(opener);
+        continue;
+      }
       if (entry[1] !== Tag.close && entry[1] !== Tag.signedClose) return undefined;
       const close = readClose(this.manifest, entry, position);
-      return { close, openings: log.head.size - 1 - position };
+      return { close, openings: openers.size };
     }
   }
 

@@ -1,6 +1,6 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Bytes, check, equal, Invalid, Reader, Tag, times } from "../protocol/bytes.ts";
-import { readAmendment } from "../protocol/entries.ts";
+import { readAmendment, voterOf } from "../protocol/entries.ts";
 import { COME_BACK, isTicketFor, readBeat, readGreeting } from "../protocol/line.ts";
 import { leafHash } from "../tlog/merkle.ts";
 import { isStated } from "../tlog/receipt.ts";
@@ -71,7 +71,7 @@ export class ReplyJudge {
   private logged(logged: Logged): Answer {
     if (this.ballot && equal(logged.entry, this.ballot))
       return settled({ kind: "receipt", logged });
-    check(Reader.of(Tag.ballot, logged.entry).u32() === this.member, "another member's ballot");
+    check(voterOf(this.board.manifest, logged.entry) === this.member, "another member's ballot");
     return settled({ kind: "already-voted", logged });
   }
 

@@ -1,8 +1,7 @@
 import { type Bytes, Invalid } from "../protocol/bytes.ts";
-import type { MemberKey } from "../protocol/credential.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { type Delivery, readMasks, readNote, readOpened, UnwrapKey } from "../protocol/relay.ts";
-import { FalseMasks, Session } from "../protocol/session.ts";
+import { type Delivery, readNote, readOpened, UnwrapKey } from "../protocol/relay.ts";
+import { FalseMasks, type Session } from "../protocol/session.ts";
 import type { Question } from "./member/ask.ts";
 import { type Answer, FAILED, type Masks } from "./member/world.ts";
 
@@ -20,19 +19,19 @@ let stamp = 0;
 
 const pathOf = (step: string, ahead: boolean) => (ahead ? `/ahead${step}` : step);
 
-/** The cryptography of one session: for each step, the request and the check of its reply. */
-export class SessionSteps {
-  private readonly session: Session;
+/**
+ * The cryptography of one session: for each step, the request and the check of its reply. Its keys
+ * and its masks are its own, and it commits once.
+ */
+export class SessionSteps<S extends Session = Session> {
   private readonly key: UnwrapKey;
   private opening: Exchange | undefined;
-  private standby: number[] = [];
   private response: Bytes | undefined;
 
   constructor(
-    private readonly manifest: Manifest,
-    member: MemberKey,
+    protected readonly manifest: Manifest,
+    protected readonly session: S,
   ) {
-    this.session = new Session(manifest, member);
     this.key = new UnwrapKey(manifest);
   }
 
@@ -50,14 +49,6 @@ export class SessionSteps {
         // A member who was told to come back sends the same open again.
         this.opening ??= this.open(to, step);
         return this.opening;
-      case "fetch": {
-        const key = new UnwrapKey(this.manifest);
-        const read = (reply: Bytes) => {
-          const delivery = readMasks(this.manifest, reply);
-          return delivery ? this.masks(key, delivery) : FAILED;
-        };
-        return { path: "/mask", body: session.maskRequest(to, key.order(step.wanted)), read };
-      }
       case "commit": {
         const read = blaming((reply) => {
           this.response = session.respond(reply);
@@ -69,31 +60,40 @@ export class SessionSteps {
         const read = blaming((reply) => ({ kind: "sealed", ballot: session.finish(reply) }));
         return { path: pathOf("/respond", step.ahead), body: this.response, read };
       }
+      default:
+        throw new Error(`this version has no ${step.kind}`);
     }
   }
 
   private open(sealer: number, open: Extract<Step, { kind: "open" }>): Exchange {
     const { manifest, session, key } = this;
-    const wanted = session.missing().filter((j) => !open.without.includes(j));
+    const wanted = manifest.authorities
+      .map((_, i) => i + 1)
+      .filter((j) => !open.without.includes(j));
     stamp = Math.max(stamp + 1, Date.now());
     const read = blaming((reply) => {
       const opened = readOpened(manifest, reply);
       if (opened === undefined) return FAILED;
       session.takeOpenReply(opened.openReply);
-      // Whether she may use these slots is for the errand to say, before it commits.
-      const { standbyProofs } = opened.delivery;
-      if (standbyProofs.length > 0) this.standby = session.takeStandby(standbyProofs);
-      return this.masks(key, opened.delivery);
+      return this.takeDelivery(opened.delivery);
     });
     const body = session.openRequest(sealer, stamp, key.order(wanted), open.ticket);
     return { path: pathOf("/open", open.ahead), body, read };
   }
 
-  private masks(key: UnwrapKey, { notes }: Delivery): Masks {
-    const masks: Masks = { kind: "masks", reports: [], liars: [], standby: this.standby };
+  /** The delivery that answers her open. */
+  protected takeDelivery(delivery: Delivery): Masks {
+    return this.takeNotes(this.key, delivery);
+  }
+
+  protected takeNotes(key: UnwrapKey, { notes }: Delivery): Masks {
+    const masks: Masks = { kind: "masks", reports: [], liars: [], unopened: [], standby: [] };
     for (const [j, wrapped] of notes) {
       const opened = key.unwrap(this.session.name, j, wrapped);
-      if (opened === undefined) continue;
+      if (opened === undefined) {
+        masks.unopened.push(j);
+        continue;
+      }
       try {
         const { silent, maskReply } = readNote(this.manifest, opened);
         this.session.takeMask(j, maskReply);

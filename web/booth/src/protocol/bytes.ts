@@ -53,18 +53,15 @@ export function fromBase64(text: string): Bytes {
 
 const VERSION = 1;
 
-/** The byte after the version, which tells each format from the others. */
+/** The byte after the version, which tells each format from the others. Format has the rest. */
 export const Tag = {
   manifest: 0x00,
-  ballot: 0x01,
   close: 0x02,
-  opening: 0x03,
   extension: 0x04,
   amendment: 0x05,
   signedClose: 0x06,
   definition: 0x10,
   draft: 0x11,
-  standbyProofs: 0x13,
   request: 0x20,
   openReply: 0x21,
   maskReply: 0x22,
@@ -93,11 +90,9 @@ export class Reader {
 
   static of(tag: number, bytes: Bytes): Reader {
     const input = new Reader(bytes);
-    const [version, latest] = [input.u8(), tag === Tag.definition ? 2 : VERSION];
-    check(
-      VERSION <= version && version <= latest && input.u8() === tag,
-      "another format or version",
-    );
+    // A definition's version is the election's, and its reader judges it.
+    const known = input.u8() === VERSION || tag === Tag.definition;
+    check(known && input.u8() === tag, "another format or version");
     return input;
   }
 
@@ -105,6 +100,13 @@ export class Reader {
     check(count <= this.bytes.length - this.position, "cut short");
     this.position += count;
     return this.bytes.slice(this.position - count, this.position);
+  }
+
+  /** What `read` gives, and the bytes that it took. */
+  withBytes<T>(read: () => T): [T, Bytes] {
+    const start = this.position;
+    const value = read();
+    return [value, this.bytes.slice(start, this.position)];
   }
 
   version = () => at(this.bytes, 0);

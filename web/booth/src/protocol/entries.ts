@@ -1,7 +1,17 @@
-// The entries that amend the roll, move the deadline and end the voting.
+// What the pages read of the log's entries.
 // The board's quorum has checked their signatures.
 import { type Bytes, Reader, Tag } from "./bytes.ts";
 import type { Manifest } from "./manifest.ts";
+
+export const isBallot = ({ format }: Manifest, entry: Bytes) => entry[1] === format.ballotTag;
+
+/** The index in a ballot of this election's version. */
+export const voterOf = ({ format }: Manifest, ballot: Bytes): number =>
+  Reader.of(format.ballotTag, ballot).u32();
+
+/** The authority whose opening this is, or one part of it. Undefined for any other entry. */
+export const readOpener = ({ format }: Manifest, entry: Bytes): number | undefined =>
+  entry[1] === format.openingTag ? Reader.of(format.openingTag, entry).u8() : undefined;
 
 /** How and when voting ended. */
 export interface Close {

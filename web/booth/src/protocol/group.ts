@@ -3,7 +3,7 @@ import { mulAddUnsafe } from "@noble/curves/abstract/curve.js";
 import { ristretto255, ristretto255_hasher } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE, numberToBytesLE, randomBytes } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
-import { at, type Bytes, check, concat, Invalid, times, u16, utf8 } from "./bytes.ts";
+import { at, type Bytes, check, concat, Invalid, type Reader, times, u16, utf8 } from "./bytes.ts";
 import { hash, labelled } from "./hash.ts";
 
 export const Point = ristretto255.Point;
@@ -34,20 +34,21 @@ export function decodePoint(bytes: Bytes): Point {
   }
 }
 
+export const readScalar = (input: Reader) => decodeScalar(input.bytes32());
+export const readScalars = (input: Reader, count: number) => times(count, () => readScalar(input));
+export const readPoint = (input: Reader) => decodePoint(input.bytes32());
+export const encodePoints = (...points: Point[]) => concat(...points.map((p) => p.toBytes()));
+
 export function terms(scalars: readonly Scalar[], bases: readonly Point[]): Term[] {
   return bases.map((base, i) => [at(scalars, i), base]);
 }
 
 /**
- * A linear combination with secret scalars, by the library's fixed-sequence multiplication.
- * Only a zero scalar takes another path, so no answer may be passed as a scalar by itself.
+ * One secret scalar times a point, by the library's fixed-sequence multiplication. It uses the point's
+ * table if there is one, as there is for B. Only zero takes another path, so no answer may be passed.
  */
-export function secretSum(...all: Term[]): Point {
-  return all.reduce(
-    (sum, [scalar, base]) => (mod(scalar) === 0n ? sum : sum.add(base.multiply(mod(scalar)))),
-    Point.ZERO,
-  );
-}
+export const secretProduct = (scalar: Scalar, base: Point): Point =>
+  mod(scalar) === 0n ? Point.ZERO : base.multiply(mod(scalar));
 
 /** A linear combination of values that are, or will be, public. The terms share their doublings. */
 export function publicSum(...all: Term[]): Point {

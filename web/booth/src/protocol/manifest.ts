@@ -1,7 +1,9 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { at, type Bytes, check, concat, header, Reader, Tag, times } from "./bytes.ts";
+import { formatOf } from "./format.ts";
 import { layoutOf, PLAIN, readRule } from "./questions.ts";
+import { readSections } from "./sections.ts";
 import { readWordings } from "./wording.ts";
 
 export interface Authority {
@@ -35,26 +37,21 @@ export function readManifest(entry: Bytes, idHex: string) {
   return Reader.whole(Tag.manifest, entry, (input) => {
     const definitionBytes = input.raw(input.u32());
     const definition = Reader.whole(Tag.definition, definitionBytes, readDefinition);
-    const { authorities, replicas, layout, answersPerLane } = definition;
+    const { authorities, replicas, threshold, format } = definition;
     input.bytes32(); // The roll's root.
-    const tableRoots = authorities.map(input.bytes32);
+    const contributions = authorities.map(() => input.raw(format.contributionBytes));
     const draft = concat(header(Tag.draft), entry.slice(2, -SIGNATURE_BYTES * authorities.length));
     const signatures = authorities.map(() => input.raw(SIGNATURE_BYTES));
-    const { threshold, version } = definition;
     const faults = Math.floor((replicas.length - 1) / 3);
     return {
       ...definition,
       id,
       idHex,
       definitionHash: sha256(definitionBytes) as Bytes,
-      tableRoots,
+      contributions,
       signed: { draft, signatures },
-      lanes: Math.ceil(layout.answers / answersPerLane),
       /** How many slots may be other than fresh. */
-      maxStandby: Math.min(
-        threshold - 1,
-        version === 1 ? threshold : authorities.length - threshold,
-      ),
+      maxAbsent: format.maxAbsent(authorities.length, threshold),
       origin: `quorate/${idHex}`,
       faults,
       quorum: Math.floor((replicas.length + faults) / 2) + 1,
@@ -65,6 +62,8 @@ export function readManifest(entry: Bytes, idHex: string) {
 export const authorityOf = (manifest: Manifest, j: number) => at(manifest.authorities, j - 1);
 
 function readDefinition(input: Reader) {
+  const version = input.version();
+  const format = formatOf(version);
   const title = input.text();
   const questions = times(input.u16(), input.text);
   const [threshold, answersPerLane, members] = [input.u8(), input.u8(), input.u32()];
@@ -74,23 +73,25 @@ function readDefinition(input: Reader) {
   input.raw(32 * input.u8()); // The officer's key, if there is one.
   const authorities = times(input.u8(), () => readAuthority(input));
   const replicas = times(input.u8(), () => readReplica(input));
-  const version = input.version();
-  const terms = readTerms(version === 1 ? 0 : input.u8(), input);
+  const terms = readTerms(format.hasTerms ? input.u8() : 0, input);
   const minimumTurnout = terms.get(Term.minimumTurnout)?.u32() ?? 0;
   const registrars = terms.get(Term.registrars)?.u8() ?? 0;
-  const rollSize = members + (terms.get(Term.spares)?.u32() ?? 0) + registrars;
+  const spares = terms.get(Term.spares)?.u32() ?? 0;
+  const rollSize = members + spares + registrars;
   const listed = terms.get(Term.rules);
   const rules = listed ? times(listed.u16(), () => readRule(listed)) : questions.map(() => PLAIN);
   const options = rules.map((rule) => rule.options);
-  const paper = {
+  const asked = {
     layout: layoutOf(rules),
     wordings: readWordings({ title, questions, options }, terms.get(Term.languages)),
+    sections: readSections(questions.length, members, spares, terms.get(Term.sections)),
     ballotsForQuorum: terms.get(Term.quorum)?.u32() ?? 0,
   };
   const election = { version, title, questions, members, opens, closes, zone, minimumTurnout };
   return {
     ...election,
-    ...paper,
+    ...asked,
+    format,
     grace,
     registrars,
     rollSize,
@@ -101,7 +102,7 @@ function readDefinition(input: Reader) {
   };
 }
 
-/** The tags of the terms that the page needs, at the end of a version 2 definition. */
+/** The tags of the terms that the page needs, at the end of a definition. */
 const Term = {
   minimumTurnout: 0x01,
   registrars: 0x02,
@@ -109,6 +110,7 @@ const Term = {
   rules: 0x10,
   quorum: 0x11,
   languages: 0x12,
+  sections: 0x20,
 } as const;
 
 function readTerms(count: number, input: Reader): Map<number, Reader> {

@@ -2,7 +2,7 @@
 import { gcm } from "@noble/ciphers/aes.js";
 import { ml_kem768 } from "@noble/post-quantum/ml-kem.js";
 import { type Bytes, concat, Reader, Tag, times, u8, unlessInvalid } from "./bytes.ts";
-import { decodePoint, Point, randomScalar, secretSum } from "./group.ts";
+import { decodePoint, Point, randomScalar, secretProduct } from "./group.ts";
 import { hash } from "./hash.ts";
 import { checkSet, readSet } from "./line.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
@@ -53,7 +53,7 @@ export class UnwrapKey {
   private readonly kem = ml_kem768.keygen();
   /** F and ek. */
   private readonly publicKeys = concat(
-    secretSum([this.f, Point.BASE]).toBytes(),
+    secretProduct(this.f, Point.BASE).toBytes(),
     this.kem.publicKey,
   );
 
@@ -68,7 +68,7 @@ export class UnwrapKey {
   /** f D_j. */
   private sharedWith(j: number): Bytes {
     const { sessionKey } = authorityOf(this.manifest, j);
-    const shared = this.shared.get(j) ?? secretSum([this.f, decodePoint(sessionKey)]).toBytes();
+    const shared = this.shared.get(j) ?? secretProduct(this.f, decodePoint(sessionKey)).toBytes();
     this.shared.set(j, shared);
     return shared;
   }

@@ -1,7 +1,8 @@
-// The questions and their review. They hold no protocol logic.
+// The questions and their review. They hold no protocol logic. `asked` are her section's questions,
+// which keep their numbers in the election.
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { answersOf, type Choice, type Rule } from "../protocol/questions.ts";
+import { answersOf, type Choice, layoutOf, type Rule } from "../protocol/questions.ts";
 import { actions, button, form, h, hint, submit } from "./dom.ts";
 import { type Explanation, type Explanations, explained } from "./explanations.ts";
 import { commonRuleText, ruleText } from "./majority.ts";
@@ -27,10 +28,10 @@ export const option = (manifest: Manifest, q: number, o: number) =>
   signedText(manifest, at(at(at(manifest.wordings, 0).options, q), o));
 
 /** The bits that her ballot holds, once she has answered every question. */
-export function answerBits({ layout }: Manifest, choices: Choices): boolean[] {
+export function answerBits({ layout }: Manifest, asked: number[], choices: Choices): boolean[] {
   return answersOf(
-    layout,
-    layout.rules.map((_, q) => at(choices, q) as Choice),
+    layoutOf(asked.map((q) => at(layout.rules, q))),
+    asked.map((q) => at(choices, q) as Choice),
   );
 }
 
@@ -84,13 +85,15 @@ function inputs(
 
 export function questionsView(
   manifest: Manifest,
+  asked: number[],
   about: Explanations | undefined,
   choices: Choices,
   review: () => void,
 ): View {
   const summary = h("p", { class: "error", role: "alert" });
-  const common = commonRuleText(manifest.layout.rules);
-  const rows = manifest.layout.rules.map((rule, q) => {
+  const common = commonRuleText(asked.map((q) => at(manifest.layout.rules, q)));
+  const rows = asked.map((q) => {
+    const rule = at(manifest.layout.rules, q);
     const { choose, options } = rule;
     const error = h("p", { id: `error-${q}`, class: "error", "aria-live": "polite" });
     const terms = [
@@ -137,20 +140,22 @@ export function questionsView(
 
 export function reviewView(
   manifest: Manifest,
+  asked: number[],
   choices: Choices,
   cast: () => void,
   back: () => void,
 ): View {
-  const rows = manifest.layout.rules.map(({ choose }, q) => {
+  const rows = asked.map((q) => {
+    const { choose } = at(manifest.layout.rules, q);
     const choice = at(choices, q) as Choice;
-    const asked = question("span", manifest, q);
+    const wording = question("span", manifest, q);
     if (typeof choice === "string") {
       const tag = h(
         "span",
         { class: choice === "yes" ? "tag good" : "tag" },
         t(`questions.${choice}`),
       );
-      return h("li", { class: "pair" }, asked, tag);
+      return h("li", { class: "pair" }, wording, tag);
     }
     const names = h(
       "ul",
@@ -161,7 +166,7 @@ export function reviewView(
     return h(
       "li",
       {},
-      asked,
+      wording,
       names,
       choice.length < choose && h("p", { class: "hint limit" }, fewer),
     );

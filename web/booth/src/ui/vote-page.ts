@@ -6,6 +6,7 @@ import { hasEnded } from "../device/known-ending.ts";
 import type { TabMemory, Visit } from "../device/tab-memory.ts";
 import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
+import { shapeOf } from "../protocol/shape.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
 import { button, type Child, h, notice } from "./dom.ts";
@@ -248,7 +249,8 @@ export class VotePage {
       ask: () => {
         this.stage = "answering";
         this.tab.update({ answered: false });
-        this.form = new BallotForm(this.site, (view) => this.showForm(view), {
+        const { questions } = shapeOf(this.site.manifest, member);
+        this.form = new BallotForm(this.site, questions, (view) => this.showForm(view), {
           review: (answers) => this.run(casting.review(answers)),
           cast: (answers) => this.run(casting.cast(answers)),
         });

@@ -1,7 +1,7 @@
 import type { Bytes } from "../../protocol/bytes.ts";
-import type { Absences } from "./absences.ts";
 import type { Peer } from "./ask.ts";
 import { Place } from "./errand.ts";
+import type { Gathering, Helpers } from "./mask-rule.ts";
 
 /** What she has from a sealer so far. */
 export const Stage = {
@@ -18,12 +18,8 @@ export class Sitting extends Place {
   stage: number = Stage.nothing;
   /** Her number for the session, or 0 before she opens one. */
   session = 0;
-  /** The authorities whose masks the session still lacks. */
-  lacking: number[] = [];
-  /** Those that she has asked to fetch them. */
-  askedToHelp: number[] = [];
-  /** Those that the sealer has fixed for it to go without. */
-  standby: number[] = [];
+  /** Whom she can ask, while the stage is someMasks. */
+  helpers: Helpers | undefined;
   committed: boolean[] | undefined;
   /** Her ballot, once the stage is seal. It leaves the errand only when she presses Cast. */
   ballot: Bytes = new Uint8Array();
@@ -32,12 +28,8 @@ export class Sitting extends Place {
   constructor(
     peer: Peer,
     readonly among: number,
-    public absences: Absences,
+    readonly masks: Gathering,
   ) {
     super(peer);
-  }
-
-  unexcused(): number[] {
-    return this.lacking.filter((j) => !this.absences.excuses(j));
   }
 }

@@ -21,19 +21,22 @@ export interface Sizes {
   readonly authorities: number;
   readonly threshold: number;
   /** How many authorities she may go without. */
-  readonly maxStandby: number;
+  readonly maxAbsent: number;
   readonly replicas: number;
   /** How many replicas may lie. */
   readonly faults: number;
 }
 
-/** The notes that opened, in the answer to an open or a fetch. */
+/** The notes in the answer to an open or a fetch. */
 export interface Masks {
   readonly kind: "masks";
   /** For each authority whose mask she has taken, those that its note names. */
   readonly reports: [number, number[]][];
+  /** Those whose notes opened and held a wrong mask. */
   readonly liars: number[];
-  /** In the answer to an open, the authorities that the session goes without. */
+  /** Those whose notes came and did not open. */
+  readonly unopened: number[];
+  /** In the answer to an open, the standby slots that the sealer has fixed. */
   readonly standby: number[];
 }
 

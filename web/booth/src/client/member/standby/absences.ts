@@ -8,7 +8,7 @@ export class Absences {
   /** `liars` is shared by all her places, and grows. */
   constructor(
     private readonly threshold: number,
-    private readonly liars: Set<number>,
+    private readonly liars: ReadonlySet<number>,
   ) {}
 
   says(witness: number, lacks: number): void {

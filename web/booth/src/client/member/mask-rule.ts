@@ -1,0 +1,33 @@
+import type { Ask, Peer, Question } from "./ask.ts";
+import type { Masks } from "./world.ts";
+
+/** Which masks a member may go without. Each version of the ballot has its own rule. */
+export interface MaskRule {
+  /** `liars` are those whose masks she has proven wrong, at any sealer. The set grows. */
+  at(sealer: number, liars: ReadonlySet<number>): Gathering;
+}
+
+/** What she has learnt of the masks at one sealer, over all her sessions there. */
+export interface Gathering {
+  /** The authorities whose masks her next open here does not want, besides the liars'. */
+  readonly unwanted: number[];
+  /** Whether t authorities have named her sealer, as they do when it is slow. */
+  readonly isSealerNamed: boolean;
+  /** She has changed her answers, and is about to open again. */
+  startAfresh(): void;
+  /** Takes the notes that came in the answer to this request. */
+  take(ask: Ask, masks: Masks): Next;
+}
+
+/** What she does after a delivery. With helpers, she keeps her session and asks them for what it lacks. */
+export type Next = "commit" | "open-again" | "leave" | Helpers;
+
+/** The authorities that may fetch the masks which a session lacks. */
+export interface Helpers {
+  /** The authorities whose masks the session lacks. */
+  readonly lacking: number[];
+  /** Her next request for this session, unless she has asked them all. */
+  next(session: number): { helper: Peer; fetch: Question } | undefined;
+}
+
+export const within = (part: number[], whole: number[]) => part.every((j) => whole.includes(j));

@@ -1,0 +1,48 @@
+import { type Bytes, Reader } from "../../protocol/bytes.ts";
+import { FRESH } from "../../protocol/fresh-slot.ts";
+import type { Manifest } from "../../protocol/manifest.ts";
+import { type Delivery, readMasks, UnwrapKey } from "../../protocol/relay.ts";
+import { StandbySession } from "../../protocol/standby/session.ts";
+import { standbyRule } from "../member/standby/rule.ts";
+import { FAILED, type Masks } from "../member/world.ts";
+import type { Scheme } from "../scheme.ts";
+import { type Exchange, SessionSteps, type Step } from "../session-steps.ts";
+
+/** A fresh slot's serial, commitment and signature. */
+const FRESH_SLOT_BYTES = 16 + 32 + 64;
+
+/** Adds the standby slots that her sealer fixes, and the masks that helpers fetch. */
+class StandbySteps extends SessionSteps<StandbySession> {
+  override exchange(to: number, step: Step): Exchange {
+    if (step.kind !== "fetch") return super.exchange(to, step);
+    const key = new UnwrapKey(this.manifest);
+    const read = (reply: Bytes) => {
+      const delivery = readMasks(this.manifest, reply);
+      return delivery ? this.takeNotes(key, delivery) : FAILED;
+    };
+    return { path: "/mask", body: this.session.maskRequest(to, key.order(step.wanted)), read };
+  }
+
+  /** Whether she may use the standby slots is for the errand to say, before it commits. */
+  protected override takeDelivery(delivery: Delivery): Masks {
+    const { standbyProofs } = delivery;
+    const standby = standbyProofs.length > 0 ? this.session.takeStandby(standbyProofs) : [];
+    return { ...super.takeDelivery(delivery), standby };
+  }
+}
+
+/** In version 1, all her ballots have the same standby masks, so two of them show which answers differ. */
+function repeatsMasks(manifest: Manifest, ballot: Bytes): boolean {
+  if (manifest.version > 1) return false;
+  const input = new Reader(ballot);
+  input.raw(2 + 4 + 1 + 32); // The header and the session.
+  return !manifest.authorities.every(() => input.u8() === FRESH && input.raw(FRESH_SLOT_BYTES));
+}
+
+export const STANDBY: Scheme = {
+  // Any bytes can be a table's root. She checks her own entry when she needs it.
+  checkContributions() {},
+  newSession: (manifest, key) => new StandbySteps(manifest, new StandbySession(manifest, key)),
+  maskRule: standbyRule,
+  repeatsMasks,
+};

@@ -1,0 +1,87 @@
+// Papers, sections and bands: which questions each roll index answers, and with what weight.
+import { at, check, type Reader, times } from "./bytes.ts";
+
+export interface Section {
+  /** Empty if the definition has no sections. */
+  readonly name: string;
+  readonly papers: number[];
+}
+
+interface Band {
+  readonly section: number;
+  readonly weight: number;
+  readonly members: number;
+  readonly spares: number;
+}
+
+export interface Sections {
+  /** Each paper's questions, by their numbers in the election, which count from 0. */
+  readonly papers: number[][];
+  readonly sections: Section[];
+  readonly bands: Band[];
+  /** The weight that must be cast for any decision, or 0. */
+  readonly weightForQuorum: number;
+}
+
+const total = (numbers: number[]) => numbers.reduce((sum, number) => sum + number, 0);
+
+/** `term` is the definition's, if it has one. */
+export function readSections(
+  questions: number,
+  members: number,
+  spares: number,
+  term: Reader | undefined,
+): Sections {
+  const all = times(questions, (q) => q);
+  if (!term) {
+    const bands = [{ section: 0, weight: 1, members, spares }];
+    return { papers: [all], sections: [{ name: "", papers: [0] }], bands, weightForQuorum: 0 };
+  }
+  term.u32(); // The fewest ballots that are opened by themselves.
+  const weightForQuorum = term.u8() === 1 ? term.u64() : 0;
+  const sizes = times(term.u16(), term.u16);
+  check(total(sizes) === questions, "the papers do not hold the questions");
+  const papers = sizes.map((size) => all.splice(0, size));
+  const sections = times(term.u16(), () => ({
+    name: term.text(),
+    papers: times(term.u16(), term.u16),
+  }));
+  const bands = times(term.u16(), () => {
+    const band = {
+      section: term.u16(),
+      weight: term.u32(),
+      members: term.u32(),
+      spares: term.u32(),
+    };
+    term.u8(); // Whether its ballots may be opened by themselves.
+    return band;
+  });
+  check(
+    sections.every((section) => section.papers.every((paper) => paper < papers.length)) &&
+      bands.every(({ section }) => section < sections.length),
+    "no such paper or section",
+  );
+  check(
+    total(bands.map((band) => band.members)) === members &&
+      total(bands.map((band) => band.spares)) === spares,
+    "the bands do not hold the roll",
+  );
+  return { papers, sections, bands, weightForQuorum };
+}
+
+export const totalWeight = ({ bands }: Sections) =>
+  total(bands.map(({ weight, members, spares }) => weight * (members + spares)));
+
+/**
+ * Members' indexes go band by band, and then the spares' do. A registrar's index is past them all.
+ * It gets the last band's section, so that the sealer, and not the page, refuses her code.
+ */
+export function sectionOf({ sections, bands }: Sections, index: number): Section {
+  let end = 0;
+  const runs = [...bands.map((band) => band.members), ...bands.map((band) => band.spares)];
+  const run = runs.filter((length) => {
+    end += length;
+    return end <= index;
+  }).length;
+  return at(sections, at(bands, Math.min(run, runs.length - 1) % bands.length).section);
+}
