@@ -99,7 +99,7 @@ export class LinkProof {
     );
   }
 
-  /** The ballot's link equations, and the sealer's proof to her that it added a sharing of zero. */
+  /** The sealer's proof to her that it added a sharing of zero, and the ballot's link equations. */
   check(
     { eph, enc }: Shares,
     e: Scalar,
@@ -111,13 +111,13 @@ export class LinkProof {
       publicSum(...terms(gamma, eph)),
       publicSum(...enc.flatMap((points, i): Term[] => terms(scaled(at(w, i), gamma), points))),
     ];
-    check(same(this.link(z4, z3), add(scale(e, fold), this.O)), "the link equation fails");
     // Link is linear, so her own part of Fold moves to the left.
     const left = this.link(plus(zc4, scaled(c, this.alpha)), zc3 + c * this.u);
     check(
       same(left, add(scale(c, fold), this.sealers.checkLink)),
       "the sealer changed a ciphertext",
     );
+    check(same(this.link(z4, z3), add(scale(e, fold), this.O)), "the link equation fails");
   }
 
   private link(list: Scalar[], single: Scalar): Pair {

@@ -207,14 +207,9 @@ export class EscrowSession extends Session {
     );
 
     this.checkSeal(state.digest, proof, seal);
-    state.bitProof.check(X, Y, e, f, z1);
-    // Each equation below has all its Com on the left, as one. The veil is secret until she posts.
+    // Her own checks come first, since how they end does not depend on her answers. Each equation
+    // has all its Com on the left, as one secret sum.
     const committed = sumOfCommitments(w, slots);
-    const shared = minus(combine(w, shares.y), state.offset);
-    const packed = combine([1n, -1n, -e], [pack(shape, f), z4, shared]);
-    const left = secretSum(...bases.com(packed, z2 + e * state.tau), [e, committed]);
-    check(left.equals(Z), "the sharing equation fails");
-
     const shifted = slots.fresh.map(({ mask }, i) =>
       minus(plus(mask, at(shares.y, i)), at(state.masked, i)),
     );
@@ -224,6 +219,12 @@ export class EscrowSession extends Session {
     );
     check(secretSum(...opened, [-c, committed]).equals(checkCom), "the sealer changed her shares");
     if (link) linkProof?.check(shares, e, c, link);
+
+    state.bitProof.check(X, Y, e, f, z1);
+    const shared = minus(combine(w, shares.y), state.offset);
+    const packed = combine([1n, -1n, -e], [pack(shape, f), z4, shared]);
+    const left = secretSum(...bases.com(packed, z2 + e * state.tau), [e, committed]);
+    check(left.equals(Z), "the sharing equation fails");
 
     return this.signedBallot(state.name, slots.signed(), state.veil, state.statement, proof, seal);
   }
