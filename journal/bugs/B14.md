@@ -1,6 +1,6 @@
 # B14: A counter takes a second of silence for "no other log"
 
-State: partly fixed
+State: fixed as far as any rule can; the rest is a limit
 
 - **Found by:** a model, as the first check of the promises, and the journal
 - **How it showed:** After a board went back, counters opened a second log while those that remembered the first were cut off. One
@@ -12,6 +12,8 @@ State: partly fixed
   7, two tallies need one authority in both, so a lost or old data folder is no longer enough. A halted counter serves no result.
 - **What is left:** A quorum of replicas goes back, every node that remembers is out of reach for 30 s, and an authority that opened
   the first log lies, or comes back with its keys alone. With a threshold of half or less, no authority need be in both.
+  A board that starts now waits for four authorities ([B7](B7.md)), so there is a second log to open only if none of those remembers the first. In the runs below, authority 4 has lost its machine, and 5 to 7 were away
+  from the last ballot on, so the argument stands.
 - **Why no fix is possible:** Take two runs. In the first, authorities 1 to 3 and f replicas crash for good, and authority 4 loses its
   machine and restores its key file. The others have had a power cut, and the log L closes. In the second, those same nodes had
   first logged one more ballot and counted it, with replicas that were then put back to snapshots of L; now they are cut off. Every

@@ -13,14 +13,14 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B4](B4.md) | An ack outlives its disk | fixed |
 | [B5](B5.md) | A second restore from one copy uses the same rounds again | partly fixed, and the rest is a limit |
 | [B6](B6.md) | A decided ballot gets a "verified" ack unverified | fixed |
-| [B7](B7.md) | A quorum on disk snapshots forks the log | partly fixed |
+| [B7](B7.md) | A quorum on disk snapshots forks the log | a limit remains |
 | [B8](B8.md) | With the sequencers' disks lost, intact workers cannot be restored from | fixed |
 | [B9](B9.md) | A mirror, a site or a receipt is reported before it is on the disk | fixed |
 | [B10](B10.md) | `--request FILE` overwrites any file | fixed |
 | [B11](B11.md) | `keys passphrase` zeroes a hard-linked backup | fixed |
 | [B12](B12.md) | Two copies of the registrar's file give two members one code | fixed |
 | [B13](B13.md) | After a failed write of `--out`, members are left with no code | fixed |
-| [B14](B14.md) | A counter takes a second of silence for "no other log" | partly fixed |
+| [B14](B14.md) | A counter takes a second of silence for "no other log" | a limit remains |
 | [B15](B15.md) | Load, or a pause of a second, puts honest authorities on standby | partly fixed |
 | [B16](B16.md) | An extension puts healthy authorities on standby | fixed |
 | [B17](B17.md) | Back shows the next person her answers and a live Cast | fixed |

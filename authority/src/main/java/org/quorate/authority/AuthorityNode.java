@@ -7,6 +7,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +46,7 @@ import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
 import org.quorate.net.Network;
+import org.quorate.net.Pin;
 import org.quorate.net.PublicCertificate;
 import org.quorate.net.Routes;
 import org.quorate.net.Sockets;
@@ -150,6 +152,7 @@ public final class AuthorityNode implements AutoCloseable {
   private final DataFolder data;
   private final Authority self;
   private final VotingHours hours;
+  private final RelayedHead relayed;
   private final long startedAt = System.nanoTime();
 
   /** What to close, last opened first. */
@@ -157,7 +160,8 @@ public final class AuthorityNode implements AutoCloseable {
 
   private volatile boolean closed;
 
-  private AuthorityNode(Config config, Network sockets) throws IOException {
+  private AuthorityNode(Config config, Network sockets, Consumer<Throwable> onFatal)
+      throws IOException {
     this.config = config;
     this.sockets = sockets;
     this.self = Authority.of(config.election(), config.keys());
@@ -172,11 +176,13 @@ public final class AuthorityNode implements AutoCloseable {
               config.election().dir(),
               data,
               Notice.Author.ofAuthority(self.manifest(), self.number(), self.secrets()));
+      relayed = new RelayedHead(data, self.manifest().policy(), onFatal);
     } catch (IOException | RuntimeException e) {
       data.close();
       throw e;
     }
     resources.push(data);
+    resources.push(relayed);
   }
 
   /**
@@ -194,7 +200,7 @@ public final class AuthorityNode implements AutoCloseable {
           "these keys were erased after the result, so they can no longer run an authority."
               + " Use quorate audit to check the result.");
     }
-    AuthorityNode node = new AuthorityNode(config, network);
+    AuthorityNode node = new AuthorityNode(config, network, onFatal);
     try {
       node.open(onFatal);
       return node;
@@ -336,12 +342,21 @@ public final class AuthorityNode implements AutoCloseable {
     int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
-            .withKnownPeers(CastingServer.peerKeys(self.definition()))
+            .withKnownPeers(nodeKeys())
             .withCrowding(() -> casting != null && casting.isCrowded());
     own(
         network.listen(
-            options, gate.around(routes.observed(metrics, self.manifest().idHex(), health))));
+            options,
+            gate.around(
+                relayed.around(routes.observed(metrics, self.manifest().idHex(), health)))));
     return counting;
+  }
+
+  /** A crowd of members must not keep a starting board from the saved head. */
+  private Set<Pin> nodeKeys() {
+    Set<Pin> keys = new HashSet<>(CastingServer.peerKeys(self.definition()));
+    self.definition().replicas().forEach(replica -> keys.add(Pin.of(replica.pin())));
+    return keys;
   }
 
   private static boolean isDamaged(Supplier<Health> counting) {
@@ -350,6 +365,7 @@ public final class AuthorityNode implements AutoCloseable {
 
   private CastingServer startCasting(String address, Routes routes, Metrics metrics) {
     BallotPoster poster = new BallotPoster(self.manifest(), network);
+    relayed.follow(poster::highestHead);
     // The other sockets are for members who are reading, or are past the gate.
     int places = Sockets.limit() * 3 / 4;
     CastingServer casting =

@@ -86,6 +86,11 @@ public final class MockBoard implements Handler {
         head, IntStream.rangeClosed(1, signers).mapToObj(r -> signer(r).sign(head, 1)).toList());
   }
 
+  synchronized byte[] lastReceipt() {
+    long last = entries.size() - 1L;
+    return new Receipt(last, tree.inclusion(last, entries.size()), head()).encode();
+  }
+
   private HeadSigner signer(int replica) {
     var keys = election.replicaKeys(replica);
     return new HeadSigner(policy, replica, keys.log(), keys.cosigner());

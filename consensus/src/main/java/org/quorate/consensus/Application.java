@@ -15,8 +15,12 @@ public interface Application {
   /** The round of the latest restore, or 0. A peer that is short of it is on another board. */
   long restoredRound();
 
-  /** The last condition on becoming ready. It is asked only once all the others hold. */
-  boolean mayGoOn();
+  /**
+   * The last condition on becoming ready. It is asked only once all the others hold.
+   *
+   * @param vouched whether it has caught up with f + 1 peers that are ready, so with an honest one
+   */
+  boolean mayGoOn(boolean vouched);
 
   /** Returns a payload to follow the given uncommitted blocks; no bytes if there is nothing new. */
   byte[] propose(List<Block> uncommitted);

@@ -18,6 +18,7 @@ final class Recovery {
   private final Application application;
   private final long[] reportedRound;
   private final long[] reportedCommit;
+  private final long[] commitWhenReady;
   private final BitSet goingOnElsewhere = new BitSet();
   private long abstainsThrough = Long.MAX_VALUE;
   private long graceEndsAt = Timing.NEVER;
@@ -30,6 +31,7 @@ final class Recovery {
     reportedRound = new long[members.size() + 1];
     Arrays.fill(reportedRound, Long.MAX_VALUE);
     reportedCommit = reportedRound.clone();
+    commitWhenReady = reportedRound.clone();
   }
 
   long incarnation() {
@@ -53,25 +55,33 @@ final class Recovery {
   /** Any fresh report will do, so the least is kept: the target does not move under load. */
   void report(int peer, Status status) {
     boolean elsewhere = status.committed() < application.restoredRound();
-    goingOnElsewhere.set(peer, elsewhere && status.abstainsThrough() != Long.MAX_VALUE);
+    boolean ready = status.abstainsThrough() != Long.MAX_VALUE;
+    goingOnElsewhere.set(peer, elsewhere && ready);
     if (status.echo() == incarnation && !elsewhere) {
       reportedRound[peer] = Math.min(reportedRound[peer], status.round());
       reportedCommit[peer] = Math.min(reportedCommit[peer], status.committed());
+      if (ready) {
+        commitWhenReady[peer] = Math.min(commitWhenReady[peer], status.committed());
+      }
     }
   }
 
   /** Becomes ready if this replica has caught up with enough reports. */
   boolean tryToFinish(long round, long committed, long now, Effects effects) {
     int reached = 0;
+    int ready = 0;
     for (int peer = 1; peer <= members.size(); peer++) {
       if (reportedRound[peer] <= round && reportedCommit[peer] <= committed) {
         reached++;
+      }
+      if (commitWhenReady[peer] <= committed) {
+        ready++;
       }
     }
     // On a board of one, nobody can show a joining replica the log.
     if (!areEnough(reached, now, effects)
         || (reached == 0 && application.isJoining())
-        || !application.mayGoOn()) {
+        || !application.mayGoOn(ready > members.faults())) {
       return false;
     }
     abstainsThrough = round + 1;

@@ -168,7 +168,7 @@ final class Script implements Application, Signatures {
   }
 
   @Override
-  public boolean mayGoOn() {
+  public boolean mayGoOn(boolean vouched) {
     return true;
   }
 

@@ -21,6 +21,8 @@ public record Fault(Kind kind, String cause) {
   public enum Kind {
     /** It is warming up or catching up. */
     CATCHING_UP(State.STARTING),
+    /** A board that has started as a whole waits for authorities to show their saved heads. */
+    AWAITS_AUTHORITIES(State.STARTING),
     /** A worker serves, and may still lack ballots that its peers have stored. */
     INCOMPLETE(State.STARTING),
     JOINING(State.JOINING),

@@ -1,8 +1,10 @@
 package org.quorate.client.posting;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
@@ -10,6 +12,8 @@ import org.quorate.net.Network;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Policy;
+import org.quorate.tlog.Receipt;
+import org.quorate.tlog.SignedHead;
 
 /** A sealer's side of the board: it posts its members' ballots, and looks them up. Never blocks. */
 public final class BallotPoster {
@@ -19,6 +23,11 @@ public final class BallotPoster {
   private final Policy policy;
   private final OpenPosts posts;
   private final LookUps lookUps;
+  private final AtomicReference<Receipted> highest = new AtomicReference<>(Receipted.NONE);
+
+  private record Receipted(long headSize, byte[] receipt, byte[] ballot) {
+    static final Receipted NONE = new Receipted(0, new byte[0], new byte[0]);
+  }
 
   public BallotPoster(Manifest manifest, Network network) {
     policy = manifest.policy();
@@ -38,7 +47,26 @@ public final class BallotPoster {
    * never gives up, so the caller bounds how many are open. Cancelling the future stops it.
    */
   public CompletableFuture<Response> post(int member, byte[] ballot) {
-    return posts.post(ballot, reply -> BoardAnswer.check(reply, member, ballot, policy));
+    return posts.post(
+        ballot,
+        reply -> {
+          BoardAnswer answer = BoardAnswer.check(reply, member, ballot, policy);
+          if (reply.status() == 200) {
+            highest.accumulateAndGet(
+                new Receipted(answer.headSize(), reply.body(), ballot),
+                (old, next) -> next.headSize() > old.headSize() ? next : old);
+          }
+          return answer;
+        });
+  }
+
+  /**
+   * The highest head in any receipt so far. It checks that receipt again, on the caller's thread.
+   */
+  public Optional<SignedHead> highestHead() {
+    return Optional.ofNullable(highest.get())
+        .filter(one -> one.headSize() > 0)
+        .map(one -> Receipt.verify(one.receipt(), one.ballot(), policy).head());
   }
 
   /**

@@ -30,6 +30,7 @@ import org.quorate.lab.drill.cluster.Layout;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.lab.fixture.StandInAuthorities;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
@@ -122,7 +123,7 @@ class ForkTest {
           ReplicaNode.start(
               new ReplicaNode.Config(
                   election.folder(), keys, data, ReplicaPart.WHOLE, Clock.systemUTC(), null),
-              side));
+              new StandInAuthorities(side, manifest.definition())));
       new LateStart(manifest, replica, side).grant();
     }
   }

@@ -260,6 +260,10 @@ public final class LogRule {
     return Instant.ofEpochMilli(deadline);
   }
 
+  public synchronized int authoritiesOpened() {
+    return (int) openings.stream().mapToInt(LogEvent.Opened::authority).distinct().count();
+  }
+
   public synchronized Amendment.Counts amendments() {
     return amendments;
   }

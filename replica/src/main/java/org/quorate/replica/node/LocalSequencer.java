@@ -14,11 +14,13 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Fault;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.replica.sequencer.Certificate;
@@ -58,7 +60,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final SequencerPaths paths;
   private final String consensusPath;
   private final StartPermit permit;
-  private final Witnesses witnesses = new Witnesses();
+  private final Witnesses witnesses;
   private final StretchesUnderWay stretchesUnderWay = new StretchesUnderWay();
   private final WillingAuthorities willing = new WillingAuthorities();
   private final Sequencer sequencer;
@@ -70,14 +72,16 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     paths = new SequencerPaths(replica.manifest());
     consensusPath = paths.of(PeerProtocol.CONSENSUS);
     var keys = replica.keys();
-    permit = new StartPermit(replica.election().definition().opens(), replica.clock());
+    Definition definition = replica.election().definition();
+    witnesses = new Witnesses(definition.authorities().size(), definition.threshold());
+    permit = new StartPermit(definition.opens(), replica.clock());
     var config =
         new Sequencer.Config(
             peers.self(),
             replica.committee(),
             keys.signing(),
             Merkle.leaf(replica.manifest().encode()).bytes(),
-            LogRule.Limits.of(replica.election().definition()),
+            LogRule.Limits.of(definition),
             replica.clock(),
             permit,
             witnesses,
@@ -217,8 +221,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   /** What its workers cannot tell for themselves. */
   Health trouble() {
-    Health health = health();
-    return health.state() == Health.State.STARTING ? Health.READY : health;
+    return new Health(health().faults().stream().filter(PeerContact::isPassedOn).toList());
   }
 
   Health health() {
@@ -238,10 +241,15 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     if (sequencer.status().joining()) {
       return LateStart.JOINING;
     }
+    int awaited = sequencer.authoritiesAwaited();
+    Health starting =
+        awaited > 0
+            ? Health.of(Fault.Kind.AWAITS_AUTHORITIES, Witnesses.awaiting(awaited))
+            : Health.starting("it is catching up");
     return sequencer
         .lacking()
         .map(LocalSequencer::lacks)
-        .orElse(sequencer.status().ready() ? Health.READY : Health.starting("it is catching up"));
+        .orElse(sequencer.status().ready() ? Health.READY : starting);
   }
 
   private static Health lacks(Witnesses.Saved saved) {

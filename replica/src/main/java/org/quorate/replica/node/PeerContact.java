@@ -96,7 +96,7 @@ final class PeerContact implements AutoCloseable {
   }
 
   /** A worker tells for itself that it is catching up, or that its election is the wrong one. */
-  private static boolean isPassedOn(Fault fault) {
+  static boolean isPassedOn(Fault fault) {
     return fault.kind() != Fault.Kind.CATCHING_UP && fault.kind() != Fault.Kind.WRONG_ELECTION;
   }
 

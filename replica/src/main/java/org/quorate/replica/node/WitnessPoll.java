@@ -26,11 +26,11 @@ import org.quorate.replica.worker.SequencerPaths;
 import org.quorate.tlog.SignedHead;
 
 /**
- * Asks every counter and worker for its saved head, for a sequencer that has just started, and the
- * other sequencers for any that they have heard and lack, since its witness may be down. It waits
- * until each has answered, has refused the connection or has had its time. Those that gave no
- * answer are asked again, and those that a notice adds are asked too, until something new is
- * logged. A board that had gone back has forked by then, and no answer could prevent that.
+ * Asks every process of the authorities and every worker for its saved head, for a sequencer that
+ * has just started, and the other sequencers for any that they have heard and lack. {@link
+ * Witnesses} decides how many authorities must answer. Any other process may remember more still,
+ * so each gets a short time too, and is asked again until something new is logged. A board that had
+ * gone back has forked by then, and no answer could prevent that.
  */
 final class WitnessPoll implements AutoCloseable {
   static final String PATH = "/" + SavedRecord.CHECKPOINT;
@@ -45,8 +45,12 @@ final class WitnessPoll implements AutoCloseable {
   /** A header of a head that is passed on. */
   private static final String WITNESS = "witness";
 
-  /** One process may be both a worker and a sequencer. */
-  private record Question(Endpoint process, String path) {}
+  /**
+   * One process may be both a worker and a sequencer.
+   *
+   * @param authority its number, or 0 for a replica
+   */
+  private record Question(Endpoint process, String path, int authority) {}
 
   private final Manifest manifest;
   private final Directory network;
@@ -92,16 +96,19 @@ final class WitnessPoll implements AutoCloseable {
     Definition definition = manifest.definition();
     Map<Question, String> all = new LinkedHashMap<>();
     for (int j = 1; j <= definition.authorities().size(); j++) {
-      all.put(new Question(Endpoints.counter(definition, j), PATH), "authority-" + j);
+      all.put(new Question(Endpoints.counter(definition, j), PATH, j), "authority-" + j);
+      for (Endpoint server : network.book().servers(j)) {
+        all.put(new Question(server, PATH, j), "authority-" + j);
+      }
     }
     for (int r = 1; r <= definition.replicas().size(); r++) {
       // A crowd of members cannot keep it from a peer port.
       for (Endpoint worker : network.book().peerPorts(r)) {
-        all.put(new Question(worker, PATH), "replica-" + r);
+        all.put(new Question(worker, PATH, 0), "replica-" + r);
       }
       if (r != peers.self()) {
         String path = new SequencerPaths(manifest).of(SequencerPaths.WITNESSED);
-        all.put(new Question(peers.sequencer(r), path), "replica-" + r);
+        all.put(new Question(peers.sequencer(r), path, 0), "replica-" + r);
       }
     }
     synchronized (this) {
@@ -149,6 +156,9 @@ final class WitnessPoll implements AutoCloseable {
           }
           if (answered) {
             heard.add(question);
+            if (question.authority() > 0) {
+              witnesses.heardAuthority(question.authority());
+            }
           }
           over.complete(null);
         });

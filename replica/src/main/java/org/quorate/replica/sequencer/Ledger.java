@@ -26,6 +26,10 @@ final class Ledger {
     return tree.size();
   }
 
+  int authoritiesOpened() {
+    return rule.authoritiesOpened();
+  }
+
   TreeHead head() {
     return tree.head();
   }

@@ -251,6 +251,11 @@ public final class Sequencer implements AutoCloseable {
     }
   }
 
+  /** For how many more authorities' {@linkplain Witnesses heads} it waits before it is ready. */
+  public int authoritiesAwaited() {
+    return feeds.view().authoritiesAwaited();
+  }
+
   /** The witness's head for want of which this replica does not go on, if there is one. */
   public Optional<Witnesses.Saved> lacking() {
     return Optional.ofNullable(core.lacking());
@@ -321,6 +326,10 @@ public final class Sequencer implements AutoCloseable {
       SequencerCore.View view = core.view();
       if (view.ready() && !feeds.view().ready()) {
         LOG.info("Sequencer {} is ready at round {}, size {}", self, view.round(), view.size());
+      }
+      int awaited = view.authoritiesAwaited();
+      if (awaited > 0 && awaited != feeds.view().authoritiesAwaited()) {
+        LOG.info("Sequencer {} is not ready: {}", self, Witnesses.awaiting(awaited));
       }
       feeds.publish(view);
     }

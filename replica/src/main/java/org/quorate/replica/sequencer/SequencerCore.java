@@ -62,7 +62,8 @@ final class SequencerCore implements AutoCloseable {
       byte[] head,
       boolean ready,
       boolean started,
-      boolean joining) {}
+      boolean joining,
+      int authoritiesAwaited) {}
 
   /** A replica that keeps up is fewer rounds than this past its last committed block. */
   private static final int ROUNDS_BEHIND = 3;
@@ -89,6 +90,7 @@ final class SequencerCore implements AutoCloseable {
   private final long onceCommitted;
   private final boolean onceVotedForABlock;
   private volatile Witnesses.@Nullable Saved lacking;
+  private int authoritiesAwaited;
   private boolean poolIsStale;
   private long now;
   private volatile TreeHead committed;
@@ -295,7 +297,8 @@ final class SequencerCore implements AutoCloseable {
         heads.certifiedNote(),
         simplex.isReady() && lacking == null && !isRetired(),
         simplex.hasCommitted(),
-        joining.isWaiting(simplex.hasCommitted()) && !isRetired());
+        joining.isWaiting(simplex.hasCommitted()) && !isRetired(),
+        authoritiesAwaited);
   }
 
   /** Reads entries below the size of a {@link #view}. Any thread may call this. */
@@ -405,9 +408,10 @@ final class SequencerCore implements AutoCloseable {
     }
 
     @Override
-    public boolean mayGoOn() {
+    public boolean mayGoOn(boolean vouched) {
       // Read first, since a witness is shown before the wait for it ends.
-      boolean awaited = witnesses.areAwaited();
+      authoritiesAwaited = vouched ? 0 : witnesses.authoritiesAwaited(ledger.authoritiesOpened());
+      boolean awaited = witnesses.areAwaited() || authoritiesAwaited > 0;
       lacking = beyondTheLog();
       return !awaited && lacking == null;
     }

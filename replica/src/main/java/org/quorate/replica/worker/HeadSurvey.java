@@ -120,10 +120,33 @@ public final class HeadSurvey {
 
   /** Shows the check every saved head. Throws IllegalStateException if a node is missing. */
   public void run(Check check) throws IOException {
-    ask(
-        this::processes,
-        () -> Request.get("/" + SavedRecord.CHECKPOINT),
-        (node, reply) -> take(node, reply, check));
+    ask(this::processes, HeadSurvey::question, (node, reply) -> take(node, reply, check));
+    heedServers(check);
+  }
+
+  /** A server only repeats what workers have saved, so one that is off stops no command. */
+  private void heedServers(Check check) throws IOException {
+    AddressBook book = Directory.books(network, manifest.definition()).get();
+    Set<Endpoint> asked = processes().keySet();
+    Map<CompletableFuture<Response>, String> replies = new LinkedHashMap<>();
+    for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
+      for (Endpoint server : book.servers(j)) {
+        if (!asked.contains(server)) {
+          replies.put(network.send(server, question(), BETWEEN_TRIES), "authority-" + j);
+        }
+      }
+    }
+    Futures.awaitAll(List.copyOf(replies.keySet()), BETWEEN_TRIES);
+    for (var reply : replies.entrySet()) {
+      Optional<Response> answer = Futures.answer(reply.getKey());
+      if (answer.isPresent()) {
+        take(reply.getValue(), answer.get(), check);
+      }
+    }
+  }
+
+  private static Request question() {
+    return Request.get("/" + SavedRecord.CHECKPOINT);
   }
 
   /** Asks each process, by its node's name, until it answers. Throws as {@link #run} does. */

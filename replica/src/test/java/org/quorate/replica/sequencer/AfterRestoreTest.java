@@ -79,12 +79,21 @@ class AfterRestoreTest {
   @Test
   void aWitnessedHeadIsDroppedOnceTheLogHoldsIt() {
     SimDisk disk = new SimDisk();
-    WitnessedHead kept = new WitnessedHead(disk, "test", new Witnesses());
+    WitnessedHead kept = new WitnessedHead(disk, "test", LocalBoard.noWitnesses());
     kept.keep(new Witnesses.Saved("authority-1", new TreeHead(9, Merkle.EMPTY), new byte[1]));
     kept.dropIfHeld(_ -> false);
-    assertTrue(new WitnessedHead(disk, "test", new Witnesses()).head().isPresent());
+    assertTrue(new WitnessedHead(disk, "test", LocalBoard.noWitnesses()).head().isPresent());
     kept.dropIfHeld(_ -> true);
     assertEquals(0, disk.open("witnessed").size());
+  }
+
+  /** After the result the authorities erase their keys, and the board must still serve its log. */
+  @Test
+  void aStartNeedsFourOfSevenAuthoritiesUntilFourHaveOpened() {
+    assertEquals(4, new Witnesses(7, 4).authoritiesAwaited(3));
+    assertEquals(0, new Witnesses(7, 4).authoritiesAwaited(4));
+    assertEquals(2, new Witnesses(7, 6).authoritiesAwaited(0));
+    assertEquals(2, new Witnesses(7, 2).authoritiesAwaited(0));
   }
 
   @Test

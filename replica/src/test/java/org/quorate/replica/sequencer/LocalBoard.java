@@ -72,7 +72,7 @@ final class LocalBoard implements AutoCloseable {
   }
 
   static Witnesses noWitnesses() {
-    Witnesses none = new Witnesses();
+    Witnesses none = new Witnesses(0, 0);
     none.stopWaiting();
     return none;
   }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.election.ReplicaKeyring;
+import org.quorate.lab.fixture.StandInAuthorities;
 import org.quorate.net.Endpoint;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
@@ -101,7 +102,8 @@ final class SimProcess {
             new AddressBook(election.manifest().definition()).with(election.addingWorker(replica));
         Files.write(Files.createDirectories(folder).resolve(Directory.FILE), book.encode());
       }
-      started.complete(ReplicaNode.start(config, own));
+      started.complete(
+          ReplicaNode.start(config, new StandInAuthorities(own, election.manifest().definition())));
     } catch (IOException e) {
       started.completeExceptionally(e);
       throw new AssertionError("a process cannot start: " + e, e);

@@ -35,6 +35,7 @@ import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.lab.fixture.StandInAuthorities;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -80,6 +81,9 @@ final class TestBoard implements AutoCloseable {
 
   /** Goes round the sockets of each process that starts from now on. */
   UnaryOperator<Network> wrapper = wire -> wire;
+
+  /** Whether authorities 4 to 7 seem to have saved no head, to processes that start from now on. */
+  boolean hasStandIns = true;
 
   final AtomicLong entriesSpread = new AtomicLong();
 
@@ -217,9 +221,10 @@ final class TestBoard implements AutoCloseable {
 
   void start(int replica, int part, Clock clock) throws IOException {
     var keys = election.replicaKeys(replica);
+    Network wire = HttpNetwork.node(keys.tls(), 1);
     WatchedNetwork network =
         new WatchedNetwork(
-            wrapper.apply(HttpNetwork.node(keys.tls(), 1)),
+            wrapper.apply(hasStandIns ? new StandInAuthorities(wire, manifest.definition()) : wire),
             to -> isCut(replica, to) || (noLoopBack.contains(replica) && isAt(replica, part, to)),
             entriesSpread);
     network.lost = request -> lost.test(request);

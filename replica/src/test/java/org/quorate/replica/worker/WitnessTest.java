@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,6 +42,8 @@ import org.quorate.protocol.entries.Notice;
 class WitnessTest {
   private static final Duration WAIT_FOR_WITNESSES = Duration.ofSeconds(3);
 
+  private static final Handler NO_HEAD = _ -> Response.text(404, "no head").now();
+
   @TempDir Path folder;
 
   /** Authority 1's counter, which has saved the head that the board shows now. */
@@ -52,10 +56,14 @@ class WitnessTest {
   }
 
   private static Network counter(TestBoard board, Handler answers) {
-    var identity = board.election.authorityKeys(1).tls();
+    return authority(board, 1, answers);
+  }
+
+  private static Network authority(TestBoard board, int number, Handler answers) {
+    var identity = board.election.authorityKeys(number).tls();
     Network network = HttpNetwork.node(identity, 1);
     network.listen(
-        ListenOptions.open(board.manifest.definition().authority(1).counter(), identity, 4096),
+        ListenOptions.open(board.manifest.definition().authority(number).counter(), identity, 4096),
         new Routes().get("/" + SavedRecord.CHECKPOINT, answers));
     return network;
   }
@@ -290,9 +298,81 @@ class WitnessTest {
     }
   }
 
+  /** Authorities 1 to 3 remember no more than the snapshots, and only the fourth stops the fork. */
+  @Test
+  void aBoardOnSnapshotsWaitsForFourAuthoritiesHoweverLongTheyAreSilent() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      castPastSnapshots(board);
+      Response head = Response.ok(head(board));
+      byte[] ballot = board.ballot(9);
+      board.hasStandIns = false;
+      AtomicInteger asked = new AtomicInteger();
+      AtomicBoolean remembers = new AtomicBoolean();
+      Handler fourth =
+          _ -> {
+            asked.incrementAndGet();
+            return (remembers.get() ? head : Response.busy(Duration.ZERO)).now();
+          };
+      try (Network _ = authority(board, 1, NO_HEAD);
+          Network _ = authority(board, 2, NO_HEAD);
+          Network _ = authority(board, 3, NO_HEAD);
+          Network _ = authority(board, 7, fourth)) {
+        goBackToSnapshots(board);
+        // Each replica asks twice a second, so this outlasts the wait for any other witness.
+        TestBoard.eventually(
+            "they keep asking",
+            () -> {
+              Response post = board.send(1, 1, Request.post("/ballots", ballot)).join();
+              assertEquals(503, post.status(), "a position was given again");
+              return asked.get() > 4 * 10;
+            });
+        assertAllWait(board, health -> health.contains("waits for 1 more authority"));
+        remembers.set(true);
+        assertAllWaitToBeRestored(board, "authority-7");
+      }
+    }
+  }
+
+  @Test
+  void fourAuthoritiesWithNoHeadLetABoardStartAndItThenVouchesForARestartedReplica()
+      throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      board.hasStandIns = false;
+      try (Network _ = authority(board, 1, NO_HEAD);
+          Network _ = authority(board, 3, NO_HEAD);
+          Network _ = authority(board, 5, NO_HEAD);
+          Network _ = authority(board, 6, NO_HEAD)) {
+        board.startAll().cast(board.ballots(0, 1), 1, 1);
+      }
+      // Two are still ready, which is f + 1.
+      for (int replica : List.of(1, 2)) {
+        board.stop(replica);
+      }
+      for (int replica : List.of(1, 2)) {
+        board.start(replica, Clock.systemUTC());
+      }
+      assertEquals(List.of(2L), board.cast(board.ballots(1, 2), 1, 1));
+      // One is not, since it may lie.
+      List.of(1, 2, 3).forEach(board::stop);
+      for (int replica : List.of(1, 2, 3)) {
+        board.start(replica, Clock.systemUTC());
+      }
+      TestBoard.eventually(
+          "it waits",
+          () ->
+              board
+                  .send(1, 1, Request.get("/health"))
+                  .join()
+                  .text()
+                  .contains("4 more authorities"));
+    }
+  }
+
+  /** The limit that no rule can remove: all that answer have forgotten, or never knew. */
   @Test
   @KnownBug(id = "B7", failsWith = "a position was given again")
-  void aBoardOnSnapshotsGivesNoPositionAgainThoughNoWitnessAnswers() throws IOException {
+  void aBoardOnSnapshotsGivesNoPositionAgainThoughFourAuthoritiesRememberNothing()
+      throws IOException {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       List<Long> given = castPastSnapshots(board);
       goBackToSnapshots(board);

@@ -34,6 +34,7 @@ import org.quorate.election.Progress;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.lab.fixture.StandInAuthorities;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -264,7 +265,11 @@ final class StoredBoard implements AutoCloseable {
             null,
             2,
             fatal::add);
-    running.put(replica, new Running(ReplicaNode.start(config, network), network));
+    running.put(
+        replica,
+        new Running(
+            ReplicaNode.start(config, new StandInAuthorities(network, manifest.definition())),
+            network));
   }
 
   StoredBoard start(int... replicas) throws IOException, InterruptedException {
