@@ -90,7 +90,13 @@ public final class MakeVectors {
   }
 
   public static void main(String[] args) throws IOException {
-    new MakeVectors(Integer.parseInt(args[0]), Path.of(args[1])).write(Path.of(args[2]));
+    int version = Integer.parseInt(args[0]);
+    Path out = Path.of(args[2]);
+    if (version >= 3) {
+      writeJson(out.resolve("sessions.json"), SessionVector.make());
+      return;
+    }
+    new MakeVectors(version, Path.of(args[1])).write(out);
   }
 
   private static LocalElection.Builder plan(int version) {
@@ -131,7 +137,7 @@ public final class MakeVectors {
     // Her coefficients, a nonce for each bit that is sent, and six more scalars.
     int scalars = 2 * manifest.parameters().lanes() + (first ? 4 : 12) + 6;
     String commitRandom = HexFormat.of().formatHex(Entropy.bytes(64 * scalars));
-    cast(new VectorSession(manifest, code, keyRandom, commitRandom), answers);
+    cast(new VectorSession(manifest, code, 1, keyRandom, commitRandom), answers);
     vote(0, first ? "no,no,yes,yes" : "no,yes,2,1+2+3");
     if (!first) {
       amendAndExtend();
@@ -159,9 +165,13 @@ public final class MakeVectors {
             yes,
             Arrays.stream(decisions.split(";")).map(each -> List.of(each.split(","))).toList(),
             formats);
+    writeJson(out.resolve("vectors.json"), vectors);
+  }
+
+  private static void writeJson(Path file, Object value) throws IOException {
+    Files.createDirectories(file.getParent());
     Files.writeString(
-        out.resolve("vectors.json"),
-        Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(vectors) + "\n");
+        file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
   }
 
   private void setUp() {
@@ -201,7 +211,8 @@ public final class MakeVectors {
             parameters,
             CastingRequest.Step.OPEN,
             HexFormat.of().parseHex(formats.get("open_delivery")));
-    byte[] id = OpenReply.decode(parameters, put("open_reply", opened.openReply())).session();
+    byte[] id =
+        OpenReply.decode(parameters.allPapers(), put("open_reply", opened.openReply())).session();
     MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey());
     put("relay_frame", new RelayFrame(1, List.of(job)).encode());
     byte[] note = opened.notes().get(3);

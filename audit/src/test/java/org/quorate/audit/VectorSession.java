@@ -23,11 +23,12 @@ import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.StandbyVoter;
 
 /**
- * The vectors' session, from fixed random bytes. Authority 1 seals and relays for 3, she asks 2
- * herself, 4 is on standby, and 5 has a wrong table.
+ * A session from fixed random bytes. In versions 1 and 2, authority 1 seals and relays for 3, she
+ * asks 2 herself, 4 is on standby, and 5 has a wrong table.
  */
 final class VectorSession {
   static final Set<Integer> AWAY = Set.of(4, 5);
@@ -38,41 +39,52 @@ final class VectorSession {
   }
 
   private final Manifest manifest;
-  private final StandbyVoter voter;
+  private final Voter voter;
   private final VoterSession session;
   final UnwrapKey key;
 
-  VectorSession(Manifest manifest, String code, String keyRandom, String commitRandom) {
+  VectorSession(Manifest manifest, String code, int sealer, String keyRandom, String commitRandom) {
     this.manifest = manifest;
-    voter = new StandbyVoter(manifest);
+    voter = BallotScheme.of(manifest).voter();
     MemberKey member =
         MemberKey.derive(manifest, List.of(Credential.parse(manifest, code))).getFirst();
-    session = voter.begin(member, 1, reading(commitRandom));
+    session = voter.begin(member, sealer, reading(commitRandom));
     key = UnwrapKey.draw(1, reading(keyRandom)).getFirst();
   }
 
   /** Returns her ballot. */
   byte[] cast(String answers, Ticket ticket, Authorities authorities) {
     Parameters parameters = manifest.parameters();
-    OpenRequest open = new OpenRequest(1, new MaskOrder(List.of(1, 2, 3), key.wrapKey()), ticket);
+    int sealer = session.sealer();
+    List<Integer> wanted = voter instanceof StandbyVoter ? List.of(1, 2, 3) : session.missing();
+    OpenRequest open = new OpenRequest(1, new MaskOrder(wanted, key.wrapKey()), ticket);
     byte[] reply =
         authorities.ask(
-            "open_request", "open_delivery", CastingRequest.Step.OPEN, 1, step(voter::open, open));
+            "open_request",
+            "open_delivery",
+            CastingRequest.Step.OPEN,
+            sealer,
+            step(voter::open, open));
     Delivery opened = Delivery.decode(parameters, CastingRequest.Step.OPEN, reply);
     var _ = step(voter::takeOpen, opened.openReply());
     take(opened);
-    byte[] mask =
-        step(voter::requestMasks, Map.of(2, new MaskOrder(List.of(2), key.wrapKey()))).get(2);
-    reply = authorities.ask("mask_request", "mask_delivery", CastingRequest.Step.MASK, 2, mask);
-    take(Delivery.decode(parameters, CastingRequest.Step.MASK, reply));
-    session.wantStandby(AWAY);
-    var _ = step(voter::takeStandby, opened.standby());
-    byte[] commit = step(voter::commit, AnswerText.parse(parameters.layout(), answers));
+    if (voter instanceof StandbyVoter standby) {
+      byte[] mask =
+          step(standby::requestMasks, Map.of(2, new MaskOrder(List.of(2), key.wrapKey()))).get(2);
+      reply = authorities.ask("mask_request", "mask_delivery", CastingRequest.Step.MASK, 2, mask);
+      take(Delivery.decode(parameters, CastingRequest.Step.MASK, reply));
+      session.wantStandby(AWAY);
+      var _ = step(standby::takeStandby, opened.standby());
+    }
+    byte[] commit =
+        step(voter::commit, AnswerText.parse(parameters.shape(session.member()).layout(), answers));
     reply =
-        authorities.ask("commit_request", "commit_reply", CastingRequest.Step.COMMIT, 1, commit);
+        authorities.ask(
+            "commit_request", "commit_reply", CastingRequest.Step.COMMIT, sealer, commit);
     byte[] respond = step(voter::respond, reply);
     reply =
-        authorities.ask("respond_request", "seal_reply", CastingRequest.Step.RESPOND, 1, respond);
+        authorities.ask(
+            "respond_request", "seal_reply", CastingRequest.Step.RESPOND, sealer, respond);
     return step(voter::finish, reply);
   }
 

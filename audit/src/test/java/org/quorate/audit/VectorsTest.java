@@ -119,7 +119,7 @@ class VectorsTest {
   @Test
   void theSameRandomBytesGiveTheSameRequestsAndBallot() {
     byte[] ballot =
-        new VectorSession(manifest, vectors.code(), vectors.keyRandom(), vectors.commitRandom())
+        new VectorSession(manifest, vectors.code(), 1, vectors.keyRandom(), vectors.commitRandom())
             .cast(
                 vectors.answers(),
                 Greeting.decode(manifest.parameters(), vectors.bytes("greeting")).ticket(),
@@ -140,8 +140,8 @@ class VectorsTest {
   @Test
   void eachMessageIsWrittenAsItWasRead() {
     Parameters p = manifest.parameters();
-    same("open_reply", OpenReply.decode(p, vectors.bytes("open_reply")).encode());
-    same("mask_reply", MaskReply.decode(p, vectors.bytes("mask_reply")).encode());
+    same("open_reply", OpenReply.decode(p.allPapers(), vectors.bytes("open_reply")).encode());
+    same("mask_reply", MaskReply.decode(p.allPapers(), vectors.bytes("mask_reply")).encode());
     same("commit_reply", StandbyCommitReply.decode(vectors.bytes("commit_reply")).encode());
     same("commit_mismatch", StandbyCommitReply.decode(vectors.bytes("commit_mismatch")).encode());
     same("seal_reply", StandbySealReply.decode(p, vectors.bytes("seal_reply")).encode());

@@ -287,7 +287,8 @@ class SessionTest extends ClusterFixture {
   }
 
   private MaskReply mask(Map<Integer, MaskNote> notes, int authority) {
-    return MaskReply.decode(parameters, Objects.requireNonNull(notes.get(authority)).mask());
+    return MaskReply.decode(
+        parameters.allPapers(), Objects.requireNonNull(notes.get(authority)).mask());
   }
 
   /** Sends them all at once. */

@@ -53,7 +53,17 @@ final class CastingDecoders extends Samples {
         List.copyOf(step(voter::requestMasks, session, Unwrapped.orders(all.wanted())).values());
     byte[] mask = new byte[0];
     for (int j = 1; j <= 3; j++) {
-      mask = authorities.get(j - 1).masks(List.of(asks.get(j - 1))).getFirst();
+      mask =
+          authorities
+              .get(j - 1)
+              .masks(
+                  List.of(
+                      new MaskJob(
+                          session.member(),
+                          session.sealer(),
+                          CastingRequest.decode(parameters, asks.get(j - 1)).session(),
+                          null)))
+              .getFirst();
       var _ = step(voter::takeMasks, session, Map.of(j, mask));
     }
     byte[] commit = step(voter::commit, session, new boolean[3]);
@@ -109,12 +119,12 @@ final class CastingDecoders extends Samples {
         "open-reply",
         opened.reply(),
         OpenReply::encode,
-        input -> OpenReply.decode(parameters, input));
+        input -> OpenReply.decode(parameters.allPapers(), input));
     canonical(
         "mask-reply",
-        MaskReply.decode(parameters, mask),
+        MaskReply.decode(parameters.allPapers(), mask),
         MaskReply::encode,
-        input -> MaskReply.decode(parameters, input));
+        input -> MaskReply.decode(parameters.allPapers(), input));
     canonical(
         "commit-reply",
         StandbyCommitReply.decode(committed),

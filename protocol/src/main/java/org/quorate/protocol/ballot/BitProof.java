@@ -3,8 +3,8 @@ package org.quorate.protocol.ballot;
 import java.util.List;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
+import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.definition.Generators;
-import org.quorate.protocol.definition.Manifest;
 
 /** The equation that every bit of a ballot is 0 or 1, which is the same in all versions. */
 public final class BitProof {
@@ -12,12 +12,12 @@ public final class BitProof {
 
   /** sum f K + sum f (e - f) U + z1 H = e X + Y. */
   public static BallotChecks.Equation equation(
-      Manifest manifest, Scalar e, Point x, Point y, Responses responses) {
+      BallotShape shape, Scalar e, Point x, Point y, Responses responses) {
     return new BallotChecks.Equation(
         sum -> {
-          Generators bases = manifest.generators();
+          Generators bases = shape.generators();
           Scalar r = Scalar.random128();
-          List<Scalar> all = responses.allF(manifest.parameters(), e);
+          List<Scalar> all = responses.allF(shape, e);
           for (int q = 0; q < bases.k.size(); q++) {
             Scalar f = all.get(q);
             Scalar rf = r.multiply(f);

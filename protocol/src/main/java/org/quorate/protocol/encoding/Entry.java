@@ -20,6 +20,7 @@ public final class Entry {
 
   private static final List<Map.Entry<Format, Kind>> KINDS =
       List.of(
+          Map.entry(Format.ESCROW_BALLOT, Kind.BALLOT),
           Map.entry(Format.BALLOT, Kind.BALLOT),
           Map.entry(Format.MANIFEST, Kind.MANIFEST),
           Map.entry(Format.AMENDMENT, Kind.AMENDMENT),
@@ -50,7 +51,8 @@ public final class Entry {
    * @throws IllegalArgumentException if the entry does not begin as a ballot
    */
   public static int member(byte[] ballotEntry) {
-    return Format.BALLOT.reader(ballotEntry).u32();
+    Format format = Format.BALLOT.begins(ballotEntry) ? Format.BALLOT : Format.ESCROW_BALLOT;
+    return format.reader(ballotEntry).u32();
   }
 
   /**

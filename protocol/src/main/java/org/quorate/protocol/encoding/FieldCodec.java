@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
@@ -48,6 +49,10 @@ public final class FieldCodec {
 
   public static List<Scalar> scalars(ByteReader in, int count) {
     return in.list(count, FieldCodec::scalar);
+  }
+
+  public static List<byte[]> points(List<Point> points) {
+    return points.stream().map(Point::encode).toList();
   }
 
   public static byte[] encode(TreeHead head) {

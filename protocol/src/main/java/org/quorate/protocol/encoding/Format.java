@@ -13,6 +13,7 @@ public enum Format {
   EXTENSION(0x04, "extension", 512),
   AMENDMENT(0x05, "amendment", 160),
   SIGNED_CLOSE(0x06, "close entry", 512),
+  ESCROW_BALLOT(0x07, "ballot", 3500),
   DEFINITION(0x10, "definition", 8192),
   DRAFT(0x11, "draft manifest", 8192),
   ROLL_PROOF(0x12, "roll proof", 1024),

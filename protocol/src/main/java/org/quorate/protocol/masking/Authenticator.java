@@ -37,6 +37,9 @@ public final class Authenticator {
 
   private MemberMessage.Message<CastingRequest> addressed(CastingRequest request) {
     manifest.parameters().checkMember(request.member());
+    if (request.member() >= manifest.parameters().voters()) {
+      throw Refusal.UNAUTHENTICATED.because("a registrar's key cannot vote");
+    }
     if (request.recipient() != authority) {
       throw Refusal.UNAUTHENTICATED.because("the request is for another authority");
     }

@@ -4,8 +4,8 @@ import java.util.List;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.ballot.Responses;
 import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.encoding.Hashes;
 import org.quorate.protocol.encoding.Label;
@@ -25,8 +25,8 @@ public record Blinding(
     Scalar nu,
     List<Scalar> more) {
   /** Asking for more changes none of the others. */
-  public static Blinding from(Manifest manifest, Scalar seed, int more) {
-    BallotLayout layout = manifest.parameters().layout();
+  public static Blinding from(Manifest manifest, BallotShape shape, Scalar seed, int more) {
+    BallotLayout layout = shape.layout();
     int bits = layout.bits();
     byte[] hash = Hashes.hash(Label.SEALER_SESSION.begin().raw(manifest.id()).raw(seed.encode()));
     List<Scalar> drawn = Hashes.expand(hash, 2 * bits + 4 + more);
@@ -45,10 +45,9 @@ public record Blinding(
    *
    * @param hiddenBlinding the sum of w_j sigma_j
    */
-  public Responses complete(
-      Parameters parameters, Responses hers, Scalar e, Scalar hiddenBlinding) {
+  public Responses complete(BallotShape shape, Responses hers, Scalar e, Scalar hiddenBlinding) {
     Scalar cross = Scalar.ZERO;
-    List<Scalar> f = hers.allF(parameters, e);
+    List<Scalar> f = hers.allF(shape, e);
     for (int q = 0; q < f.size(); q++) {
       cross = f.get(q).multiplyAdd(beta.get(q), cross);
     }

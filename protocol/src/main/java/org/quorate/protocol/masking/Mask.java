@@ -22,7 +22,8 @@ public record Mask(List<Scalar> values, Scalar blinding) {
   public static Mask fresh(
       Manifest manifest, AuthoritySecrets secrets, SessionName name, byte[] serial) {
     ByteWriter input = name.write(Label.MASK.begin().raw(manifest.id()).raw(secrets.seed()));
-    return expand(input.raw(serial), manifest.parameters().lanes(), 1).getFirst();
+    int lanes = manifest.parameters().shape(name.member()).lanes();
+    return expand(input.raw(serial), lanes, 1).getFirst();
   }
 
   public Mask plus(Mask other) {

@@ -50,7 +50,11 @@ public final class MaskIssuer {
         .pooled(Asked::points, this::sharedSecrets, this::draw)
         .combine(
             (drawn, sums) ->
-                manifest.generators().com(sums.get(), drawn.mask.values(), drawn.mask.blinding()),
+                manifest
+                    .parameters()
+                    .shape(drawn.job.member())
+                    .generators()
+                    .com(sums.get(), drawn.mask.values(), drawn.mask.blinding()),
             (drawn, points) -> new Committed(drawn, points.getFirst().encode()))
         .together(
             this::sign,

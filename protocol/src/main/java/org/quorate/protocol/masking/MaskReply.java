@@ -4,7 +4,7 @@ import java.util.List;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.ballot.FreshSlot;
-import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.encoding.Sizes;
@@ -15,13 +15,13 @@ import org.quorate.protocol.encoding.Sizes;
  */
 public record MaskReply(
     byte[] serial, List<Scalar> mask, Scalar rho, byte[] commitment, byte[] signature) {
-  public static MaskReply decode(Parameters parameters, byte[] bytes) {
+  public static MaskReply decode(BallotShape shape, byte[] bytes) {
     return Format.MASK_REPLY.read(
         bytes,
         in ->
             new MaskReply(
                 in.raw(Sizes.SERIAL),
-                FieldCodec.scalars(in, parameters.lanes()),
+                FieldCodec.scalars(in, shape.lanes()),
                 FieldCodec.scalar(in),
                 in.bytes32(),
                 FieldCodec.signature(in)));

@@ -2,7 +2,7 @@ package org.quorate.protocol.masking;
 
 import java.util.List;
 import org.quorate.base.ByteReader;
-import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.encoding.Format;
 
 /**
@@ -12,11 +12,10 @@ import org.quorate.protocol.encoding.Format;
  * @param blinders B_q, one per bit
  */
 public record OpenReply(byte[] session, List<byte[]> blinders) {
-  public static OpenReply decode(Parameters parameters, byte[] bytes) {
+  public static OpenReply decode(BallotShape shape, byte[] bytes) {
     return Format.OPEN_REPLY.read(
         bytes,
-        in ->
-            new OpenReply(in.bytes32(), in.list(parameters.layout().bits(), ByteReader::bytes32)));
+        in -> new OpenReply(in.bytes32(), in.list(shape.layout().bits(), ByteReader::bytes32)));
   }
 
   public byte[] encode() {

@@ -1,14 +1,12 @@
 package org.quorate.protocol.masking;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.random.RandomGenerator;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.batch.StagedBatch;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.masking.CastingRequest.Step;
 
@@ -28,8 +26,8 @@ public abstract class Sealer {
   private final int authority;
 
   private final AuthoritySecrets secrets;
-  private final PreparedSession.Maker maker;
-  private final BlockingQueue<PreparedSession> stock = new LinkedBlockingQueue<>();
+  private final Parameters parameters;
+  private final PreparedStock stock;
 
   /**
    * Draws each session's k and then its seed from a generator, which must be secure for real use.
@@ -40,12 +38,13 @@ public abstract class Sealer {
     this.authority = authority;
 
     this.secrets = secrets.requireOf(manifest.definition(), authority);
-    this.maker = new PreparedSession.Maker(manifest, random);
+    parameters = manifest.parameters();
+    stock = new PreparedStock(manifest, random);
   }
 
   /** Does most of the arithmetic for so many future sessions. */
   public void prepare(int count) {
-    stock.addAll(maker.make(count));
+    stock.prepare(count);
   }
 
   /** How many sessions are prepared and unused. */
@@ -57,7 +56,9 @@ public abstract class Sealer {
   public List<Result<Opened>> open(List<Authentic> requests) {
     return StagedBatch.of(requests)
         .each(authentic -> authentic.expect(Step.OPEN, authority))
-        .together(all -> take(all.size()), this::opened)
+        .together(
+            all -> stock.take(all.stream().map(open -> parameters.shape(open.member())).toList()),
+            this::opened)
         .results();
   }
 
@@ -68,13 +69,6 @@ public abstract class Sealer {
    * Step 4. It ends the session, and releases nothing unless c opens and the bit equation holds.
    */
   public abstract List<Result<SealReply>> respond(List<Call> calls);
-
-  private List<PreparedSession> take(int count) {
-    List<PreparedSession> taken = new ArrayList<>(count);
-    stock.drainTo(taken, count);
-    taken.addAll(maker.make(count - taken.size()));
-    return taken;
-  }
 
   private Opened opened(CastingRequest request, PreparedSession prepared) {
     SessionName name =

@@ -104,11 +104,17 @@ public final class SealerSession {
     beforeResponse = secrets;
   }
 
-  public synchronized BeforeResponse takeForResponse() {
-    BeforeResponse taken = beforeResponse;
-    if (taken == null) {
+  /** What the response will take, which stays in the session. */
+  public synchronized BeforeResponse awaited() {
+    BeforeResponse awaited = beforeResponse;
+    if (awaited == null) {
       throw Refusal.WRONG_STEP.because("the session is not waiting for a response");
     }
+    return awaited;
+  }
+
+  public synchronized BeforeResponse takeForResponse() {
+    BeforeResponse taken = awaited();
     end();
     return taken;
   }

@@ -47,7 +47,12 @@ final class SlotFiller {
 
   private List<Result<Filled>> accept(List<Offer> offers) {
     return StagedBatch.of(offers)
-        .each(offer -> new Parsed(offer, MaskReply.decode(manifest.parameters(), offer.bytes)))
+        .each(
+            offer ->
+                new Parsed(
+                    offer,
+                    MaskReply.decode(
+                        manifest.parameters().shape(offer.name.member()), offer.bytes)))
         .decode(
             parsed -> List.of(parsed.reply.commitment()),
             (parsed, points) -> new Decoded(parsed.offer, parsed.reply, points.getFirst()))

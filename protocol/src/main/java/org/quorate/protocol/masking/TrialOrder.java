@@ -24,7 +24,7 @@ public final class TrialOrder {
   public TrialOrder(Manifest manifest, int sealer, HiddenPart hidden) {
     this.hidden = hidden;
     this.manifest = manifest;
-    int member = Entropy.secure().nextInt(manifest.parameters().members());
+    int member = Entropy.secure().nextInt(manifest.parameters().voters());
     job = new MaskJob(member, sealer, FixedBase.BASE.multiply(k).encode(), key.wrapKey());
   }
 
@@ -37,7 +37,9 @@ public final class TrialOrder {
     try {
       byte[] note = key.wrapping(manifest, job, authority, wrapped).unwrap(wrapped);
       Parameters parameters = manifest.parameters();
-      MaskReply reply = MaskReply.decode(parameters, MaskNote.decode(parameters, note).mask());
+      MaskReply reply =
+          MaskReply.decode(
+              parameters.shape(job.member()), MaskNote.decode(parameters, note).mask());
       Point shared = manifest.sessionKey(authority).multiply(k);
       Mask whole =
           hidden
@@ -53,7 +55,12 @@ public final class TrialOrder {
   private Point commitment(List<Scalar> mask, Scalar blinding) {
     return StagedBatch.of(List.of(mask))
         .combine(
-            (values, sums) -> manifest.generators().com(sums.get(), values, blinding),
+            (values, sums) ->
+                manifest
+                    .parameters()
+                    .shape(job.member())
+                    .generators()
+                    .com(sums.get(), values, blinding),
             (_, points) -> points.getFirst())
         .values()
         .getFirst();

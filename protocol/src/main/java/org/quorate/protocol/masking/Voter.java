@@ -78,7 +78,9 @@ public class Voter {
             .each(
                 in -> {
                   var _ = in.session.take(AskedToOpen.class);
-                  return new Opened(in.session, OpenReply.decode(manifest.parameters(), in.value));
+                  return new Opened(
+                      in.session,
+                      OpenReply.decode(manifest.parameters().shape(in.session.member()), in.value));
                 })
             .decode(Voter::points, Voter::gather));
   }

@@ -15,7 +15,10 @@ import org.quorate.protocol.roll.PublicFiles;
 /** An election's ballots and casting sessions, in the version that its manifest has. */
 public interface BallotScheme {
   static BallotScheme of(Manifest manifest) {
-    return new StandbyScheme(manifest);
+    return switch (manifest.parameters().scheme()) {
+      case STANDBY -> new StandbyScheme(manifest);
+      case ESCROW -> new EscrowScheme(manifest);
+    };
   }
 
   /** Reads a ballot entry, with no curve arithmetic. */

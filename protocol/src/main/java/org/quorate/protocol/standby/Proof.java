@@ -34,7 +34,12 @@ record Proof(
         new BallotChecks.Equation(
             this::addBinding, "the shares are not those fixed before the challenge"),
         new BallotChecks.Equation(this::addSharing, "the shares are not a sharing of the answers"),
-        BitProof.equation(manifest, challenge.e(), first.get(1), first.get(2), ballot.responses()));
+        BitProof.equation(
+            manifest.parameters().allPapers(),
+            challenge.e(),
+            first.get(1),
+            first.get(2),
+            ballot.responses()));
   }
 
   @Override

@@ -13,7 +13,9 @@ record RespondRequest(Responses responses, VoterChallenge challenge) {
     return ByteReader.whole(
         "response",
         body,
-        in -> new RespondRequest(Responses.read(parameters, in), VoterChallenge.read(in)));
+        in ->
+            new RespondRequest(
+                Responses.read(parameters.allPapers(), in), VoterChallenge.read(in)));
   }
 
   byte[] encode() {

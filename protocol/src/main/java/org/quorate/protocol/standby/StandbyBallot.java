@@ -45,7 +45,7 @@ public record StandbyBallot(
                   FirstMove.read(in),
                   FieldCodec.scalars(in, parameters.authorities() * parameters.lanes()),
                   FieldCodec.scalar(in),
-                  Responses.read(parameters, in),
+                  Responses.read(parameters.allPapers(), in),
                   FieldCodec.signature(in));
           var _ = FieldCodec.signature(in);
           return ballot;

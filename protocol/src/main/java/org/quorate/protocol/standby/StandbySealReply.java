@@ -25,7 +25,7 @@ public record StandbySealReply(
         bytes,
         in ->
             new StandbySealReply(
-                Responses.read(parameters, in),
+                Responses.read(parameters.allPapers(), in),
                 FieldCodec.scalar(in),
                 FieldCodec.scalar(in),
                 FieldCodec.scalars(in, Sharing.coefficients(parameters)),

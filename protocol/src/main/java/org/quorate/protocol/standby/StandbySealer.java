@@ -94,7 +94,11 @@ public final class StandbySealer extends Sealer {
         .check(
             (a, sum) ->
                 BitProof.equation(
-                        manifest, a.state.challenge().e(), a.state.x(), a.state.y(), a.responses)
+                        manifest.parameters().allPapers(),
+                        a.state.challenge().e(),
+                        a.state.x(),
+                        a.state.y(),
+                        a.responses)
                     .terms()
                     .accept(sum),
             _ -> Refusal.INVALID.because("the response fails the bit equation"))
@@ -158,7 +162,10 @@ public final class StandbySealer extends Sealer {
     Blinding blinding = blinding(state.seed());
     Responses responses =
         blinding.complete(
-            manifest.parameters(), request.responses(), state.challenge().e(), state.s());
+            manifest.parameters().allPapers(),
+            request.responses(),
+            state.challenge().e(),
+            state.s());
     return new Answered(state, blinding, responses, request.challenge().c());
   }
 
@@ -175,7 +182,7 @@ public final class StandbySealer extends Sealer {
   }
 
   private Blinding blinding(Scalar seed) {
-    return Blinding.from(manifest, seed, 1 + zeroShares.size());
+    return Blinding.from(manifest, manifest.parameters().allPapers(), seed, 1 + zeroShares.size());
   }
 
   private static Scalar tau(Blinding blinding) {

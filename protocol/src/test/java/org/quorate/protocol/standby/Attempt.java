@@ -81,7 +81,7 @@ final class Attempt {
     byte[] note =
         note(authority, MaskRequest.of(manifest.parameters(), request).job(request)).value();
     return MaskReply.decode(
-        manifest.parameters(), MaskNote.decode(manifest.parameters(), note).mask());
+        manifest.parameters().allPapers(), MaskNote.decode(manifest.parameters(), note).mask());
   }
 
   Result<byte[]> note(int authority, MaskJob job) {

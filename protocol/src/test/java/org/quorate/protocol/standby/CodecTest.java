@@ -103,9 +103,11 @@ class CodecTest {
         new Codec(
             "open reply",
             attempt.opened.reply().encode(),
-            b -> OpenReply.decode(STANDARD, b).encode()),
+            b -> OpenReply.decode(STANDARD.allPapers(), b).encode()),
         new Codec(
-            "mask reply", attempt.mask(1).encode(), b -> MaskReply.decode(STANDARD, b).encode()),
+            "mask reply",
+            attempt.mask(1).encode(),
+            b -> MaskReply.decode(STANDARD.allPapers(), b).encode()),
         new Codec("commit reply", accepted.encode(), b -> StandbyCommitReply.decode(b).encode()),
         new Codec("seal reply", seal.encode(), b -> StandbySealReply.decode(STANDARD, b).encode()),
         new Codec(

@@ -86,7 +86,8 @@ class WrappingTest {
     assertArrayEquals(wrapped, wrapping.wrapInstead(wrapping.unwrap(wrapped)));
 
     MaskReply real =
-        MaskReply.decode(parameters, MaskNote.decode(parameters, wrapping.unwrap(wrapped)).mask());
+        MaskReply.decode(
+            parameters.allPapers(), MaskNote.decode(parameters, wrapping.unwrap(wrapped)).mask());
     MaskReply forged =
         new MaskReply(
             real.serial(),

@@ -1,0 +1,93 @@
+package org.quorate.protocol.escrow;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.group.Sums;
+import org.quorate.protocol.ballot.SessionName;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.definition.BallotShape;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.Sharing;
+import org.quorate.protocol.masking.Mask;
+import org.quorate.protocol.masking.VoterSession;
+
+/**
+ * All that a voter holds once she has made her commit. It is secret.
+ *
+ * @param fresh her fresh slots, by authority
+ * @param offset the veil's
+ */
+record Commitment(
+    SessionName name,
+    BallotShape shape,
+    List<Slot> slots,
+    Map<Integer, VoterSession.Filled> fresh,
+    boolean[] bits,
+    EscrowChoices choices,
+    Mask offset,
+    Contribution contribution)
+    implements VoterSession.State {
+  /** Takes the session's masks, escrows the other slots, and shares her veiled answers. */
+  static Commitment take(Manifest manifest, VoterSession session, boolean[] answers) {
+    Parameters parameters = manifest.parameters();
+    SessionName name = session.peek(VoterSession.Gathering.class).name();
+    BallotShape shape = parameters.shape(name.member());
+    boolean[] bits = shape.layout().allBits(answers);
+    Map<Integer, VoterSession.Filled> fresh = session.takeSlots(parameters.maxStandby());
+    List<Slot> slots = new ArrayList<>();
+    for (int j = 1; j <= parameters.authorities(); j++) {
+      VoterSession.Filled filled = fresh.get(j);
+      slots.add(filled == null ? new EscrowSlot() : filled.slot());
+    }
+    SlotRoles roles = SlotRoles.of(parameters, slots);
+    EscrowChoices choices = EscrowChoices.draw(shape, roles.hasEscrow(), session.random());
+    Mask offset = choices.veil().offset(manifest, name);
+    Contribution contribution =
+        Contribution.of(
+            roles,
+            Sharing.plus(shape.pack(Sharing.bits(bits)), offset.values()),
+            j -> of(fresh, j).mask(),
+            choices.ephemeral());
+    return new Commitment(name, shape, slots, fresh, bits, choices, offset, contribution);
+  }
+
+  SlotRoles roles() {
+    return contribution.roles();
+  }
+
+  /** m_j and rho_j. */
+  Mask mask(int authority) {
+    return of(fresh, authority).mask();
+  }
+
+  /** C_j. */
+  Point slotPoint(int authority) {
+    return of(fresh, authority).commitment();
+  }
+
+  /** The authorities whose slots a revealed k shows not to be right. Each is checked alone. */
+  List<Integer> wrongMasks(Manifest manifest, Scalar k) {
+    List<Integer> authorities = roles().fresh();
+    Sums shared = new Sums();
+    HiddenMasks.sharedSecrets(manifest, roles(), k, shared::next);
+    HiddenMasks hidden = HiddenMasks.of(manifest, name, slots, List.of(shared.evaluateAndEncode()));
+    Sums expected = new Sums();
+    for (int j : authorities) {
+      Mask whole = mask(j).plus(hidden.get(j));
+      shape.generators().com(expected.next(), whole.values(), whole.blinding());
+    }
+    Point[] points = expected.evaluate();
+    return authorities.stream()
+        .filter(j -> !points[authorities.indexOf(j)].equals(slotPoint(j)))
+        .toList();
+  }
+
+  private static VoterSession.Fresh of(Map<Integer, VoterSession.Filled> fresh, int authority) {
+    return (VoterSession.Fresh) Objects.requireNonNull(fresh.get(authority));
+  }
+}

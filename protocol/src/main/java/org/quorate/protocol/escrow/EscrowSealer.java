@@ -1,0 +1,277 @@
+package org.quorate.protocol.escrow;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.group.Sums;
+import org.quorate.protocol.ballot.BallotChecks;
+import org.quorate.protocol.ballot.BitProof;
+import org.quorate.protocol.ballot.Responses;
+import org.quorate.protocol.batch.Refusal;
+import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.batch.StagedBatch;
+import org.quorate.protocol.definition.BallotShape;
+import org.quorate.protocol.definition.Generators;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Sharing;
+import org.quorate.protocol.encoding.FieldCodec;
+import org.quorate.protocol.masking.AuthoritySecrets;
+import org.quorate.protocol.masking.Blinding;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.CommitReply;
+import org.quorate.protocol.masking.Mask;
+import org.quorate.protocol.masking.SealReply;
+import org.quorate.protocol.masking.Sealer;
+import org.quorate.protocol.masking.SealerSession;
+import org.quorate.protocol.masking.VoterChallenge;
+
+/**
+ * The sealer of version 3. It adds the hidden parts of her masks, with a sharing of zero, so that
+ * she never learns the shares in her ballot.
+ */
+public final class EscrowSealer extends Sealer {
+  /**
+   * What the sealer draws for escrow slots. All are empty if there is none.
+   *
+   * @param ephemeral u'_l
+   * @param nonce o' and omega'
+   * @param check nu4 and nu3
+   */
+  private record Drawn(
+      Blinding blinding, List<Scalar> ephemeral, LinkScalars nonce, LinkScalars check) {}
+
+  private record Parsed(SealerSession session, EscrowCommit commit, SlotRoles roles) {}
+
+  /** {@code points} holds Residue, X~, Y~ and Z~, and then her ciphertexts. */
+  private record Taken(Parsed parsed, List<Point> points, SealerSession.BeforeCommit secrets) {}
+
+  private record Shared(Taken taken, HiddenMasks hidden, Drawn drawn, Contribution contribution) {}
+
+  /** {@code points} is as {@link #commitTerms} gives it. */
+  private record Fixed(Shared shared, List<Point> points, Shares shares, Weights weights) {
+    boolean mismatch() {
+      return !points.getFirst().equals(shared.taken.points.getFirst());
+    }
+  }
+
+  /**
+   * What the response takes.
+   *
+   * @param sigma sigma*
+   * @param witness alpha' and u'*
+   */
+  private record Pending(
+      Scalar seed,
+      byte[] digest,
+      byte[] challengeHash,
+      Scalar sigma,
+      LinkScalars witness,
+      Point x,
+      Point y)
+      implements SealerSession.BeforeResponse {
+    boolean escrow() {
+      return !witness.list().isEmpty();
+    }
+  }
+
+  private record Asked(SealerSession session, EscrowResponse response) {}
+
+  private record Answered(
+      Pending state,
+      BallotChecks.Equation bits,
+      EscrowProof proof,
+      Scalar zc2,
+      LinkScalars check) {}
+
+  /** Where the ciphertexts begin in a commit's points. */
+  private static final int CIPHERTEXTS = 1 + EscrowBallot.FIRST_POINTS;
+
+  private final Manifest manifest;
+
+  public EscrowSealer(
+      Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
+    super(manifest, authority, secrets, random);
+    this.manifest = manifest;
+  }
+
+  @Override
+  public List<Result<CommitReply>> commit(List<Call> calls) {
+    return StagedBatch.of(calls)
+        .each(this::parseCommit)
+        .decode(
+            EscrowSealer::points, (p, points) -> new Taken(p, points, p.session.takeForCommit()))
+        .combine(
+            (t, sums) -> HiddenMasks.sharedSecrets(manifest, t.parsed.roles, t.secrets.k(), sums),
+            this::share)
+        .combine(this::commitTerms, this::fix)
+        .combine(this::linkTerms, this::committed)
+        .results();
+  }
+
+  @Override
+  public List<Result<SealReply>> respond(List<Call> calls) {
+    return StagedBatch.of(calls)
+        .each(this::parseResponse)
+        .decode(asked -> asked.response.proof().o(), (asked, _) -> answer(asked))
+        .check(
+            (answered, sum) -> answered.bits.terms().accept(sum),
+            _ -> Refusal.INVALID.because("the response fails the bit equation"))
+        .together(
+            all ->
+                seals(
+                    all.stream()
+                        .map(a -> a.proof.sealStatement(manifest, a.state.digest))
+                        .toList()),
+            EscrowSealer::sealed)
+        .results();
+  }
+
+  private Parsed parseCommit(Call call) {
+    byte[] body = body(call, CastingRequest.Step.COMMIT);
+    EscrowCommit commit = EscrowCommit.decode(shape(call.session()), body);
+    return new Parsed(call.session(), commit, SlotRoles.of(manifest.parameters(), commit.slots()));
+  }
+
+  private static List<byte[]> points(Parsed parsed) {
+    List<byte[]> points = new ArrayList<>(List.of(parsed.commit.residue()));
+    points.addAll(parsed.commit.first());
+    points.addAll(parsed.commit.shares().ciphertexts());
+    return points;
+  }
+
+  private Shared share(Taken taken, List<Point> sharedSecrets) {
+    Parsed parsed = taken.parsed;
+    BallotShape shape = shape(parsed.session);
+    HiddenMasks hidden =
+        HiddenMasks.of(manifest, parsed.session.name(), parsed.commit.slots(), sharedSecrets);
+    Drawn drawn = draw(shape, taken.secrets.seed(), parsed.roles.hasEscrow());
+    Contribution zero =
+        Contribution.of(parsed.roles, Lanes.zeros(shape.lanes()), hidden::get, drawn.ephemeral);
+    return new Shared(taken, hidden, drawn, zero);
+  }
+
+  /** What Residue must be; X, Y and Z; the ciphertexts; and CheckCom. */
+  private void commitTerms(Shared shared, Supplier<Sums.Sum> sums) {
+    Taken taken = shared.taken;
+    Parsed parsed = taken.parsed;
+    Generators bases = shape(parsed.session).generators();
+    List<Scalar> kappa =
+        HiddenMasks.kappa(manifest, parsed.session.name(), parsed.commit.challengeHash());
+    Mask residue = Lanes.fold(parsed.roles.fresh(), kappa, shared.hidden::get);
+    bases.com(sums.get(), residue.values(), residue.blinding());
+
+    // Each of these begins as her point.
+    Iterator<Point> hers = taken.points.listIterator(1);
+    Supplier<Sums.Sum> onHers = () -> sums.get().add(hers.next());
+    onHers.get().add(taken.secrets.added().get(0));
+    onHers.get().add(taken.secrets.added().get(1));
+    Sums.Sum z = onHers.get().add(taken.secrets.added().get(2));
+    shared.contribution.encrypt(manifest, onHers);
+    Sums.Sum checkCom = sums.get().add(taken.secrets.n());
+    if (parsed.roles.hasEscrow()) {
+      Generators.dot(z, Lanes.times(Scalar.ONE.negate(), shared.drawn.nonce.list()), bases.g);
+      Generators.dot(checkCom, shared.drawn.check.list(), bases.g);
+    }
+  }
+
+  private Fixed fix(Shared shared, List<Point> points) {
+    Parsed parsed = shared.taken.parsed;
+    EscrowCommit commit = parsed.commit;
+    Shares shares =
+        new Shares(
+            Sharing.plus(commit.shares().written(), shared.contribution.written()),
+            FieldCodec.points(points.subList(CIPHERTEXTS, points.size() - 1)));
+    List<byte[]> first = FieldCodec.points(points.subList(1, CIPHERTEXTS));
+    Weights weights =
+        Weights.of(
+            manifest, parsed.session.name(), commit.slots(), commit.veilHash(), shares, first);
+    return new Fixed(shared, points, shares, weights);
+  }
+
+  /** O' and CheckLink. */
+  private void linkTerms(Fixed fixed, Supplier<Sums.Sum> sums) {
+    SlotRoles roles = fixed.shared.taken.parsed.roles;
+    fixed.weights.link(manifest, roles, fixed.shared.drawn.nonce, sums);
+    fixed.weights.link(manifest, roles, fixed.shared.drawn.check, sums);
+  }
+
+  private CommitReply committed(Fixed fixed, List<Point> pairs) {
+    Taken taken = fixed.shared.taken;
+    Parsed parsed = taken.parsed;
+    if (fixed.mismatch()) {
+      parsed.session.end();
+      return new CommitReply.Mismatch(taken.secrets.k());
+    }
+    Scalar sigma = Scalar.ZERO;
+    for (int j : parsed.roles.fresh()) {
+      sigma = fixed.weights.w(j).multiplyAdd(fixed.shared.hidden.get(j).blinding(), sigma);
+    }
+    parsed.session.awaitResponse(
+        new Pending(
+            taken.secrets.seed(),
+            fixed.weights.digest(),
+            parsed.commit.challengeHash(),
+            sigma,
+            fixed.shared.contribution.witness(fixed.weights),
+            fixed.points.get(1),
+            fixed.points.get(2)));
+    List<byte[]> encoded = FieldCodec.points(pairs);
+    return new EscrowCommitReply(
+        fixed.shares,
+        FieldCodec.points(fixed.points.subList(1, CIPHERTEXTS)),
+        fixed.points.getLast().encode(),
+        encoded.subList(0, pairs.size() / 2),
+        encoded.subList(pairs.size() / 2, pairs.size()));
+  }
+
+  /** The commit fixes the response's form, so no z4 can come without an escrow slot. */
+  private Asked parseResponse(Call call) {
+    byte[] body = body(call, CastingRequest.Step.RESPOND);
+    boolean escrow = ((Pending) call.session().awaited()).escrow();
+    return new Asked(call.session(), EscrowResponse.decode(shape(call.session()), escrow, body));
+  }
+
+  private Answered answer(Asked asked) {
+    Pending state = (Pending) asked.session.takeForResponse();
+    VoterChallenge challenge = asked.response.challenge();
+    challenge.requireHash(manifest, asked.session.name(), state.challengeHash);
+    BallotShape shape = shape(asked.session);
+    Drawn drawn = draw(shape, state.seed, state.escrow());
+    EscrowProof hers = asked.response.proof();
+    Scalar e = EscrowProof.e(state.digest, hers.o());
+    Responses responses = drawn.blinding.complete(shape, hers.responses(), e, state.sigma);
+    LinkScalars link = hers.link().plus(Scalar.ONE, drawn.nonce).plus(e, state.witness);
+    return new Answered(
+        state,
+        BitProof.equation(shape, e, state.x, state.y, responses),
+        new EscrowProof(hers.o(), responses, link),
+        challenge.c().multiplyAdd(state.sigma, drawn.blinding.nu()),
+        drawn.check.plus(challenge.c(), state.witness));
+  }
+
+  private static SealReply sealed(Answered answered, byte[] seal) {
+    EscrowProof proof = answered.proof;
+    return new EscrowSealReply(proof.responses(), answered.zc2, proof.link(), answered.check, seal);
+  }
+
+  private Drawn draw(BallotShape shape, Scalar seed, boolean escrow) {
+    int lanes = shape.lanes();
+    Blinding blinding = Blinding.from(manifest, shape, seed, escrow ? 3 * lanes + 2 : 0);
+    List<Scalar> more = blinding.more();
+    return escrow
+        ? new Drawn(
+            blinding,
+            Lanes.run(more, 0, lanes),
+            new LinkScalars(Lanes.run(more, 1, lanes), more.get(3 * lanes)),
+            new LinkScalars(Lanes.run(more, 2, lanes), more.get(3 * lanes + 1)))
+        : new Drawn(blinding, List.of(), LinkScalars.NONE, LinkScalars.NONE);
+  }
+
+  private BallotShape shape(SealerSession session) {
+    return manifest.parameters().shape(session.member());
+  }
+}
