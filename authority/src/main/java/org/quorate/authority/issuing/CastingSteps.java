@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.AuthorityLinks.Wish;
-import org.quorate.authority.line.Relay;
+import org.quorate.authority.line.Order;
 import org.quorate.authority.line.Rounds.Lane;
 import org.quorate.base.Tasks;
 import org.quorate.net.Response;
@@ -208,7 +208,7 @@ final class CastingSteps implements AutoCloseable {
           new Wish(
               new MaskJob(session.member(), self.number(), session.id(), order.key()),
               order.wanted(),
-              Relay.Kind.SESSION,
+              Order.Kind.SESSION,
               entrant.waiting(),
               (notes, leftOut) -> deliver(entrant, opened, notes, leftOut)));
     }
@@ -253,7 +253,7 @@ final class CastingSteps implements AutoCloseable {
     return new Wish(
         request.job(job.request()),
         request.order().wanted(),
-        Relay.Kind.FETCH,
+        Order.Kind.FETCH,
         job.waiting(),
         (notes, _) -> job.waiting().answer(Response.ok(new Delivery(NONE, notes, NONE).encode())));
   }

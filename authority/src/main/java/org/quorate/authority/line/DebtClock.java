@@ -1,7 +1,5 @@
 package org.quorate.authority.line;
 
-import static org.quorate.protocol.line.CastingLimits.SILENT;
-
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -18,12 +16,16 @@ final class DebtClock {
   /** Oldest first. */
   private final Deque<Standstill> standstills = new ArrayDeque<>();
 
+  private final int longestDebt;
+
   /** They have all answered a frame sent at this time or later. */
   private long settled;
 
   private long movedAt;
 
-  DebtClock(long longAgo) {
+  /** Debts of over {@code longestDebt} need not be told apart. */
+  DebtClock(long longAgo, int longestDebt) {
+    this.longestDebt = longestDebt;
     settled = longAgo;
     movedAt = longAgo;
   }
@@ -38,7 +40,7 @@ final class DebtClock {
     settled = sentAt;
     movedAt = now;
     // A debt from before such a standstill is too old with it or without it.
-    while (!standstills.isEmpty() && since(standstills.getFirst().to) > SILENT) {
+    while (!standstills.isEmpty() && since(standstills.getFirst().to) > longestDebt) {
       standstills.removeFirst();
     }
   }

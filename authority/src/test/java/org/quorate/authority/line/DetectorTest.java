@@ -15,10 +15,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.authority.line.Detector.PeerLink;
+import org.quorate.authority.line.standby.WitnessRule;
 
 /** Server 4/2 is the third of authority 4. The detector is authority 1's. */
 final class DetectorTest {
-  private final Detector<String> detector = new Detector<>(1, 7, 4, 4, new SplittableRandom(1));
+  private final Detector<String> detector =
+      new Detector<>(1, 7, 4, 4, new WitnessRule(4, 4).limits(), new SplittableRandom(1));
   private long now;
 
   @Test

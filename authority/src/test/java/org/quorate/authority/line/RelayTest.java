@@ -3,32 +3,16 @@ package org.quorate.authority.line;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.protocol.line.CastingLimits.SILENT;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.SplittableRandom;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quorate.authority.line.standby.WitnessRule;
 import org.quorate.protocol.masking.RelayFrame;
 
-/** The relay is authority 1's. Each authority has one server, whose address is its number. */
-final class RelayTest implements Relay.Effects<Integer, String> {
-  private static final List<Integer> ALL = List.of(1, 2, 3, 4, 5, 6, 7);
-
-  private record Delivered(List<Integer> notes, List<Integer> leftOut) {}
-
-  private final Detector<Integer> detector = new Detector<>(1, 7, 4, 4, new SplittableRandom(1));
-  private final Relay<Integer, String> relay = new Relay<>(detector, 7, 4, 4, this);
-  private final List<Relay.Frame<Integer, String>> sent = new ArrayList<>();
-  private final List<Delivered> delivered = new ArrayList<>();
-  private int masked;
-  private long now;
-
+/** The relay, under the rule of versions 1 and 2. */
+final class RelayTest extends RelayFixture {
   RelayTest() {
-    ALL.forEach(j -> detector.setServers(j, List.of(j)));
+    super(new WitnessRule(4, 4));
   }
 
   @Test
@@ -69,7 +53,7 @@ final class RelayTest implements Relay.Effects<Integer, String> {
 
   @Test
   void nothingIsOrderedForAMemberWhoHasLeft() {
-    relay.cancel(relay.place("hers", ALL, Relay.Kind.SESSION));
+    relay.cancel(relay.place("hers", ALL, Order.Kind.SESSION, false));
     relay.flush(now);
     assertEquals(List.of(), sent);
     assertEquals(1, masked);
@@ -78,7 +62,7 @@ final class RelayTest implements Relay.Effects<Integer, String> {
   @Test
   void fetchesCannotCrowdALinkThoughTheirMembersLeave() {
     for (int i = 0; i < 1_000; i++) {
-      var order = relay.place("fetch", List.of(7), Relay.Kind.FETCH);
+      var order = relay.place("fetch", List.of(7), Order.Kind.FETCH, false);
       relay.flush(now);
       if (i < 900) {
         relay.cancel(order);
@@ -93,9 +77,9 @@ final class RelayTest implements Relay.Effects<Integer, String> {
 
   @Test
   void aTrialDoesNotWaitAmongTheFetches() {
-    IntStream.range(0, 100).forEach(_ -> relay.place("fetch", List.of(7), Relay.Kind.FETCH));
+    IntStream.range(0, 100).forEach(_ -> relay.place("fetch", List.of(7), Order.Kind.FETCH, false));
     relay.flush(now);
-    var _ = relay.place("trial", List.of(7), Relay.Kind.TRIAL);
+    var _ = relay.place("trial", List.of(7), Order.Kind.TRIAL, false);
     order();
     assertEquals(List.of("trial", "hers"), sent.getLast().jobs());
   }
@@ -135,43 +119,5 @@ final class RelayTest implements Relay.Effects<Integer, String> {
     }
     pass(2_000, j -> j != 7, _ -> List.of());
     assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
-  }
-
-  @Override
-  public void send(Relay.Frame<Integer, String> frame) {
-    sent.add(frame);
-  }
-
-  @Override
-  public void masked() {
-    masked++;
-  }
-
-  @Override
-  public void deliver(String job, SortedMap<Integer, byte[]> notes, List<Integer> leftOut) {
-    delivered.add(new Delivered(List.copyOf(notes.keySet()), leftOut));
-  }
-
-  private void order() {
-    var _ = relay.place("hers", ALL, Relay.Kind.SESSION);
-    relay.flush(now);
-  }
-
-  private void pass(int time, IntPredicate answers, IntFunction<List<Integer>> names) {
-    for (long end = now + time; now < end; now += 50) {
-      answer(answers, names);
-      relay.tick(false, now);
-    }
-  }
-
-  private void answer(IntPredicate answers, IntFunction<List<Integer>> names) {
-    for (var frame : List.copyOf(sent)) {
-      int j = frame.link.authority;
-      if (answers.test(j)) {
-        sent.remove(frame);
-        List<byte[]> notes = Collections.nCopies(frame.jobs().size(), new byte[1]);
-        relay.answered(frame, new RelayFrame.Reply(names.apply(j), notes), now);
-      }
-    }
   }
 }

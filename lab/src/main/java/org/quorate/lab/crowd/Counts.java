@@ -20,9 +20,10 @@ final class Counts {
     DIRECT_ASKS,
     /** Ballots that members signed, whether or not the board took them. */
     BALLOTS_MADE,
-    STANDBY_SLOTS,
-    /** Standby slots of authorities that no fault or lie ever touched. */
-    HEALTHY_STANDBY_SLOTS,
+    /** Slots that are not fresh. */
+    ABSENT_SLOTS,
+    /** Those of authorities that no fault or lie ever touched. */
+    HEALTHY_ABSENT_SLOTS,
     /** Sessions that were opened for a member who had already left that place. */
     DEAD_OPENS
   }

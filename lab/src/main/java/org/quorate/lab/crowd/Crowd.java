@@ -9,6 +9,9 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.quorate.authority.line.DeliveryRule;
+import org.quorate.authority.line.escrow.LingerRule;
+import org.quorate.authority.line.standby.WitnessRule;
 import org.quorate.client.member.Peer;
 import org.quorate.client.member.World;
 
@@ -16,7 +19,11 @@ import org.quorate.client.member.World;
 final class Crowd {
   static final World.Sizes SIZES = new World.Sizes(7, 4, 3, 10, 3);
 
+  /** The masks that a ballot takes. */
+  static final int NEEDED = SIZES.authorities() - SIZES.maxAbsent();
+
   final Setting setting;
+  final DeliveryRule rule;
   final VirtualTime time = new VirtualTime();
   final Counts counts = new Counts();
   final RandomGenerator random;
@@ -40,6 +47,10 @@ final class Crowd {
   private Crowd(Setting setting) {
     this.setting = setting;
     random = new SplittableRandom(setting.seed);
+    rule =
+        has(Variant.VERSION_2)
+            ? new WitnessRule(SIZES.threshold(), NEEDED)
+            : new LingerRule(NEEDED);
   }
 
   static CrowdFigures run(Setting setting) {

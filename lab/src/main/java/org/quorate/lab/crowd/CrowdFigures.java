@@ -146,10 +146,10 @@ final class CrowdFigures {
     lines.add(
         String.format(
             Locale.ROOT,
-            "Standby slots: %,d, of healthy authorities %,d. Most connections of a member: %d, and"
+            "Slots not fresh: %,d, of healthy authorities %,d. Most connections of a member: %d, and"
                 + " in ten minutes %d.",
-            count(Count.STANDBY_SLOTS),
-            count(Count.HEALTHY_STANDBY_SLOTS),
+            count(Count.ABSENT_SLOTS),
+            count(Count.HEALTHY_ABSENT_SLOTS),
             mostConnections(),
             mostConnectionsInTenMinutes()));
     var shares = Arrays.stream(sharesInBacklog()).summaryStatistics();

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.BallotMaker;
@@ -15,6 +17,7 @@ import org.quorate.client.member.Posting;
 import org.quorate.client.member.Standing;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.member.World;
+import org.quorate.client.member.escrow.EscrowRule;
 import org.quorate.client.member.standby.StandbyRule;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.protocol.line.Beat;
@@ -37,11 +40,11 @@ final class CrowdMember implements World {
   private final List<Integer> dialled = new ArrayList<>(2);
   private final List<Ask> asks = new ArrayList<>(2);
   private final Map<Integer, Server> sessions = new HashMap<>(2);
-  private final Map<Integer, Set<Integer>> standbyOf = new HashMap<>(2);
+  private final Map<Integer, Set<Integer>> absentFrom = new HashMap<>(2);
   private final Story story;
   private Standing standing = new Standing();
   private Errand<?> errand;
-  private Set<Integer> standby = Set.of();
+  private Set<Integer> absent = Set.of();
   private int knownBook;
   private int alarms;
   private boolean hasBallot;
@@ -160,9 +163,9 @@ final class CrowdMember implements World {
   public void made(byte[] ballot, Peer sealer) {
     hasBallot = true;
     crowd.counts.add(Count.BALLOTS_MADE, 1);
-    crowd.counts.add(Count.STANDBY_SLOTS, standby.size());
+    crowd.counts.add(Count.ABSENT_SLOTS, absent.size());
     crowd.counts.add(
-        Count.HEALTHY_STANDBY_SLOTS, (int) standby.stream().filter(crowd::isHealthy).count());
+        Count.HEALTHY_ABSENT_SLOTS, (int) absent.stream().filter(crowd::isHealthy).count());
     begin(Posting.throughSealer(this, standing, member, sealer));
     if (crowd.has(Variant.HEDGES_POSTS)) {
       at(now() + IMPATIENT_AFTER, this::postEverywhere);
@@ -244,7 +247,12 @@ final class CrowdMember implements World {
   }
 
   private BallotMaker newMaker() {
-    return new BallotMaker(this, standing, member, List.of(), new StandbyRule(this, member));
+    return new BallotMaker(
+        this,
+        standing,
+        member,
+        List.of(),
+        crowd.has(Variant.VERSION_2) ? new StandbyRule(this, member) : new EscrowRule(sizes()));
   }
 
   private void at(long time, Runnable event) {
@@ -264,7 +272,7 @@ final class CrowdMember implements World {
   }
 
   private void cast() {
-    if (crowd.has(Variant.ORDERS_AGAIN) && !standby.isEmpty()) {
+    if (crowd.has(Variant.ORDERS_AGAIN) && !absent.isEmpty()) {
       review(OTHER_ANSWERS);
     }
     ((BallotMaker) errand).cast(ANSWERS);
@@ -311,11 +319,19 @@ final class CrowdMember implements World {
     }
     knownBook = answer.equals(HeldCall.FAILED) ? knownBook : crowd.book();
     if (ask.question instanceof Ask.Open open && answer instanceof Answer.Masks masks) {
-      standbyOf.put(open.session(), masks.standby());
+      absentFrom.put(
+          open.session(), crowd.has(Variant.VERSION_2) ? masks.standby() : missing(masks));
     } else if (ask.question instanceof Ask.Commit commit) {
-      standby = standbyOf.getOrDefault(commit.session(), Set.of());
+      absent = absentFrom.getOrDefault(commit.session(), Set.of());
     }
     errand.answered(ask, answer);
+  }
+
+  private Set<Integer> missing(Answer.Masks masks) {
+    return IntStream.rangeClosed(1, sizes().authorities())
+        .filter(j -> !masks.reports().containsKey(j))
+        .boxed()
+        .collect(Collectors.toSet());
   }
 
   private void dial(Ask ask) {

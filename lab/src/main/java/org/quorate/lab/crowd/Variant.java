@@ -2,6 +2,8 @@ package org.quorate.lab.crowd;
 
 /** A departure from the product, made in the simulator's own parts. */
 public enum Variant {
+  /** The election has version 2, so a missing mask needs witnesses and a standby slot. */
+  VERSION_2,
   /** She opens her session as she arrives, and not at review. */
   OPENS_ON_ARRIVAL,
   /** Sealers place no trial orders. */
@@ -20,6 +22,6 @@ public enum Variant {
   NEVER_CANCELS,
   /** A bug: frames share event loops with strangers. */
   SHARES_LOOPS,
-  /** A bug: with a slot on standby, she orders all masks again at Cast. */
+  /** A bug: with a slot that is not fresh, she orders all masks again at Cast. */
   ORDERS_AGAIN
 }

@@ -42,9 +42,13 @@ final class PlantedLoopsTest {
   void framesThatShareLoopsWithStrangers() {
     assertFinds(
         Variant.SHARES_LOOPS,
-        () -> Runs.storm(3, 25).at(0, Scenarios::makeUnequal).with(Variant.ACCEPTS_ALL),
+        () ->
+            Runs.storm(3, 25)
+                .at(0, Scenarios::makeUnequal)
+                .with(Variant.ACCEPTS_ALL)
+                .with(Variant.VERSION_2),
         run ->
-            run.count(Count.STANDBY_SLOTS) + run.count(Count.FETCHES) == 0
+            run.count(Count.ABSENT_SLOTS) + run.count(Count.FETCHES) == 0
                 && run.shareOfCapacity(5, 25) >= 0.45);
   }
 

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.quorate.base.testing.KnownBug;
 import org.quorate.lab.crowd.Counts.Count;
 
-/** An authority that is slow or paused for a few seconds has not failed. */
+/** In version 2, an authority that is slow or paused for a few seconds has not failed. */
 final class ShortPauseTest {
   @Test
   void aPauseOfThreeSecondsPutsNoSlotOnStandby() {
@@ -14,9 +14,9 @@ final class ShortPauseTest {
     setting.reading = 0;
     setting.at(3, crowd -> crowd.harm(7, machine -> machine.pauses++));
     setting.at(6, crowd -> crowd.harm(7, machine -> machine.pauses--));
-    CrowdFigures run = Crowd.run(setting);
+    CrowdFigures run = Runs.run(2, setting);
     assertEquals(run.members(), run.receipts());
-    assertEquals(0, run.count(Count.STANDBY_SLOTS), "standby slots");
+    assertEquals(0, run.count(Count.ABSENT_SLOTS), "standby slots");
   }
 
   @Test
@@ -25,8 +25,8 @@ final class ShortPauseTest {
     Setting setting = Runs.small().arrive(8, Runs.small().capacity() / 2);
     setting.reading = 0;
     CrowdFigures run =
-        Crowd.run(setting.at(0, crowd -> crowd.harm(7, machine -> machine.speed = 0.1)));
+        Runs.run(2, setting.at(0, crowd -> crowd.harm(7, machine -> machine.speed = 0.1)));
     assertEquals(run.members(), run.receipts());
-    assertEquals(0, run.count(Count.STANDBY_SLOTS), "standby slots");
+    assertEquals(0, run.count(Count.ABSENT_SLOTS), "standby slots");
   }
 }

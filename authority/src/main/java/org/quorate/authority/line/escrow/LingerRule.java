@@ -1,0 +1,68 @@
+package org.quorate.authority.line.escrow;
+
+import java.util.List;
+import org.quorate.authority.line.DeliveryRule;
+import org.quorate.authority.line.Detector;
+import org.quorate.authority.line.Order;
+
+/**
+ * A missing note becomes an escrow slot, which costs CPU and no secrecy. So once an order has
+ * enough notes, it waits for each of the others only until that authority is a linger behind.
+ *
+ * <p>The {@link Detector} measures that against the authorities that a ballot needs, so load which
+ * they share leaves nobody out. It counts an authority's oldest debt, so no order waits for one
+ * that is late already. The figures were chosen in journal/lingering.md.
+ *
+ * @param needed how many authorities' masks a ballot takes
+ */
+public record LingerRule(int needed) implements DeliveryRule {
+  /** The linger for a member who has pressed Cast, in ms. */
+  public static final int SHORT = 250;
+
+  /**
+   * The linger for one who is reviewing, and for everyone at a server that has lately had a line.
+   */
+  public static final int LONG = 1_000;
+
+  /** No order waits for an authority past the long linger, so it is sent none past it either. */
+  private static final Limits LIMITS = new Limits(LONG, 2 * LONG, 128);
+
+  @Override
+  public Limits limits() {
+    return LIMITS;
+  }
+
+  @Override
+  public Decision decide(Order<?> order, Detector<?> detector, long now) {
+    int good = 0;
+    int notes = 0;
+    int owed = 0;
+    // How far behind the best placed of those are that still owe a note of use.
+    long nearest = Long.MAX_VALUE;
+    for (int j : order.wanted) {
+      boolean trusted = !order.isForSession() || !detector.givesBadMasks(j, now);
+      if (order.hasNoteFrom(j)) {
+        notes++;
+        good += trusted ? 1 : 0;
+      } else if (!order.isAnsweredBy(j)) {
+        owed++;
+        // The sealer itself is never behind, so its own note is always waited for.
+        nearest = trusted ? Math.min(nearest, detector.behind(j)) : nearest;
+      }
+    }
+    if (!order.isForSession()) {
+      return nearest > LONG ? new Decision.Deliver(order.withheld()) : Decision.WAIT;
+    }
+    if (good >= needed) {
+      int linger = order.ahead || detector.isCrowded(now) ? LONG : SHORT;
+      return nearest > linger
+          ? new Decision.Deliver(
+              order.wanted.stream().filter(j -> detector.givesBadMasks(j, now)).toList())
+          : Decision.WAIT;
+    }
+    // An authority that failed a trial may be honest by now, and she checks its note herself.
+    boolean lastResort = notes >= needed && nearest > LONG;
+    boolean hopeless = notes + owed < needed;
+    return lastResort || hopeless ? new Decision.Deliver(List.of()) : Decision.WAIT;
+  }
+}

@@ -1,0 +1,123 @@
+package org.quorate.authority.line;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.line.escrow.LingerRule.LONG;
+import static org.quorate.authority.line.escrow.LingerRule.SHORT;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.authority.line.escrow.LingerRule;
+import org.quorate.protocol.masking.RelayFrame;
+
+/** The relay, under the rule of version 3. */
+final class LingerRuleTest extends RelayFixture {
+  /** A probe's gap and two ticks, by which the measure of lateness lags. */
+  private static final int LAG = 200;
+
+  LingerRuleTest() {
+    super(new LingerRule(4));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, " + SHORT, "true, false, " + LONG, "false, true, " + LONG})
+  void sheWaitsOneLingerForTheLastNotes(boolean ahead, boolean hadLine, int linger) {
+    relay.tick(hadLine, now);
+    var _ = relay.place("hers", ALL, Order.Kind.SESSION, ahead);
+    relay.flush(now);
+    pass(linger, j -> j <= 4);
+    assertEquals(1, masked);
+    assertEquals(List.of(), notes());
+    pass(LAG, j -> j <= 4);
+    assertEquals(List.of(List.of(1, 2, 3, 4)), notes());
+  }
+
+  @Test
+  void nobodyLingersForAnAuthorityThatIsLateAlreadyUntilItHasCaughtUp() {
+    pass(LAG, _ -> true);
+    pass(SHORT + LAG, j -> j != 7);
+    order();
+    answer(j -> j != 7, _ -> List.of());
+    assertEquals(List.of(ALL.subList(0, 6)), notes());
+
+    pass(LAG, _ -> true);
+    order();
+    answer(j -> j != 7, _ -> List.of());
+    answer(_ -> true, _ -> List.of());
+    assertEquals(List.of(ALL.subList(0, 6), ALL), notes());
+  }
+
+  @Test
+  void timeInWhichAllAreSlowIsNoLinger() {
+    order();
+    pass(10_000, _ -> false);
+    pass(100, j -> j <= 4 && now == 10_000);
+    assertEquals(List.of(), notes());
+    answer(_ -> true, _ -> List.of());
+    assertEquals(List.of(ALL), notes());
+  }
+
+  @Test
+  void theSealersOwnNoteIsAlwaysWaitedFor() {
+    order();
+    pass(10_000, j -> j != 1);
+    assertEquals(List.of(), notes());
+  }
+
+  @Test
+  void aPausedAuthorityIsSentFewFramesAndNoOrderThatWasDelivered() {
+    for (; now < 5_000; now++) {
+      order();
+      answer(j -> j != 7, _ -> List.of());
+      if (now % 50 == 0) {
+        relay.tick(false, now);
+      }
+    }
+    assertEquals(5_000, delivered.size());
+    assertTrue(sent.size() <= 128, sent.size() + " frames");
+    answer(_ -> true, _ -> List.of());
+    relay.tick(false, now);
+    assertEquals(List.of(), sent.stream().flatMap(frame -> frame.jobs().stream()).toList());
+  }
+
+  @Test
+  void aNoteFromAnAuthorityThatFailedATrialNeitherCountsNorIsDelivered() {
+    List.of(2, 3, 4).forEach(j -> detector.gaveBadMask(j, 0));
+    order();
+    pass(LONG, j -> j <= 6);
+    assertEquals(List.of(), notes());
+    answer(_ -> true, _ -> List.of());
+    assertEquals(List.of(List.of(1, 5, 6, 7)), notes());
+  }
+
+  /** It may have been mended since, and is distrusted for a minute. */
+  @Test
+  void itIsDeliveredIfTooFewOthersAnswer() {
+    detector.gaveBadMask(2, 0);
+    order();
+    pass(LONG + LAG, j -> j <= 4);
+    assertEquals(List.of(List.of(1, 2, 3, 4)), notes());
+  }
+
+  /** As when her keys are malformed. */
+  @Test
+  void anOrderThatCanNoLongerGetEnoughNotesEndsAtOnce() {
+    order();
+    for (var frame : List.copyOf(sent).subList(0, 4)) {
+      relay.answered(frame, new RelayFrame.Reply(List.of(), List.of(new byte[0])), now);
+    }
+    assertEquals(List.of(List.of()), notes());
+    assertEquals(1, masked);
+  }
+
+  private void pass(int time, IntPredicate answers) {
+    pass(time, answers, _ -> List.of());
+  }
+
+  private List<List<Integer>> notes() {
+    return delivered.stream().map(Delivered::notes).toList();
+  }
+}
