@@ -71,7 +71,7 @@ public final class Audit {
       manifest = ElectionFiles.manifest(record, id);
       CertifiedLog log = certifiedLog(manifest);
       head = log.head();
-      return new AuditReport(null, manifest, head, withFiles(manifest, log));
+      return withFiles(manifest, log);
     } catch (BadRecordException e) {
       if (!e.isConfirmed()) {
         throw new IOException(
@@ -91,7 +91,7 @@ public final class Audit {
     if (manifest != null && record.localFolder().isEmpty() && record.sources().size() == 1) {
       var _ = ElectionFiles.manifest(record, Optional.empty());
     }
-    return new AuditReport(problem, manifest, head, Outcome.open(0));
+    return new AuditReport(problem, manifest, head, Outcome.open(0), null);
   }
 
   private CertifiedLog certifiedLog(Manifest manifest) throws IOException {
@@ -108,8 +108,8 @@ public final class Audit {
     return log;
   }
 
-  /** The roll and tables are read at random, so a remote record's are copied to disk first. */
-  private Outcome withFiles(Manifest manifest, CertifiedLog log) throws IOException {
+  /** The roll and any tables are read at random, so a remote record's are copied to disk first. */
+  private AuditReport withFiles(Manifest manifest, CertifiedLog log) throws IOException {
     Optional<Path> local = record.localFolder();
     if (local.isPresent()) {
       return walk(checkFiles(local.get(), manifest), log);
@@ -140,7 +140,7 @@ public final class Audit {
     }
   }
 
-  private Outcome walk(ElectionFolder files, CertifiedLog log) throws IOException {
+  private AuditReport walk(ElectionFolder files, CertifiedLog log) throws IOException {
     Manifest manifest = files.manifest();
     BallotVerifier verifier = BallotScheme.of(manifest).verifier(files);
     LogWalk walk = new LogWalk(files, log);
@@ -151,7 +151,7 @@ public final class Audit {
           Runtime.getRuntime().availableProcessors(),
           entries -> {
             checkLeafTile(log, entries);
-            return CheckedBundle.check(entries, verifier, manifest.parameters());
+            return CheckedBundle.check(entries, verifier, manifest);
           },
           bundle -> {
             walk.accept(bundle);
@@ -159,7 +159,7 @@ public final class Audit {
             task.advance(bundle.entries().entries().size());
           });
     }
-    return walk.outcome();
+    return walk.report(() -> MirroredResult.claimedIn(record, manifest));
   }
 
   /** Reading the bundles checks every tile above level 0. Others build proofs from level 0 too. */

@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.definition.Scheme;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,12 +21,14 @@ import org.quorate.tlog.SignedHead;
  *
  * @param manifest null if the audit failed before it had one
  * @param head the head that was audited; null if the audit failed before it had one
+ * @param sealing null if there is a problem
  */
 public record AuditReport(
     @Nullable Problem problem,
     @Nullable Manifest manifest,
     @Nullable SignedHead head,
-    Outcome outcome) {
+    Outcome outcome,
+    @Nullable Sealing sealing) {
 
   /** Whether the record is right. It may still be open, or waiting for openings. */
   public boolean ok() {
@@ -55,10 +58,7 @@ public record AuditReport(
 
   /** Each question's votes and what they decide; none until there is a result. */
   public List<QuestionCount> questions() {
-    List<Long> counts = yes();
-    return counts == null || manifest == null
-        ? List.of()
-        : QuestionCount.all(manifest.definition(), ballots(), counts);
+    return manifest == null ? List.of() : outcome.questions(manifest.definition());
   }
 
   public List<Integer> excludedAuthorities() {
@@ -78,6 +78,10 @@ public record AuditReport(
       fields.put(
           "questions",
           yes() == null ? null : questions().stream().map(AuditReport::fields).toList());
+      if (outcome.groups() != null) {
+        fields.put("groups", outcome.groups());
+      }
+      fields.put("sealing", sealing);
       fields.put("state", outcome.state());
       fields.put("used_authorities", outcome.used());
       fields.put("waiting_for", outcome.waitingFor());
@@ -109,12 +113,15 @@ public record AuditReport(
               "Excluded  authority %d signed a wrong opening, at entries %s",
               excluded.authority(), excluded.positions()));
     }
-    List<Long> yes = yes();
-    if (yes == null) {
-      lines.add(
-          outcome.state() == Outcome.State.OPEN
-              ? "No result: the log has no close entry yet."
-              : "No result yet: waiting for authorities " + outcome.waitingFor() + ".");
+    if (sealing != null && ballots() > 0 && manifest.parameters().scheme() == Scheme.ESCROW) {
+      lines.add("");
+      lines.addAll(sealing.lines(manifest.definition()));
+      lines.add("");
+    }
+    if (outcome.state() == Outcome.State.OPEN) {
+      lines.add("No result: the log has no close entry yet.");
+    } else if (yes() == null) {
+      lines.add("No result yet: waiting for authorities " + outcome.waitingFor() + ".");
     } else {
       lines.add("Opened by authorities " + outcome.used());
       lines.add("");

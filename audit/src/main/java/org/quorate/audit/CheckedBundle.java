@@ -1,5 +1,7 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.scheme.TallyScheme;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,9 +19,10 @@ import org.quorate.protocol.tally.PublicSums;
  *
  * @param faults why an entry is invalid, by log position
  * @param sums over the valid ballots
+ * @param sealing likewise
  */
-record CheckedBundle(Entries entries, Map<Long, String> faults, PublicSums sums) {
-  static CheckedBundle check(Entries entries, BallotVerifier verifier, Parameters parameters) {
+record CheckedBundle(Entries entries, Map<Long, String> faults, PublicSums sums, Sealing sealing) {
+  static CheckedBundle check(Entries entries, BallotVerifier verifier, Manifest manifest) {
     Map<Long, String> faults = new HashMap<>();
     List<byte[]> ballots = new ArrayList<>();
     List<Long> positions = new ArrayList<>();
@@ -44,8 +47,8 @@ record CheckedBundle(Entries entries, Map<Long, String> faults, PublicSums sums)
         faults.put(positions.get(i), "invalid ballot: " + results.get(i).cause());
       }
     }
-    PublicSums sums = new PublicSums(parameters);
+    PublicSums sums = TallyScheme.of(manifest).publicSums();
     sums.add(valid);
-    return new CheckedBundle(entries, faults, sums);
+    return new CheckedBundle(entries, faults, sums, Sealing.of(manifest.parameters().authorities(), valid));
   }
 }

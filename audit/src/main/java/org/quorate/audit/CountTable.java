@@ -40,7 +40,7 @@ public final class CountTable {
     return lines;
   }
 
-  private static String number(long value) {
+  static String number(long value) {
     return String.format(Locale.ROOT, "%,d", value);
   }
 }

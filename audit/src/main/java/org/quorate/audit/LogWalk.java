@@ -1,5 +1,9 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.tally.CountFinder;
+import org.quorate.protocol.tally.Teller;
+import org.quorate.protocol.tally.Hint;
+import org.quorate.protocol.scheme.TallyScheme;
 import static org.quorate.audit.VotingPeriod.require;
 
 import java.io.IOException;
@@ -29,6 +33,8 @@ final class LogWalk {
   private final PublicSums sums;
   private final List<Tally.Logged> openings = new ArrayList<>();
 
+  private Sealing sealing;
+
   /** The log's size just after the close entry, or 0 before it. */
   private long closeSize;
 
@@ -37,7 +43,8 @@ final class LogWalk {
     this.files = files;
     this.log = log;
     this.period = new VotingPeriod(manifest.definition());
-    this.sums = new PublicSums(manifest.parameters());
+    this.sums = TallyScheme.of(manifest).publicSums();
+    this.sealing = Sealing.of(manifest.parameters().authorities(), List.of());
   }
 
   /** Throws an UncheckedIOException around a BadRecordException for the first wrong entry. */
@@ -57,6 +64,7 @@ final class LogWalk {
       }
     }
     sums.merge(bundle.sums());
+    sealing = sealing.plus(bundle.sealing());
   }
 
   private void step(long position, byte[] entry) throws IOException {
@@ -75,21 +83,25 @@ final class LogWalk {
       }
       case OPENING -> {
         require(closeSize > 0, "an opening before the close entry");
-        openings.add(new Tally.Logged(position, Opening.decode(manifest, entry)));
+        openings.add(new Tally.Logged(position, TallyScheme.of(manifest).opening(entry)));
       }
     }
   }
 
-  /** The count, once the whole log has been taken. */
-  Outcome outcome() throws IOException {
-    return count().with(period.proceedings());
+  /** The report, once the whole log has been taken. */
+  AuditReport report(Hint hint) throws IOException {
+    return new AuditReport(
+        null, manifest, log.head(), count(hint).with(period.proceedings()), sealing);
   }
 
-  private Outcome count() throws IOException {
+  private Outcome count(Hint hint) throws IOException {
     if (closeSize == 0) {
       return Outcome.open(sums.ballots());
     }
     byte[] closeRoot = log.root(closeSize).bytes();
-    return Outcome.of(Tally.of(sums, closeSize, closeRoot, openings), closeSize, closeRoot);
+    Teller teller = new Teller(sums.finish(), closeSize, closeRoot);
+    openings.forEach(teller::take);
+    Tally tally = teller.tally(new CountFinder(manifest.parameters()), hint);
+    return Outcome.of(manifest.definition(), tally, closeSize, closeRoot);
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.definition.Parameters;
+import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
@@ -31,7 +33,11 @@ import tools.jackson.databind.JsonNode;
 public final class MirroredResult {
   static final String NAME = "result";
 
+  /** Room for all but the groups. */
   private static final int MAX_BYTES = 256 << 10;
+
+  /** The most that one count takes in JSON. */
+  private static final int COUNT_BYTES = 20;
 
   private MirroredResult() {}
 
@@ -81,8 +87,8 @@ public final class MirroredResult {
       return false;
     }
     byte[] file;
-    try (InputStream in = record.sources().getFirst().open(NAME, 0)) {
-      file = in.readNBytes(MAX_BYTES);
+    try {
+      file = read(record, Objects.requireNonNull(report.manifest()));
     } catch (NoSuchFileException | AccessDeniedException none) {
       return false;
     }
@@ -94,7 +100,25 @@ public final class MirroredResult {
     return isWrong(file, report, record);
   }
 
-  /** The same, for bytes that were read after the audit. */
+  /** The counts in a record's file, if it has one that can be read. They may be wrong. */
+  static List<List<Long>> claimedIn(PublicRecord record, Manifest manifest) {
+    try {
+      return Json.read(read(record, manifest), Outcome.class).claimedCounts();
+    } catch (IOException | IllegalArgumentException noHint) {
+      return List.of();
+    }
+  }
+
+  private static byte[] read(PublicRecord record, Manifest manifest) throws IOException {
+    Parameters parameters = manifest.parameters();
+    long counts = parameters.answers() + parameters.sections().papers().size() + 5L;
+    long most = MAX_BYTES + parameters.shapes().size() * counts * COUNT_BYTES;
+    try (InputStream in = record.sources().getFirst().open(NAME, 0)) {
+      return in.readNBytes(Math.clamp(most, MAX_BYTES, 1 << 28));
+    }
+  }
+
+  /** As {@link #isWrongIn}, for bytes that were read after the audit. */
   static boolean isWrong(byte[] file, AuditReport report, PublicRecord record) throws IOException {
     if (says(file, report)) {
       return false;

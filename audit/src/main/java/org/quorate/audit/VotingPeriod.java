@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.definition.Parameters;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.quorate.tlog.TreeHead;
  */
 final class VotingPeriod {
   private final Definition definition;
+  private final Parameters parameters;
   private final BitSet active = new BitSet();
   private final BitSet activatedSpares = new BitSet();
   private final BitSet voted = new BitSet();
@@ -31,6 +33,7 @@ final class VotingPeriod {
 
   VotingPeriod(Definition definition) {
     this.definition = definition;
+    parameters = definition.parameters();
     active.set(0, definition.members());
     deadline = definition.closes();
   }
@@ -59,6 +62,9 @@ final class VotingPeriod {
       require(
           spare >= 0 && spare < definition.spares() && !activatedSpares.get(spare),
           "an amendment activates a credential that is not an inactive spare");
+      require(
+          revoke == Amendment.NONE || parameters.band(revoke) == parameters.band(activate),
+          "an amendment replaces a credential with one of another band");
       activatedSpares.set(spare);
       active.set(activate);
     }

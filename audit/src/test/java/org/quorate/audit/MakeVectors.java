@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.scheme.TallyScheme;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -283,11 +284,11 @@ public final class MakeVectors {
         BallotScheme.of(manifest).verifier(election).verify(ballots).stream()
             .map(Result::value)
             .toList();
-    PublicSums sums = new PublicSums(manifest.parameters());
+    PublicSums sums = TallyScheme.of(manifest).publicSums();
     sums.add(verified);
     put("public_sums", sums.encode());
     for (int j : List.of(1, 4)) {
-      PrivateSums own = new PrivateSums(manifest, j, election.secrets(j));
+      PrivateSums own = TallyScheme.of(manifest).privateSums(j, election.secrets(j));
       own.add(verified);
       put("private_sums_" + j, own.encode());
     }

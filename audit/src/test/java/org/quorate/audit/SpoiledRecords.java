@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.lab.fixture.memory.WrongOpenings;
 import static org.quorate.audit.TestElection.flip;
 import static org.quorate.audit.TestElection.flipped;
 
@@ -96,14 +97,9 @@ public final class SpoiledRecords {
     Opening three = right.get(2);
     List<Opening> wrong =
         List.of(
-            with(one, bumped(one.masks(), 1), one.blinding()),
-            with(two, two.masks(), bumped(two.blinding())),
-            new Opening(
-                3,
-                three.closeSize(),
-                flipped(three.closeRoot(), 0),
-                three.masks(),
-                three.blinding()));
+            WrongOpenings.withWrongSum(one),
+            WrongOpenings.withWrongProof(two),
+            WrongOpenings.renamed(three, 3, three.closeSize(), flipped(three.closeRoot(), 0)));
     valid("valid", whole, VOTERS, true);
     valid("valid-open", whole.subList(0, CLOSE), VOTERS, false);
     valid("valid-one-full-bundle", whole.subList(0, 256), 255, false);
@@ -296,11 +292,6 @@ public final class SpoiledRecords {
             .findFirst()
             .orElseThrow();
     return StandbyBallot.decode(test.manifest.parameters(), flipped(entry, at + offset));
-  }
-
-  private static Opening with(Opening opening, List<Scalar> masks, Scalar blinding) {
-    return new Opening(
-        opening.authority(), opening.closeSize(), opening.closeRoot(), masks, blinding);
   }
 
   private static Scalar bumped(Scalar value) {

@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,14 +118,14 @@ final class TestElection {
             .filter(Result::ok)
             .map(Result::value)
             .toList();
-    PublicSums sums = new PublicSums(manifest.parameters());
+    PublicSums sums = TallyScheme.of(manifest).publicSums();
     sums.add(valid);
     byte[] root = tree(closedLog).root(closedLog.size()).bytes();
     List<Opening> openings = new ArrayList<>();
     for (int j = 1; j <= AUTHORITIES; j++) {
-      PrivateSums own = new PrivateSums(manifest, j, secrets(j));
+      PrivateSums own = TallyScheme.of(manifest).privateSums(j, secrets(j));
       own.add(valid);
-      openings.add(own.open(sums, closedLog.size(), root));
+      openings.addAll(own.open(sums, closedLog.size(), root));
     }
     return openings;
   }

@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.scheme.TallyScheme;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -172,7 +173,7 @@ class VectorsTest {
       same(close, Close.decode(manifest, vectors.bytes(close)).encode(manifest));
     }
     sameButSignature(
-        "opening", Opening.decode(manifest, vectors.bytes("opening")).sign(manifest, secrets(1)));
+        "opening", TallyScheme.of(manifest).opening(vectors.bytes("opening")).sign(manifest, secrets(1)));
     if (version > 1) {
       assertEquals(
           new Amendment(1, 6), Amendment.decode(manifest, files, vectors.bytes("amendment")));
@@ -211,11 +212,11 @@ class VectorsTest {
     BallotScheme.of(manifest).verifier(files).verify(EntryBundle.decode(bundle, size)).stream()
         .filter(Result::ok)
         .forEach(verdict -> ballots.add(verdict.value()));
-    PublicSums sums = new PublicSums(manifest.parameters());
+    PublicSums sums = TallyScheme.of(manifest).publicSums();
     sums.add(ballots);
     same("public_sums", sums.encode());
     for (int j : List.of(1, 4)) {
-      PrivateSums own = new PrivateSums(manifest, j, secrets(j));
+      PrivateSums own = TallyScheme.of(manifest).privateSums(j, secrets(j));
       own.add(ballots);
       same("private_sums_" + j, own.encode());
     }

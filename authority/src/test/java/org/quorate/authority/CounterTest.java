@@ -1,5 +1,6 @@
 package org.quorate.authority;
 
+import org.quorate.lab.fixture.memory.WrongOpenings;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -52,7 +53,7 @@ class CounterTest extends CounterHarness {
 
     board.append(fixture.officersClose());
     Opening wrong =
-        new Opening(6, 22, board.head().root().bytes(), List.of(Scalar.ONE), Scalar.ONE);
+        WrongOpenings.ofNoBallots(fixture.manifest, 6, fixture.authority(6).secrets(), board.head().head());
     board.append(wrong.sign(fixture.manifest, fixture.authority(6).secrets()));
     start(2);
     start(3);

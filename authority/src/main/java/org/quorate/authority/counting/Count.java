@@ -1,5 +1,9 @@
 package org.quorate.authority.counting;
 
+import org.quorate.protocol.tally.GroupCount;
+import org.quorate.protocol.tally.CountFinder;
+import org.quorate.protocol.tally.Teller;
+import org.quorate.protocol.scheme.TallyScheme;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -59,6 +63,8 @@ final class Count {
   /**
    * A count as JSON, for checkpoints and shards. Those of release 0.2.0 lack {@code changes}, and
    * up to 0.4.0 the amendments are among the changes.
+   *
+   * @param counts each group's counts once they are found, which spares a restart the search
    */
   record Stored(
       long from,
@@ -68,7 +74,8 @@ final class Count {
       @Nullable Closing closing,
       List<LoggedEntry> openings,
       @Nullable List<LoggedEntry> changes,
-      @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] amendments) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) byte @Nullable [] amendments,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<List<Long>> counts) {
     Stored {
       requireNonNull(publicSums);
       requireNonNull(privateSums);
@@ -90,6 +97,14 @@ final class Count {
   private final List<LoggedEntry> extensions = new ArrayList<>();
   private final List<LoggedEntry> openings = new ArrayList<>();
 
+  /** Made when first needed after the close. It has taken the first {@link #told} openings. */
+  private @Nullable Teller teller;
+
+  private int told;
+
+  /** What an earlier run found. The teller checks it like any other claim. */
+  private @Nullable List<List<Long>> savedCounts;
+
   private Count(Authority self, long from, PublicSums publicSums, PrivateSums privateSums) {
     this.self = self;
     this.from = from;
@@ -99,11 +114,9 @@ final class Count {
   }
 
   static Count empty(Authority self, long from) {
+    TallyScheme scheme = TallyScheme.of(self.manifest());
     return new Count(
-        self,
-        from,
-        new PublicSums(self.parameters()),
-        new PrivateSums(self.manifest(), self.number(), self.secrets()));
+        self, from, scheme.publicSums(), scheme.privateSums(self.number(), self.secrets()));
   }
 
   /**
@@ -158,7 +171,7 @@ final class Count {
         throw new IllegalArgumentException("this election's manifest belongs at 0, and only there");
       }
     } else if (kind == Entry.Kind.OPENING) {
-      Opening.decode(self.manifest(), entry);
+      TallyScheme.of(self.manifest()).opening(entry);
       openings.add(new LoggedEntry(position, entry));
     } else if (kind == Entry.Kind.AMENDMENT) {
       Amendment.decode(self.manifest(), self.election(), entry);
@@ -233,29 +246,51 @@ final class Count {
     return events;
   }
 
-  List<Tally.Logged> openings() {
+  /** This authority's own openings in the log, right or wrong. */
+  List<Opening> ownOpenings() {
     return openings.stream()
-        .map(
-            each ->
-                new Tally.Logged(each.position(), Opening.decode(self.manifest(), each.entry())))
+        .filter(each -> Entry.authority(each.entry()) == self.number())
+        .map(this::decode)
         .toList();
   }
 
   /** Where the election stands, if this count is of a prefix of the log. */
-  Outcome outcome() {
+  Outcome outcome(CountFinder finder) {
     if (closing == null) {
       return Outcome.open(ballots());
     }
-    Tally tally = Tally.of(publicSums, closing.size(), closing.root(), openings());
-    return Outcome.of(tally, closing.size(), closing.root());
+    Tally tally =
+        teller(closing).tally(finder, () -> Objects.requireNonNullElse(savedCounts, List.of()));
+    return Outcome.of(self.definition(), tally, closing.size(), closing.root());
   }
 
-  /** This authority's opening; throws IllegalStateException unless it opens the public sums. */
-  Opening open(long size, byte[] root) {
+  /** The parts of which a closed log has no right opening by this authority. */
+  List<Integer> unopened() {
+    return teller(requireNonNull(closing)).unopened(self.number());
+  }
+
+  private Teller teller(Closing closed) {
+    if (teller == null) {
+      teller = new Teller(publicSums.finish(), closed.size(), closed.root());
+    }
+    while (told < openings.size()) {
+      LoggedEntry next = openings.get(told++);
+      teller.take(new Tally.Logged(next.position(), decode(next)));
+    }
+    return teller;
+  }
+
+  private Opening decode(LoggedEntry opening) {
+    return TallyScheme.of(self.manifest()).opening(opening.entry());
+  }
+
+  /** This authority's opening of each part. Throws IllegalStateException unless they are right. */
+  List<Opening> open(long size, byte[] root) {
     return privateSums.open(publicSums, size, root);
   }
 
   Stored store() {
+    List<GroupCount> found = teller == null ? null : teller.counts();
     return new Stored(
         from,
         to,
@@ -264,27 +299,27 @@ final class Count {
         closing,
         openings,
         extensions,
-        amendments.encode());
+        amendments.encode(),
+        found == null ? savedCounts : found.stream().map(GroupCount::yes).toList());
   }
 
   /** Throws IllegalArgumentException unless the sums decode and this authority's keys open them. */
   static Count restore(Authority self, Stored stored) {
+    TallyScheme scheme = TallyScheme.of(self.manifest());
     Count count =
         new Count(
             self,
             stored.from(),
-            PublicSums.decode(self.parameters(), stored.publicSums()),
-            PrivateSums.decode(
-                self.manifest(), self.number(), self.secrets(), stored.privateSums()));
+            scheme.publicSums(stored.publicSums()),
+            scheme.privateSums(self.number(), self.secrets(), stored.privateSums()));
+    count.savedCounts = stored.counts();
     count.to = stored.to();
     count.closing = stored.closing();
     count.openings.addAll(stored.openings());
     Objects.requireNonNullElse(stored.changes(), List.<LoggedEntry>of()).forEach(count::keepChange);
     count.amendments.addAll(Objects.requireNonNullElse(stored.amendments(), new byte[0]));
-    try {
-      count.open(1, new byte[32]);
-    } catch (IllegalStateException e) {
-      throw new IllegalArgumentException("the secret sums do not open the public ones", e);
+    if (!count.privateSums.opens(count.publicSums)) {
+      throw new IllegalArgumentException("the secret sums do not open the public ones");
     }
     return count;
   }

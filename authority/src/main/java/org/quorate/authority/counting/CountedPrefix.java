@@ -1,5 +1,6 @@
 package org.quorate.authority.counting;
 
+import org.quorate.protocol.tally.CountFinder;
 import java.util.BitSet;
 import java.util.Map;
 import org.quorate.authority.identity.Authority;
@@ -46,9 +47,9 @@ record CountedPrefix(Count count, LogRule rule) {
   }
 
   /** Where the election stands. */
-  Outcome outcome() {
+  Outcome outcome(CountFinder finder) {
     return count
-        .outcome()
+        .outcome(finder)
         .with(Proceedings.of(rule.deadline(), rule.amendments(), count.close().orElse(null)));
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.authority.counting;
 
+import org.quorate.protocol.tally.CountFinder;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -74,6 +75,8 @@ public final class Counter implements AutoCloseable {
   private final DeadlineSigner deadline;
   private final LogMemory memory;
   private final GoneBackWatch goneBack;
+  private final CountFinder finder;
+  private final SearchPreparation preparation;
   private final Thread thread = Thread.ofPlatform().daemon().name("counter").unstarted(this::run);
   private final CountDownLatch stopping = new CountDownLatch(1);
 
@@ -134,6 +137,8 @@ public final class Counter implements AutoCloseable {
         new CounterWitnesses(self, network, patience, System::nanoTime, headComparer, later);
     deadline = new DeadlineSigner(self, clock, network, later, witnesses);
     opener = new Opener(self, clock, network, witnesses, headComparer, counterFiles);
+    finder = new CountFinder(self.parameters());
+    preparation = new SearchPreparation(finder, () -> status().closed());
     ledger = CountedPrefix.empty(self);
     unchecked = counterFiles.loadCheckpoint();
     memory = counterFiles.openMemory();
@@ -155,7 +160,7 @@ public final class Counter implements AutoCloseable {
     if (opener.openedSize() > 0) {
       later.logIsClosed();
     }
-    outcome = saved.map(CountedPrefix::outcome).filter(Counter::isFinal).orElse(null);
+    outcome = saved.map(prefix -> prefix.outcome(finder)).filter(Counter::isFinal).orElse(null);
     later.load();
     status =
         new AuthorityStatus(self.manifest().idHex(), self.number(), health(), 0, 0, false, false);
@@ -196,6 +201,7 @@ public final class Counter implements AutoCloseable {
   public void start() {
     thread.start();
     goneBack.start();
+    preparation.start();
   }
 
   /** Its own thread cannot report a disk on which it is stuck. */
@@ -237,6 +243,7 @@ public final class Counter implements AutoCloseable {
   public void close() {
     stopping.countDown();
     goneBack.close();
+    preparation.close();
     try {
       if (thread.isAlive() && !thread.join(SHUTDOWN_PATIENCE)) {
         thread.interrupt();
@@ -437,7 +444,7 @@ public final class Counter implements AutoCloseable {
     tellLaterDeadlines(ledger);
     if (ledger.size() >= knownSize && ledger.size() != outcomeSize) {
       outcomeSize = ledger.size();
-      outcome = ledger.outcome();
+      outcome = ledger.outcome(finder);
     }
     publishStatus();
   }

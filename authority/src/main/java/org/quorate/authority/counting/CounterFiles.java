@@ -1,5 +1,6 @@
 package org.quorate.authority.counting;
 
+import org.quorate.protocol.scheme.TallyScheme;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
@@ -42,7 +43,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class CounterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(CounterFiles.class);
-  private static final byte[] MAGIC = "quorate-sums/3\n".getBytes(US_ASCII);
+  private static final byte[] MAGIC = "quorate-sums/4\n".getBytes(US_ASCII);
+
+  /** Release 0.5.0 wrote this, with no counts and no sums of version 3. */
+  private static final byte[] THIRD_MAGIC = "quorate-sums/3\n".getBytes(US_ASCII);
 
   /** Release 0.4.0 wrote this, and kept each amendment whole. */
   private static final byte[] SECOND_MAGIC = "quorate-sums/2\n".getBytes(US_ASCII);
@@ -158,7 +162,7 @@ public final class CounterFiles {
   }
 
   private byte[] json(byte[] file) {
-    if (begins(file, MAGIC) || begins(file, SECOND_MAGIC)) {
+    if (begins(file, MAGIC) || begins(file, THIRD_MAGIC) || begins(file, SECOND_MAGIC)) {
       return cipher().decrypt(Arrays.copyOfRange(file, MAGIC.length, file.length));
     }
     int start = PLAIN_MAGIC.length + Hash.SIZE;
@@ -197,7 +201,7 @@ public final class CounterFiles {
     folder.delete(name + ".next"); // What a write by release 0.2.0 may have left.
   }
 
-  /** Records the signed opening, which names its head, before anyone else sees it. */
+  /** Records the signed opening of the first part, which names its head, before anyone else sees it. */
   void saveOpening(byte[] entry) {
     write(openingFile(), entry);
     write(openingCopy(), entry);
@@ -245,7 +249,7 @@ public final class CounterFiles {
   Optional<byte[]> loadOpening() {
     Function<byte[], byte[]> check =
         entry -> {
-          Opening.decode(self.manifest(), entry);
+          TallyScheme.of(self.manifest()).opening(entry);
           return entry;
         };
     Optional<byte[]> opening =

@@ -1,5 +1,6 @@
 package org.quorate.authority.counting;
 
+import org.quorate.protocol.tally.CountFinder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +47,7 @@ public final class Erasure {
       CounterFiles counterFiles = new CounterFiles(self, folder, null, Fatal::stop);
       if (!self.secrets().isErased()) {
         requireOver(otherElections(self, keyFile, data), over);
-        if (!force && !resultStands(counterFiles)) {
+        if (!force && !resultStands(counterFiles, new CountFinder(self.parameters()))) {
           throw new IllegalStateException(
               data
                   + " does not show a final result, and the count may need these keys. Run the"
@@ -94,11 +95,11 @@ public final class Erasure {
     }
   }
 
-  private static boolean resultStands(CounterFiles counterFiles) {
+  private static boolean resultStands(CounterFiles counterFiles, CountFinder finder) {
     return counterFiles.loadEvidence().isEmpty()
         && counterFiles
             .loadCheckpoint()
-            .filter(saved -> saved.ledger().count().outcome().state() == Outcome.State.FINAL)
+            .filter(saved -> saved.ledger().count().outcome(finder).state() == Outcome.State.FINAL)
             .isPresent();
   }
 }

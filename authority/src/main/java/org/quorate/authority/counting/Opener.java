@@ -1,5 +1,7 @@
 package org.quorate.authority.counting;
 
+import java.util.ArrayList;
+import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -47,8 +49,11 @@ final class Opener {
   private final CounterFiles counterFiles;
   private final OpeningConsent consent;
 
-  /** The opening, once it is on disk. */
-  private byte @Nullable [] signed;
+  /** The opening of each part, from the first sight of the close. */
+  private List<Opening> prepared = List.of();
+
+  /** Their entries, once the first is on disk. */
+  private List<byte[]> signed = List.of();
 
   /** What an earlier run signed, or else why that cannot be read. */
   private final Optional<byte[]> saved;
@@ -90,7 +95,7 @@ final class Opener {
     return consent;
   }
 
-  /** Whether the certified log holds this authority's opening. */
+  /** Whether the certified log holds this authority's opening of every part. */
   boolean logged() {
     return logged;
   }
@@ -117,14 +122,16 @@ final class Opener {
     if (logged || closing == null) {
       return;
     }
-    Opening opening = checkedOpening(count, closing);
-    List<Opening> inLog = ownOpenings(count);
-    logged = inLog.stream().anyMatch(earlier -> same(earlier, opening));
+    if (prepared.isEmpty()) {
+      prepared = checkedOpenings(count, closing);
+    }
+    List<Integer> unopened = count.unopened();
+    logged = unopened.isEmpty();
     if (logged) {
       LOG.info("this authority's opening of {} ballots is in the log", count.ballots());
       return;
     }
-    if (signed == null) {
+    if (signed.isEmpty()) {
       if (damage != null
           || !isDue(closing)
           || !hasConsent(ledger, closing)
@@ -132,44 +139,42 @@ final class Opener {
           || !seesOneHistory()) {
         return;
       }
-      signed = record(opening, inLog);
+      signed = record(count.ownOpenings());
     }
     if (headComparer.fork().isEmpty() && reposts.isDue()) {
-      post(signed);
+      int turn = self.number() + posts++;
+      unopened.forEach(part -> post(signed.get(part), turn));
     }
   }
 
-  /** Makes the opening durable and returns its entry, which is the same bytes after a restart. */
-  private byte[] record(Opening opening, List<Opening> inLog) {
+  /**
+   * Returns the entries, having made the first durable: it names the head, and is the same bytes
+   * after a restart. Any others are then proven anew, which shows nothing more.
+   */
+  private List<byte[]> record(List<Opening> inLog) {
     if (!Stream.concat(inLog.stream(), saved.map(this::decode).stream())
-        .allMatch(earlier -> sameHead(earlier, opening))) {
+        .allMatch(earlier -> sameHead(earlier, prepared.getFirst()))) {
       throw new Halt("this authority has opened another head, so it will not open this one");
     }
-    byte[] entry =
-        saved
-            .filter(bytes -> same(decode(bytes), opening))
-            .orElseGet(() -> opening.sign(self.manifest(), self.secrets()));
-    counterFiles.saveOpening(entry);
-    return entry;
+    List<byte[]> entries = new ArrayList<>();
+    prepared.forEach(part -> entries.add(part.sign(self.manifest(), self.secrets())));
+    saved
+        .filter(entry -> decode(entry).opensTheSameAs(prepared.getFirst()))
+        .ifPresent(entry -> entries.set(0, entry));
+    counterFiles.saveOpening(entries.getFirst());
+    return entries;
   }
 
   private Opening decode(byte[] entry) {
-    return Opening.decode(self.manifest(), entry);
+    return TallyScheme.of(self.manifest()).opening(entry);
   }
 
-  private static Opening checkedOpening(Count count, Count.Closing closing) {
+  private static List<Opening> checkedOpenings(Count count, Count.Closing closing) {
     try {
       return count.open(closing.size(), closing.root());
     } catch (IllegalStateException e) {
       throw new Halt("this authority's sums do not open its commitments: " + e.getMessage());
     }
-  }
-
-  private List<Opening> ownOpenings(Count count) {
-    return count.openings().stream()
-        .map(Tally.Logged::opening)
-        .filter(opening -> opening.authority() == self.number())
-        .toList();
   }
 
   /** The board's word is not enough: a close entry may rest on other people's clocks. */
@@ -196,9 +201,8 @@ final class Opener {
   }
 
   /** Replies are not trusted. Posting ends when the certified log shows the opening. */
-  private void post(byte[] entry) {
+  private void post(byte[] entry, int turn) {
     int replicas = self.definition().replicas().size();
-    int turn = self.number() + posts++;
     Endpoint worker = books.get().publicPort(1 + turn % replicas, turn / replicas);
     Futures.then(
         network.send(worker, Request.post("/openings", entry), POST_TIMEOUT),
@@ -208,9 +212,5 @@ final class Opener {
 
   private static boolean sameHead(Opening a, Opening b) {
     return a.closeSize() == b.closeSize() && Arrays.equals(a.closeRoot(), b.closeRoot());
-  }
-
-  private static boolean same(Opening a, Opening b) {
-    return sameHead(a, b) && a.masks().equals(b.masks()) && a.blinding().equals(b.blinding());
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.lab.independent;
 
+import org.quorate.protocol.scheme.TallyScheme;
+import org.quorate.lab.fixture.memory.WrongOpenings;
 import static org.quorate.lab.independent.LiveElection.both;
 
 import java.io.IOException;
@@ -157,10 +159,9 @@ final class Closings {
   private static void postWrongOpening(LiveElection e, Machine liar) throws Exception {
     Machine replica = e.replicas().getFirst();
     byte[] last = e.headPoller.log(replica).orElseThrow().getLast();
-    Opening other = Opening.decode(e.manifest, last);
+    Opening other = TallyScheme.of(e.manifest).opening(last);
     byte[] wrong =
-        new Opening(
-                liar.number, other.closeSize(), other.closeRoot(), other.masks(), other.blinding())
+        WrongOpenings.renamed(other, liar.number, other.closeSize(), other.closeRoot())
             .sign(e.manifest, AuthorityKeyring.read(liar.dir.resolve("secret.key")).secrets());
     e.await(
         "the wrong opening is logged",

@@ -46,9 +46,9 @@ import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.RollProof;
 import org.quorate.protocol.roll.StandbyProofs;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.tally.Opening;
-import org.quorate.protocol.tally.PrivateSums;
-import org.quorate.protocol.tally.PublicSums;
+import org.quorate.protocol.standby.sums.StandbyOpening;
+import org.quorate.protocol.standby.sums.StandbyPrivateSums;
+import org.quorate.protocol.standby.sums.StandbyPublicSums;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
@@ -146,20 +146,20 @@ final class Decoders extends Samples {
     canonical("secrets", election.secrets(1), AuthoritySecrets::encode, AuthoritySecrets::decode);
     canonical(
         "sums",
-        new PublicSums(parameters),
-        PublicSums::encode,
-        input -> PublicSums.decode(parameters, input));
+        new StandbyPublicSums(parameters),
+        StandbyPublicSums::encode,
+        input -> StandbyPublicSums.decode(parameters, input));
     canonical(
         "private-sums",
-        new PrivateSums(manifest, 1, election.secrets(1)),
-        PrivateSums::encode,
-        input -> PrivateSums.decode(manifest, 1, election.secrets(1), input));
+        new StandbyPrivateSums(manifest, 1, election.secrets(1)),
+        StandbyPrivateSums::encode,
+        input -> StandbyPrivateSums.decode(manifest, 1, election.secrets(1), input));
     BallotVerifier verifier = BallotScheme.of(manifest).verifier(election);
     add("ballot", ballot, input -> verifier.verify(List.of(input)).getFirst().value());
     add(
         "opening",
         election.openings(List.of(ballot), 3, new byte[32]).getFirst(),
-        input -> Opening.decode(manifest, input));
+        input -> StandbyOpening.decode(manifest, input));
     add(
         "code",
         utf8(election.credential(1).code(election.manifest())),

@@ -91,7 +91,7 @@ public record ElectionResult(
     if (yes == null) {
       throw new IllegalStateException("the record has no result yet: " + awaited(d, outcome));
     }
-    List<QuestionCount> counts = QuestionCount.all(d, outcome.ballots(), yes);
+    List<QuestionCount> counts = outcome.questions(d);
     List<Wording> wordings = d.wordings();
     Proceedings proceedings = Objects.requireNonNull(outcome.proceedings());
     List<String> notes = new ArrayList<>(proceedings.sentences(d));

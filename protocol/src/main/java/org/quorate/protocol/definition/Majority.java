@@ -29,9 +29,10 @@ public record Majority(int numerator, int denominator, boolean inclusive) {
 
   /** The fewest, of a whole, that make this share. */
   public long leastOf(long whole) {
-    return inclusive
-        ? Math.ceilDiv(whole * numerator, denominator)
-        : whole * numerator / denominator + 1;
+    // A weight times a numerator may not fit in a long, so the whole is divided first.
+    long even = whole / denominator * numerator;
+    long rest = whole % denominator * numerator;
+    return even + (inclusive ? Math.ceilDiv(rest, denominator) : rest / denominator + 1);
   }
 
   /** Nothing is carried without a vote. */

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * One question's votes and what they decide, in whole numbers only.
  *
  * @param votes for yes and then no, or for each option
- * @param voting the ballots that do not abstain, of which a majority is needed
+ * @param voting the weight of the ballots that do not abstain, of which a majority is needed
  * @param decisions the motion's, or each option's
  */
 public record QuestionCount(
@@ -50,29 +50,45 @@ public record QuestionCount(
   }
 
   /** Decides every question, from the tally's count of each answer. */
-  public static List<QuestionCount> all(Definition definition, long ballots, List<Long> counts) {
-    return all(definition.parameters().layout(), definition.ballotsForQuorum(), ballots, counts);
+  public static List<QuestionCount> all(Definition definition, Turnout turnout, List<Long> counts) {
+    Sections sections = definition.sections();
+    boolean quorate =
+        turnout.ballots() >= definition.ballotsForQuorum()
+            && turnout.weight() >= sections.quorumByWeight();
+    List<Long> cast = new ArrayList<>();
+    for (int paper = 0; paper < sections.papers().size(); paper++) {
+      cast.addAll(Collections.nCopies(sections.papers().get(paper), turnout.cast().get(paper)));
+    }
+    return all(definition.parameters().layout(), quorate, cast, counts);
   }
 
+  /** The same for one paper, where every ballot has a weight of 1. */
   public static List<QuestionCount> all(
       BallotLayout layout, int quorum, long ballots, List<Long> counts) {
+    return all(
+        layout, ballots >= quorum, Collections.nCopies(layout.rules().size(), ballots), counts);
+  }
+
+  /** {@code cast} has the weight cast on each question. */
+  private static List<QuestionCount> all(
+      BallotLayout layout, boolean quorate, List<Long> cast, List<Long> counts) {
     List<QuestionCount> all = new ArrayList<>();
     for (QuestionRule rule : layout.rules()) {
       int first = layout.firstAnswer(all.size());
       List<Long> own = counts.subList(first, first + rule.answers());
-      all.add(of(rule, ballots, own, ballots >= quorum));
+      all.add(of(rule, cast.get(all.size()), own, quorate));
     }
     return all;
   }
 
-  static QuestionCount of(QuestionRule rule, long ballots, List<Long> counts, boolean quorate) {
+  static QuestionCount of(QuestionRule rule, long cast, List<Long> counts, boolean quorate) {
     List<Long> votes =
         rule.abstain()
             ? List.copyOf(counts.subList(0, rule.boxes()))
-            : List.of(counts.getFirst(), ballots - counts.getFirst());
+            : List.of(counts.getFirst(), cast - counts.getFirst());
     long voting =
         rule.choose() > 1
-            ? ballots - counts.getLast()
+            ? cast - counts.getLast()
             : votes.stream().mapToLong(Long::longValue).sum();
     List<Decision> decisions =
         rule.hasOptions()
@@ -82,7 +98,7 @@ public record QuestionCount(
       decisions =
           Collections.nCopies(decisions.size(), quorate ? Decision.NO_VOTES : Decision.NOT_QUORATE);
     }
-    return new QuestionCount(rule, votes, voting, ballots - voting, decisions);
+    return new QuestionCount(rule, votes, voting, cast - voting, decisions);
   }
 
   private static Decision motion(Majority majority, long yes, long voting) {

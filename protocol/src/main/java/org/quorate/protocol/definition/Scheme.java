@@ -69,7 +69,7 @@ public enum Scheme {
   private static final int ESCROW_LANE_BITS = 52;
 
   /** A search of this range takes no time worth a larger ballot. */
-  private static final int QUICK_LANE_BITS = 36;
+  private static final int QUICK_LANE_BITS = 30;
 
   /** A ballot's header, session, seal and signature. */
   private static final int FRAME =

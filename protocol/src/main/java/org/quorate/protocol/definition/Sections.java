@@ -50,7 +50,12 @@ public record Sections(
    *
    * @param isPublic whether the organiser accepts that the result may show their votes
    */
-  public record Band(int section, int weight, int members, int spares, boolean isPublic) {}
+  public record Band(int section, int weight, int members, int spares, boolean isPublic) {
+    /** How many ballots it can have. */
+    public int size() {
+      return Math.addExact(members, spares);
+    }
+  }
 
   public Sections {
     papers = List.copyOf(papers);

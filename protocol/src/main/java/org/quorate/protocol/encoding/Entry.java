@@ -1,5 +1,6 @@
 package org.quorate.protocol.encoding;
 
+import org.quorate.base.ByteReader;
 import java.util.List;
 import java.util.Map;
 
@@ -27,7 +28,8 @@ public final class Entry {
           Map.entry(Format.EXTENSION, Kind.EXTENSION),
           Map.entry(Format.CLOSE, Kind.CLOSE),
           Map.entry(Format.SIGNED_CLOSE, Kind.CLOSE),
-          Map.entry(Format.OPENING, Kind.OPENING));
+          Map.entry(Format.OPENING, Kind.OPENING),
+          Map.entry(Format.ESCROW_OPENING, Kind.OPENING));
 
   private Entry() {}
 
@@ -61,6 +63,20 @@ public final class Entry {
    * @throws IllegalArgumentException if the entry does not begin as an opening
    */
   public static int authority(byte[] openingEntry) {
-    return Format.OPENING.reader(openingEntry).u8();
+    return opening(openingEntry).u8();
+  }
+
+  /** The same for the part that it claims to open. */
+  public static int part(byte[] openingEntry) {
+    if (Format.OPENING.begins(openingEntry)) {
+      return 0;
+    }
+    ByteReader in = opening(openingEntry);
+    var _ = in.raw(1 + Long.BYTES + Sizes.HASH);
+    return in.u16();
+  }
+
+  private static ByteReader opening(byte[] entry) {
+    return (Format.OPENING.begins(entry) ? Format.OPENING : Format.ESCROW_OPENING).reader(entry);
   }
 }

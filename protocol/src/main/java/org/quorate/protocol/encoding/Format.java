@@ -14,6 +14,7 @@ public enum Format {
   AMENDMENT(0x05, "amendment", 160),
   SIGNED_CLOSE(0x06, "close entry", 512),
   ESCROW_BALLOT(0x07, "ballot", 3500),
+  ESCROW_OPENING(0x08, "opening", 1024),
   DEFINITION(0x10, "definition", 8192),
   DRAFT(0x11, "draft manifest", 8192),
   ROLL_PROOF(0x12, "roll proof", 1024),
@@ -35,6 +36,8 @@ public enum Format {
   AUTHORITY_SECRETS(0x30, "authority's secrets", 160),
   PUBLIC_SUMS(0x31, "public sums", 1024),
   PRIVATE_SUMS(0x32, "private sums", 192),
+  ESCROW_PUBLIC_SUMS(0x33, "public sums", 8192),
+  ESCROW_PRIVATE_SUMS(0x34, "private sums", 512),
   NOTICE(0x40, "notice", 256);
 
   /** The first version of every format, and the only one of most. */

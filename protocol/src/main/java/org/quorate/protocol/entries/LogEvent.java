@@ -18,17 +18,17 @@ public sealed interface LogEvent {
   /** An {@link Extension} to this deadline. */
   record Extended(long deadline) implements LogEvent {}
 
-  /** A version 2 close, at this deadline. */
+  /** A close from version 2, at this deadline. */
   record ClosedAtDeadline(long deadline) implements LogEvent {}
 
-  /** A version 2 close, by an order that names the head of this size. */
+  /** A close from version 2, by an order that names the head of this size. */
   record ClosedByOrder(long headSize) implements LogEvent {}
 
   /** A version 1 close, which names neither. */
   record Closed() implements LogEvent {}
 
-  /** An authority's opening, told from its others by its leaf hash. */
-  record Opened(int authority, Hash leaf) implements LogEvent {}
+  /** An authority's opening of one part, told from its others by its leaf hash. */
+  record Opened(int authority, int part, Hash leaf) implements LogEvent {}
 
   /**
    * Reads what an entry claims. No signature or proof is checked.
@@ -41,7 +41,7 @@ public sealed interface LogEvent {
       case AMENDMENT -> Amendment.event(entry);
       case EXTENSION -> Extension.event(entry);
       case CLOSE -> close(entry);
-      case OPENING -> new Opened(Entry.authority(entry), Merkle.leaf(entry));
+      case OPENING -> new Opened(Entry.authority(entry), Entry.part(entry), Merkle.leaf(entry));
       case MANIFEST -> throw new IllegalArgumentException("only entry 0 is a manifest");
     };
   }

@@ -1,5 +1,6 @@
 package org.quorate.protocol.entries;
 
+import java.util.function.IntUnaryOperator;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -28,17 +29,28 @@ public final class LogRule {
   /** Part of the cause given by a replica that has yet to reach the head that a close names. */
   public static final String SHORT_OF_HEAD = "log is shorter than the head that the close names";
 
-  /** Room for an authority's right opening and for wrong ones kept as evidence. */
+  /** Room for an authority's right opening of a part, and for wrong ones kept as evidence. */
   public static final int MAX_OPENINGS_PER_AUTHORITY = 4;
 
-  /** The parts of a definition that the rule depends on. */
-  public record Limits(int members, int spares, int minimumTurnout, Instant closes) {
+  /**
+   * The parts of a definition that the rule depends on.
+   *
+   * @param band gives the band of a member's or a spare's index
+   */
+  public record Limits(
+      int members, int spares, int minimumTurnout, Instant closes, IntUnaryOperator band) {
+    /** With one band. */
+    public Limits(int members, int spares, int minimumTurnout, Instant closes) {
+      this(members, spares, minimumTurnout, closes, _ -> 0);
+    }
+
     public static Limits of(Definition definition) {
       return new Limits(
           definition.members(),
           definition.spares(),
           definition.minimumTurnout(),
-          definition.closes());
+          definition.closes(),
+          definition.parameters()::band);
     }
 
     int revocations() {
@@ -179,7 +191,15 @@ public final class LogRule {
         && (!isSpare(activate) || activated.get(activate - limits.members()))) {
       return Fit.never("the credential to activate is not an inactive spare");
     }
-    return revoke == Amendment.NONE ? Fit.NOW : fitUse(revoke);
+    if (revoke == Amendment.NONE) {
+      return Fit.NOW;
+    }
+    Fit use = fitUse(revoke);
+    return use.never()
+            || activate == Amendment.NONE
+            || limits.band.applyAsInt(revoke) == limits.band.applyAsInt(activate)
+        ? use
+        : Fit.never("the new credential is of another section or weight than the revoked one");
   }
 
   private Fit fitDeadline(long at) {
@@ -207,7 +227,7 @@ public final class LogRule {
     if (!closed) {
       return Fit.later("the log has no close entry");
     }
-    long earlier = openings.stream().filter(one -> one.authority() == opened.authority()).count();
+    long earlier = openings.stream().filter(one -> one.authority() == opened.authority() && one.part() == opened.part()).count();
     return earlier < MAX_OPENINGS_PER_AUTHORITY && !openings.contains(opened)
         ? Fit.NOW
         : Fit.never("the log takes no more openings from this authority");

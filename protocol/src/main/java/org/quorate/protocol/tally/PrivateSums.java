@@ -1,118 +1,37 @@
 package org.quorate.protocol.tally;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.quorate.base.ByteWriter;
-import org.quorate.group.Point;
-import org.quorate.protocol.ballot.FreshSlot;
-import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.ballot.VerifiedBallot;
-import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.encoding.FieldCodec;
-import org.quorate.protocol.encoding.Format;
-import org.quorate.protocol.masking.AuthoritySecrets;
-import org.quorate.protocol.masking.Mask;
-import org.quorate.protocol.standby.StandbyMasks;
-import org.quorate.protocol.standby.VerifiedStandbyBallot;
 
 /**
- * One authority's sums of its own masks, M_j and W_j. They are secret until it opens them, and it
- * may open for one set of ballots only: two sums that differ by a ballot reveal its share of that
- * ballot. Sums over disjoint sets merge, in any order. Not thread-safe.
+ * One authority's sums of its own masks. They are secret, and it may open for one set of ballots
+ * only: two openings that differ by a ballot reveal its share of that ballot. Sums over disjoint
+ * sets merge, in any order. Not thread-safe.
  */
-public final class PrivateSums {
-  private final Manifest manifest;
-  private final int authority;
-  private final AuthoritySecrets secrets;
-  private Mask sum;
-  private long ballots;
+public interface PrivateSums {
+  /** Derives the authority's mask in each ballot again, and adds it. */
+  void add(List<VerifiedBallot> verified);
 
-  /** The sums of no ballots. */
-  public PrivateSums(Manifest manifest, int authority, AuthoritySecrets secrets) {
-    this.manifest = manifest;
-    this.authority = authority;
-    this.secrets = secrets.requireOf(manifest.definition(), authority);
-    sum = Mask.zero(manifest.parameters().lanes());
-  }
-
-  public static PrivateSums decode(
-      Manifest manifest, int authority, AuthoritySecrets secrets, byte[] bytes) {
-    return Format.PRIVATE_SUMS.read(
-        bytes,
-        in -> {
-          if (!Arrays.equals(in.bytes32(), manifest.id()) || in.u8() != authority) {
-            throw in.malformed("they are of another election or authority");
-          }
-          PrivateSums sums = new PrivateSums(manifest, authority, secrets);
-          sums.ballots = in.u64();
-          sums.sum =
-              new Mask(
-                  FieldCodec.scalars(in, manifest.parameters().lanes()), FieldCodec.scalar(in));
-          return sums;
-        });
-  }
+  /** Throws IllegalArgumentException if the others are of another election or authority. */
+  void merge(PrivateSums other);
 
   /** Returns the sums in the clear, for a file that only the authority can read. */
-  public byte[] encode() {
-    ByteWriter out = Format.PRIVATE_SUMS.writer().raw(manifest.id()).u8(authority).u64(ballots);
-    return out.raw(FieldCodec.encode(sum.values())).raw(sum.blinding().encode()).bytes();
-  }
+  byte[] encode();
 
-  /** Derives the authority's mask in each ballot again, and adds it. */
-  public void add(List<VerifiedBallot> verified) {
-    List<VerifiedStandbyBallot> standby = new ArrayList<>();
-    for (VerifiedBallot any : verified) {
-      VerifiedStandbyBallot ballot = (VerifiedStandbyBallot) any;
-      Slot slot = ballot.ballot().slots().get(authority - 1);
-      if (slot instanceof FreshSlot fresh) {
-        sum = sum.plus(Mask.fresh(manifest, secrets, ballot.ballot().name(), fresh.serial()));
-      } else if (slot.kind() == Slot.Kind.STANDBY) {
-        standby.add(ballot);
-      }
-    }
-    if (!standby.isEmpty()) {
-      addStandby(standby);
-    }
-    ballots += verified.size();
-  }
-
-  public void merge(PrivateSums other) {
-    if (other.authority != authority || !Arrays.equals(other.manifest.id(), manifest.id())) {
-      throw new IllegalArgumentException("these sums are of another election or authority");
-    }
-    sum = sum.plus(other.sum);
-    ballots += other.ballots;
-  }
+  /** Whether these are the masks to which the public sums commit. */
+  boolean opens(PublicSums sums);
 
   /**
-   * Returns the opening, having checked it. The caller decides when it may be published.
+   * Returns the opening of each part, having checked it. The caller decides when they may be
+   * published.
    *
-   * @throws IllegalStateException if it does not open the public sums
+   * @throws IllegalStateException unless these sums {@link #opens open} the public ones
    */
-  public Opening open(PublicSums sums, long closeSize, byte[] closeRoot) {
-    Opening opening = new Opening(authority, closeSize, closeRoot, sum.values(), sum.blinding());
-    if (sums.ballots() != ballots || !sums.opens(opening)) {
-      throw new IllegalStateException(
-          "authority " + authority + "'s sums do not open the log's commitments: replay the log");
-    }
-    return opening;
-  }
+  List<Opening> open(PublicSums sums, long closeSize, byte[] closeRoot);
 
-  @Override
-  public String toString() {
-    return "PrivateSums[hidden]";
-  }
-
-  private void addStandby(List<VerifiedStandbyBallot> standby) {
-    Point[] keys = standby.stream().map(VerifiedStandbyBallot::memberKey).toArray(Point[]::new);
-    Point[] shared = Point.multiplyAll(secrets.standby(), keys);
-    for (int i = 0; i < shared.length; i++) {
-      int member = standby.get(i).member();
-      List<Mask> pads =
-          StandbyMasks.pads(
-              manifest.definitionHash(), manifest.parameters(), member, authority, shared[i]);
-      sum = sum.plus(StandbyMasks.at(pads, standby.get(i).commitments().x()));
-    }
+  /** What {@link #open} throws. */
+  static IllegalStateException mismatch(int authority) {
+    return new IllegalStateException(
+        "authority " + authority + "'s sums do not open the log's commitments: replay the log");
   }
 }

@@ -82,7 +82,7 @@ class LogRuleTest {
         all.add(new Amended(revoke, i));
       }
       all.add(new Extended(50L * i));
-      all.add(new Opened(1, Merkle.leaf(new byte[i])));
+      all.add(new Opened(1, 0, Merkle.leaf(new byte[i])));
     }
     all.addAll(List.of(new ClosedByOrder(6), new ClosedAtDeadline(400)));
     Random random = new Random(1);

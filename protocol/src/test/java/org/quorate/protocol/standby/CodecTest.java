@@ -30,8 +30,8 @@ import org.quorate.protocol.masking.MaskReply;
 import org.quorate.protocol.masking.OpenReply;
 import org.quorate.protocol.roll.RollProof;
 import org.quorate.protocol.roll.StandbyProofs;
-import org.quorate.protocol.tally.PrivateSums;
-import org.quorate.protocol.tally.PublicSums;
+import org.quorate.protocol.standby.sums.StandbyPrivateSums;
+import org.quorate.protocol.standby.sums.StandbyPublicSums;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
@@ -52,7 +52,7 @@ class CodecTest {
     StandbySealReply seal = attempt.sendResponse(response).value();
     List<VerifiedBallot> ballot = List.of(Fixtures.verify(attempt.finish(seal).value()).value());
     AuthoritySecrets secrets = ELECTION.secrets(1);
-    PrivateSums own = new PrivateSums(MANIFEST, 1, secrets);
+    StandbyPrivateSums own = new StandbyPrivateSums(MANIFEST, 1, secrets);
     own.add(ballot);
     List<byte[]> roots = IntStream.rangeClosed(1, 7).mapToObj(MANIFEST::tableRoot).toList();
     Manifest.Draft draft = new Manifest.Draft(MANIFEST.definition(), MANIFEST.rollRoot(), roots);
@@ -113,11 +113,11 @@ class CodecTest {
         new Codec(
             "public sums",
             TallyTest.sums(STANDARD, ballot).encode(),
-            b -> PublicSums.decode(STANDARD, b).encode()),
+            b -> StandbyPublicSums.decode(STANDARD, b).encode()),
         new Codec(
             "private sums",
             own.encode(),
-            b -> PrivateSums.decode(MANIFEST, 1, secrets, b).encode()));
+            b -> StandbyPrivateSums.decode(MANIFEST, 1, secrets, b).encode()));
   }
 
   @ParameterizedTest

@@ -13,7 +13,7 @@ import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.masking.Mask;
-import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.standby.sums.StandbyOpening;
 
 /** What the tally shows to somebody who has the members' codes, and no authority's key. */
 class OpeningSecrecyTest {
@@ -27,8 +27,8 @@ class OpeningSecrecyTest {
     boolean[] answers = manifest.parameters().layout().unmarked();
     List<byte[]> ballots = new ArrayList<>(List.of(election.ballot(0, answers)));
     ballots.addAll(election.ballots(1, List.of(answers), Set.of(AWAY)));
-    Opening opening =
-        Opening.decode(manifest, election.openings(ballots, 4, new byte[32]).get(AWAY - 1));
+    StandbyOpening opening =
+        StandbyOpening.decode(manifest, election.openings(ballots, 4, new byte[32]).get(AWAY - 1));
 
     Mask standby = standbyMask(election, 1, ballots.get(1));
     Mask rest =
@@ -50,8 +50,8 @@ class OpeningSecrecyTest {
     boolean[] answers = manifest.parameters().layout().unmarked();
     List<byte[]> ballots = election.ballots(0, List.of(answers), Set.of(AWAY));
     // The opening of one ballot is that ballot's mask.
-    Opening real =
-        Opening.decode(manifest, election.openings(ballots, 3, new byte[32]).get(AWAY - 1));
+    StandbyOpening real =
+        StandbyOpening.decode(manifest, election.openings(ballots, 3, new byte[32]).get(AWAY - 1));
     assertNotEquals(
         real.masks(),
         standbyMask(election, 0, ballots.getFirst()).values(),

@@ -1,5 +1,6 @@
 package org.quorate.protocol.standby;
 
+import org.quorate.protocol.definition.Turnout;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -37,8 +38,8 @@ import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Wording;
 import org.quorate.protocol.masking.Step;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.tally.Opening;
-import org.quorate.protocol.tally.PublicSums;
+import org.quorate.protocol.standby.sums.StandbyOpening;
+import org.quorate.protocol.standby.sums.StandbyPublicSums;
 import org.quorate.protocol.tally.Tally;
 
 class QuestionKindsTest {
@@ -57,11 +58,11 @@ class QuestionKindsTest {
     ballots.addAll(ELECTION.ballots(15, answers.subList(15, 30), Set.of(1, 4, 6)));
     Parameters parameters = ELECTION.manifest().parameters();
     assertEquals(parameters.maxBallotBytes(), ballots.getFirst().length);
-    PublicSums sums = TallyTest.sums(parameters, Fixtures.verified(ELECTION, ballots));
-    List<Opening> openings =
+    StandbyPublicSums sums = TallyTest.sums(parameters, Fixtures.verified(ELECTION, ballots));
+    List<StandbyOpening> openings =
         ELECTION.openings(ballots, 1, new byte[32]).stream()
             .limit(4)
-            .map(entry -> Opening.decode(ELECTION.manifest(), entry))
+            .map(entry -> StandbyOpening.decode(ELECTION.manifest(), entry))
             .toList();
     List<Tally.Logged> logged =
         openings.stream().map(one -> new Tally.Logged(one.authority(), one)).toList();
@@ -141,9 +142,9 @@ class QuestionKindsTest {
     Definition definition = ELECTION.manifest().definition().with(Term.QUORUM, 10);
     List<Long> oneVoter = Fixtures.count(List.of(AnswerText.parse(LAYOUT, "yes,yes,1,1")));
     assertEquals(
-        "[carried]", QuestionCount.all(definition, 10, oneVoter).get(1).decisions().toString());
+        "[carried]", QuestionCount.all(definition, Turnout.unweighted(10), oneVoter).get(1).decisions().toString());
     assertEquals(
-        "[not quorate]", QuestionCount.all(definition, 9, oneVoter).get(1).decisions().toString());
+        "[not quorate]", QuestionCount.all(definition, Turnout.unweighted(9), oneVoter).get(1).decisions().toString());
   }
 
   @ParameterizedTest

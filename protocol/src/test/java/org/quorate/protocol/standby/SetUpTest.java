@@ -41,7 +41,7 @@ import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.Roll;
 import org.quorate.protocol.roll.RollProof;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.tally.PrivateSums;
+import org.quorate.protocol.standby.sums.StandbyPrivateSums;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
@@ -261,7 +261,7 @@ class SetUpTest {
     AuthoritySecrets erased = AuthoritySecrets.decode(secrets.erased().encode());
     assertTrue(erased.isErased());
     assertEquals(2 + 32 + 1, erased.encode().length);
-    assertThrows(IllegalStateException.class, () -> new PrivateSums(MANIFEST, 1, erased));
+    assertThrows(IllegalStateException.class, () -> new StandbyPrivateSums(MANIFEST, 1, erased));
   }
 
   private static Definition definition(

@@ -25,9 +25,9 @@ import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.masking.AuthoritySecrets;
-import org.quorate.protocol.tally.Opening;
-import org.quorate.protocol.tally.PrivateSums;
-import org.quorate.protocol.tally.PublicSums;
+import org.quorate.protocol.standby.sums.StandbyOpening;
+import org.quorate.protocol.standby.sums.StandbyPrivateSums;
+import org.quorate.protocol.standby.sums.StandbyPublicSums;
 import org.quorate.protocol.tally.Tally;
 
 class TallyTest {
@@ -36,17 +36,17 @@ class TallyTest {
   private static final List<boolean[]> ANSWERS = Fixtures.answers(12, 18, 2);
   private static final List<byte[]> BALLOTS = castWithOutages();
   private static final List<VerifiedBallot> VERIFIED = Fixtures.verified(ELECTION, BALLOTS);
-  private static final PublicSums SUMS = sums(STANDARD, VERIFIED);
-  private static final List<Opening> OPENINGS = openings(ELECTION, BALLOTS);
+  private static final StandbyPublicSums SUMS = sums(STANDARD, VERIFIED);
+  private static final List<StandbyOpening> OPENINGS = openings(ELECTION, BALLOTS);
 
   @Test
   void all35SetsOfFourGiveTheSameTally() {
-    List<List<Opening>> sets = subsets(4);
+    List<List<StandbyOpening>> sets = subsets(4);
     assertEquals(35, sets.size());
-    for (List<Opening> set : sets) {
+    for (List<StandbyOpening> set : sets) {
       Tally tally = tally(SUMS, set);
       assertEquals(Fixtures.count(ANSWERS), tally.yes());
-      assertEquals(set.stream().map(Opening::authority).toList(), tally.used());
+      assertEquals(set.stream().map(StandbyOpening::authority).toList(), tally.used());
       assertEquals(List.of(), tally.excluded());
       assertEquals(12, tally.ballots());
     }
@@ -54,8 +54,8 @@ class TallyTest {
 
   @Test
   void noThreeGiveATallyEvenIfEachPostsTwice() {
-    for (List<Opening> set : subsets(3)) {
-      List<Opening> twice = new ArrayList<>(set);
+    for (List<StandbyOpening> set : subsets(3)) {
+      List<StandbyOpening> twice = new ArrayList<>(set);
       twice.addAll(set);
       Tally tally = tally(SUMS, twice);
       assertNull(tally.yes());
@@ -65,14 +65,14 @@ class TallyTest {
 
   @Test
   void wrongOpeningsAreNamedAndExcluded() {
-    Opening first = OPENINGS.get(0);
-    Opening second = OPENINGS.get(1);
-    Opening third = OPENINGS.get(2);
-    List<Opening> posted = new ArrayList<>(OPENINGS);
+    StandbyOpening first = OPENINGS.get(0);
+    StandbyOpening second = OPENINGS.get(1);
+    StandbyOpening third = OPENINGS.get(2);
+    List<StandbyOpening> posted = new ArrayList<>(OPENINGS);
     List<Scalar> otherMasks = Fixtures.shifted(first.masks(), 1, Scalar.ONE);
-    posted.set(0, new Opening(1, SIZE, ROOT, otherMasks, first.blinding()));
-    posted.set(1, new Opening(2, SIZE, ROOT, second.masks(), second.blinding().add(Scalar.ONE)));
-    posted.set(2, new Opening(3, SIZE - 1, ROOT, third.masks(), third.blinding()));
+    posted.set(0, new StandbyOpening(1, SIZE, ROOT, otherMasks, first.blinding()));
+    posted.set(1, new StandbyOpening(2, SIZE, ROOT, second.masks(), second.blinding().add(Scalar.ONE)));
+    posted.set(2, new StandbyOpening(3, SIZE - 1, ROOT, third.masks(), third.blinding()));
 
     Tally waiting = tally(SUMS, posted.subList(0, 6));
     assertNull(waiting.yes());
@@ -89,8 +89,8 @@ class TallyTest {
 
   @Test
   void aLaterWrongOpeningCannotTakeBackAResult() {
-    List<Opening> posted = new ArrayList<>(OPENINGS.subList(0, 4));
-    posted.add(new Opening(1, SIZE, ROOT, OPENINGS.get(1).masks(), Scalar.ONE));
+    List<StandbyOpening> posted = new ArrayList<>(OPENINGS.subList(0, 4));
+    posted.add(new StandbyOpening(1, SIZE, ROOT, OPENINGS.get(1).masks(), Scalar.ONE));
     Tally tally = tally(SUMS, posted);
     assertEquals(Fixtures.count(ANSWERS), tally.yes());
     assertEquals(1, tally.excluded().getFirst().authority());
@@ -102,32 +102,32 @@ class TallyTest {
     assertEquals(1, Entry.authority(entry));
     for (int at = 0; at < entry.length; at++) {
       byte[] changed = Fixtures.flipped(entry, at);
-      assertThrows(IllegalArgumentException.class, () -> Opening.decode(MANIFEST, changed));
+      assertThrows(IllegalArgumentException.class, () -> StandbyOpening.decode(MANIFEST, changed));
     }
     byte[] framed = OPENINGS.getFirst().sign(MANIFEST, ELECTION.secrets(2));
-    assertThrows(IllegalArgumentException.class, () -> Opening.decode(MANIFEST, framed));
+    assertThrows(IllegalArgumentException.class, () -> StandbyOpening.decode(MANIFEST, framed));
   }
 
   @Test
   void sumsSurviveSplittingSavingAndMerging() {
-    PublicSums merged =
-        PublicSums.decode(STANDARD, sums(STANDARD, VERIFIED.subList(5, 12)).encode());
+    StandbyPublicSums merged =
+        StandbyPublicSums.decode(STANDARD, sums(STANDARD, VERIFIED.subList(5, 12)).encode());
     merged.merge(sums(STANDARD, VERIFIED.subList(0, 5)));
     assertArrayEquals(SUMS.encode(), merged.encode());
 
     AuthoritySecrets secrets = ELECTION.secrets(2);
-    PrivateSums early = new PrivateSums(MANIFEST, 2, secrets);
+    StandbyPrivateSums early = new StandbyPrivateSums(MANIFEST, 2, secrets);
     early.add(VERIFIED.subList(0, 5));
-    PrivateSums late = new PrivateSums(MANIFEST, 2, secrets);
+    StandbyPrivateSums late = new StandbyPrivateSums(MANIFEST, 2, secrets);
     late.add(VERIFIED.subList(5, 12));
-    PrivateSums whole = PrivateSums.decode(MANIFEST, 2, secrets, late.encode());
+    StandbyPrivateSums whole = StandbyPrivateSums.decode(MANIFEST, 2, secrets, late.encode());
     whole.merge(early);
-    assertEquals(OPENINGS.get(1).masks(), whole.open(merged, SIZE, ROOT).masks());
+    assertEquals(OPENINGS.get(1).masks(), ((StandbyOpening) whole.open(merged, SIZE, ROOT).getFirst()).masks());
   }
 
   @Test
   void anAuthorityThatSkippedOneBallotAndDoubledAnotherWillNotOpen() {
-    PrivateSums own = new PrivateSums(MANIFEST, 2, ELECTION.secrets(2));
+    StandbyPrivateSums own = new StandbyPrivateSums(MANIFEST, 2, ELECTION.secrets(2));
     own.add(VERIFIED.subList(1, 12));
     own.add(VERIFIED.subList(1, 2));
     assertThrows(IllegalStateException.class, () -> own.open(SUMS, SIZE, ROOT));
@@ -135,7 +135,7 @@ class TallyTest {
 
   @Test
   void anElectionWithNoBallotsCountsZero() {
-    Tally tally = tally(new PublicSums(STANDARD), openings(ELECTION, List.of()));
+    Tally tally = tally(new StandbyPublicSums(STANDARD), openings(ELECTION, List.of()));
     assertEquals(Collections.nCopies(18, 0L), tally.yes());
   }
 
@@ -154,8 +154,8 @@ class TallyTest {
     ballots.addAll(election.ballots(4, answers.subList(4, members), absent));
     assertEquals(parameters.maxBallotBytes(), ballots.getFirst().length);
 
-    PublicSums sums = sums(parameters, Fixtures.verified(election, ballots));
-    List<Opening> all = openings(election, ballots);
+    StandbyPublicSums sums = sums(parameters, Fixtures.verified(election, ballots));
+    List<StandbyOpening> all = openings(election, ballots);
     assertEquals(Fixtures.count(answers), tally(sums, all).yes());
     assertEquals(Fixtures.count(answers), tally(sums, all.reversed()).yes());
     assertNull(tally(sums, all.subList(0, threshold - 1)).yes());
@@ -168,25 +168,25 @@ class TallyTest {
     return ballots;
   }
 
-  static PublicSums sums(Parameters parameters, List<VerifiedBallot> ballots) {
-    PublicSums sums = new PublicSums(parameters);
+  static StandbyPublicSums sums(Parameters parameters, List<VerifiedBallot> ballots) {
+    StandbyPublicSums sums = new StandbyPublicSums(parameters);
     sums.add(ballots);
     return sums;
   }
 
-  static List<Opening> openings(Rehearsal election, List<byte[]> ballots) {
+  static List<StandbyOpening> openings(Rehearsal election, List<byte[]> ballots) {
     return election.openings(ballots, SIZE, ROOT).stream()
-        .map(entry -> Opening.decode(election.manifest(), entry))
+        .map(entry -> StandbyOpening.decode(election.manifest(), entry))
         .toList();
   }
 
-  static Tally tally(PublicSums sums, List<Opening> openings) {
+  static Tally tally(StandbyPublicSums sums, List<StandbyOpening> openings) {
     List<Tally.Logged> logged = new ArrayList<>();
     openings.forEach(opening -> logged.add(new Tally.Logged(SIZE + logged.size(), opening)));
     return Tally.of(sums, SIZE, ROOT, logged);
   }
 
-  private static List<List<Opening>> subsets(int size) {
+  private static List<List<StandbyOpening>> subsets(int size) {
     return IntStream.range(0, 1 << 7)
         .filter(bits -> Integer.bitCount(bits) == size)
         .mapToObj(b -> OPENINGS.stream().filter(o -> (b >> (o.authority() - 1) & 1) == 1).toList())

@@ -38,8 +38,8 @@ import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.tally.PrivateSums;
-import org.quorate.protocol.tally.PublicSums;
+import org.quorate.protocol.standby.sums.StandbyPrivateSums;
+import org.quorate.protocol.standby.sums.StandbyPublicSums;
 
 class VerificationTest {
   private static final boolean[] ANSWERS = Fixtures.answers(3);
@@ -64,11 +64,11 @@ class VerificationTest {
     Set<String> encoded = new HashSet<>();
     for (var results : List.of(VERIFIER.verify(entries), VERIFIER.readVerified(entries))) {
       List<VerifiedBallot> ballots = results.stream().map(Result::value).toList();
-      PublicSums all = new PublicSums(STANDARD);
-      PrivateSums own = new PrivateSums(MANIFEST, 3, ELECTION.secrets(3));
+      StandbyPublicSums all = new StandbyPublicSums(STANDARD);
+      StandbyPrivateSums own = new StandbyPrivateSums(MANIFEST, 3, ELECTION.secrets(3));
       all.add(ballots);
       own.add(ballots);
-      assertTrue(all.opens(own.open(all, 1, new byte[32])));
+      assertTrue(all.isOpenedBy(own.open(all, 1, new byte[32]).getFirst()));
       encoded.add(HexFormat.of().formatHex(all.encode()));
     }
     assertEquals(1, encoded.size());

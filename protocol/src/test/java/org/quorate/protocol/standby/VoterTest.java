@@ -33,7 +33,7 @@ import org.quorate.protocol.masking.Step;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.StandbyProofs;
-import org.quorate.protocol.tally.PublicSums;
+import org.quorate.protocol.standby.sums.StandbyPublicSums;
 
 /** An honest voter, facing authorities and replicas that lie. */
 class VoterTest {
@@ -208,7 +208,7 @@ class VoterTest {
     Attempt attempt = new Attempt(election, 1);
     assertEquals(List.of(1, 3), attempt.standby(Set.of(1, 3, 4)));
     List<byte[]> ballots = List.of(attempt.ballot(ANSWERS));
-    PublicSums sums = TallyTest.sums(STANDARD, Fixtures.verified(election, ballots));
+    StandbyPublicSums sums = TallyTest.sums(STANDARD, Fixtures.verified(election, ballots));
     assertEquals(
         Fixtures.count(List.of(ANSWERS)),
         TallyTest.tally(sums, TallyTest.openings(election, ballots)).yes());

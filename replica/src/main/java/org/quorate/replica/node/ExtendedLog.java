@@ -1,5 +1,6 @@
 package org.quorate.replica.node;
 
+import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -84,7 +85,7 @@ final class ExtendedLog {
           case BALLOT -> Require.that(asBallots.get(i).ok(), "the ballot does not verify");
           case AMENDMENT -> Amendment.decode(rules.manifest(), rules.files(), entry);
           case EXTENSION -> Extension.decode(rules.manifest(), entry);
-          case OPENING -> Opening.decode(rules.manifest(), entry);
+          case OPENING -> TallyScheme.of(rules.manifest()).opening(entry);
           case CLOSE -> check(Close.decode(rules.manifest(), entry), rule.deadline());
         }
         LogRule.Fit fit = rule.fitNew(event);

@@ -1,5 +1,6 @@
 package org.quorate.replica.node;
 
+import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -183,7 +184,11 @@ public final class ReplicaNode implements AutoCloseable {
           replica.manifest().definition().authorities().stream()
               .map(authority -> Pin.of(authority.pin()))
               .collect(Collectors.toSet());
-      int maxBody = Math.max(4096, replica.manifest().parameters().maxBallotBytes());
+      int largestEntry =
+          Math.max(
+              replica.manifest().parameters().maxBallotBytes(),
+              TallyScheme.of(replica.manifest()).maxOpeningBytes());
+      int maxBody = Math.max(4096, largestEntry);
       own(
           network.listen(
               new ListenOptions(

@@ -42,7 +42,7 @@ public record Item(Kind kind, int key, long value, byte[] leafHash) {
     Require.that(leafHash.length == Digest.BYTES, "a leaf hash has 32 bytes");
   }
 
-  /** An item with no value: a ballot, an opening or a version 1 close. */
+  /** An item with no value: a ballot, an opening of part 0 or a version 1 close. */
   public Item(Kind kind, int key, byte[] leafHash) {
     this(kind, key, 0, leafHash);
   }
@@ -58,7 +58,7 @@ public record Item(Kind kind, int key, long value, byte[] leafHash) {
       case LogEvent.Closed() -> new Item(Kind.CLOSE, VERSION_1, leaf);
       case LogEvent.ClosedAtDeadline(long at) -> new Item(Kind.CLOSE, AT_DEADLINE, at, leaf);
       case LogEvent.ClosedByOrder(long size) -> new Item(Kind.CLOSE, BY_ORDER, size, leaf);
-      case LogEvent.Opened opened -> new Item(Kind.OPENING, opened.authority(), leaf);
+      case LogEvent.Opened opened -> new Item(Kind.OPENING, opened.authority(), opened.part(), leaf);
     };
   }
 
@@ -73,7 +73,7 @@ public record Item(Kind kind, int key, long value, byte[] leafHash) {
             case BY_ORDER -> new LogEvent.ClosedByOrder(value);
             default -> new LogEvent.Closed();
           };
-      case OPENING -> new LogEvent.Opened(key, Hash.of(leafHash));
+      case OPENING -> new LogEvent.Opened(key, (int) value, Hash.of(leafHash));
     };
   }
 
@@ -99,6 +99,7 @@ public record Item(Kind kind, int key, long value, byte[] leafHash) {
     long value = code < HAS_VALUE ? 0 : in.u64();
     Require.that(code < HAS_VALUE || value > 0, "an item spells out a value of 0");
     Require.that(kind != Kind.AMENDMENT || value <= Integer.MAX_VALUE, "no such credential");
+    Require.that(kind != Kind.OPENING || value <= Character.MAX_VALUE, "no such part");
     return new Item(kind, key, value, in.raw(Digest.BYTES));
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.judge;
 
+import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,7 +89,7 @@ final class RecordReader {
         }
         case OPENING -> {
           firstOpeningPosition = opened.isEmpty() ? position : firstOpeningPosition;
-          opened.add(Opening.decode(manifest, entry).authority());
+          opened.add(TallyScheme.of(manifest).opening(entry).authority());
         }
       }
       tree.append(entries.leaves().get(i));

@@ -1,5 +1,7 @@
 package org.quorate.lab.drill.node;
 
+import org.quorate.protocol.scheme.TallyScheme;
+import org.quorate.lab.fixture.memory.WrongOpenings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,7 +110,7 @@ final class AuthorityLies {
     }
   }
 
-  /** Signs an opening whose sum of masks is off by one, which would change the first answer. */
+  /** Signs an opening whose first sum is off by one, which would change the first answer. */
   private record WrongSum(Manifest manifest, AuthoritySecrets secrets) implements Meddler {
     @Override
     public CompletableFuture<Response> outgoing(
@@ -116,10 +118,7 @@ final class AuthorityLies {
       if (!request.path().equals("/openings")) {
         return wire.send(to, request, timeout);
       }
-      Opening o = Opening.decode(manifest, request.body());
-      Opening wrong =
-          new Opening(
-              o.authority(), o.closeSize(), o.closeRoot(), plusOne(o.masks()), o.blinding());
+      Opening wrong = WrongOpenings.withWrongSum(TallyScheme.of(manifest).opening(request.body()));
       return wire.send(to, request.withBody(wrong.sign(manifest, secrets)), timeout);
     }
   }
