@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.definition.Scheme;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.quorate.client.reading.Proceedings;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.Scheme;
 import org.quorate.tlog.SignedHead;
 
 /**

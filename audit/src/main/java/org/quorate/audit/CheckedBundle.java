@@ -1,7 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.scheme.TallyScheme;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,8 +8,9 @@ import org.quorate.client.reading.Entries;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
-import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.tally.PublicSums;
 
 /**
@@ -49,6 +48,7 @@ record CheckedBundle(Entries entries, Map<Long, String> faults, PublicSums sums,
     }
     PublicSums sums = TallyScheme.of(manifest).publicSums();
     sums.add(valid);
-    return new CheckedBundle(entries, faults, sums, Sealing.of(manifest.parameters().authorities(), valid));
+    return new CheckedBundle(
+        entries, faults, sums, Sealing.of(manifest.parameters().authorities(), valid));
   }
 }

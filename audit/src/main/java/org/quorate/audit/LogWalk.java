@@ -1,9 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.tally.CountFinder;
-import org.quorate.protocol.tally.Teller;
-import org.quorate.protocol.tally.Hint;
-import org.quorate.protocol.scheme.TallyScheme;
 import static org.quorate.audit.VotingPeriod.require;
 
 import java.io.IOException;
@@ -20,9 +16,12 @@ import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
-import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.scheme.TallyScheme;
+import org.quorate.protocol.tally.CountFinder;
+import org.quorate.protocol.tally.Hint;
 import org.quorate.protocol.tally.PublicSums;
 import org.quorate.protocol.tally.Tally;
+import org.quorate.protocol.tally.Teller;
 
 /** Checks how the entries relate to each other. It takes the bundles in order, on one thread. */
 final class LogWalk {

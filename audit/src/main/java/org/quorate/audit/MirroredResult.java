@@ -1,13 +1,12 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.definition.Parameters;
-import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import org.quorate.base.Json;
@@ -18,6 +17,7 @@ import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.election.Progress;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;

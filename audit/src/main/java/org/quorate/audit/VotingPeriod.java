@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.definition.Parameters;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;

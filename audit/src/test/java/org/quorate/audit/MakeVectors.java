@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.scheme.TallyScheme;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -50,6 +49,7 @@ import org.quorate.protocol.masking.OpenReply;
 import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;
 import org.quorate.tlog.ForkEvidence;

@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.lab.fixture.memory.WrongOpenings;
 import static org.quorate.audit.TestElection.flip;
 import static org.quorate.audit.TestElection.flipped;
 
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import org.quorate.base.Json;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Altered;
+import org.quorate.lab.fixture.memory.WrongOpenings;
 import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.ballot.Responses;
 import org.quorate.protocol.definition.Manifest;

@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;

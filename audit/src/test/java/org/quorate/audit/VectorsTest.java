@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.scheme.TallyScheme;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -50,10 +49,10 @@ import org.quorate.protocol.roll.PublicFiles;
 import org.quorate.protocol.roll.RollProof;
 import org.quorate.protocol.roll.StandbyProofs;
 import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.standby.StandbyCommitReply;
 import org.quorate.protocol.standby.StandbySealReply;
 import org.quorate.protocol.standby.StandbyTable;
-import org.quorate.protocol.tally.Opening;
 import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;
 import org.quorate.tlog.EntryBundle;
@@ -173,7 +172,8 @@ class VectorsTest {
       same(close, Close.decode(manifest, vectors.bytes(close)).encode(manifest));
     }
     sameButSignature(
-        "opening", TallyScheme.of(manifest).opening(vectors.bytes("opening")).sign(manifest, secrets(1)));
+        "opening",
+        TallyScheme.of(manifest).opening(vectors.bytes("opening")).sign(manifest, secrets(1)));
     if (version > 1) {
       assertEquals(
           new Amendment(1, 6), Amendment.decode(manifest, files, vectors.bytes("amendment")));

@@ -1,6 +1,5 @@
 package org.quorate.authority;
 
-import org.quorate.lab.fixture.memory.WrongOpenings;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -29,7 +28,7 @@ import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
-import org.quorate.group.Scalar;
+import org.quorate.lab.fixture.memory.WrongOpenings;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Metrics;
@@ -53,7 +52,8 @@ class CounterTest extends CounterHarness {
 
     board.append(fixture.officersClose());
     Opening wrong =
-        WrongOpenings.ofNoBallots(fixture.manifest, 6, fixture.authority(6).secrets(), board.head().head());
+        WrongOpenings.ofNoBallots(
+            fixture.manifest, 6, fixture.authority(6).secrets(), board.head().head());
     board.append(wrong.sign(fixture.manifest, fixture.authority(6).secrets()));
     start(2);
     start(3);

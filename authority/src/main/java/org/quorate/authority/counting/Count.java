@@ -1,9 +1,5 @@
 package org.quorate.authority.counting;
 
-import org.quorate.protocol.tally.GroupCount;
-import org.quorate.protocol.tally.CountFinder;
-import org.quorate.protocol.tally.Teller;
-import org.quorate.protocol.scheme.TallyScheme;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -28,10 +24,14 @@ import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.LogEvent;
+import org.quorate.protocol.scheme.TallyScheme;
+import org.quorate.protocol.tally.CountFinder;
+import org.quorate.protocol.tally.GroupCount;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;
 import org.quorate.protocol.tally.Tally;
+import org.quorate.protocol.tally.Teller;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 

@@ -1,6 +1,5 @@
 package org.quorate.authority.counting;
 
-import org.quorate.protocol.tally.CountFinder;
 import java.util.BitSet;
 import java.util.Map;
 import org.quorate.authority.identity.Authority;
@@ -8,6 +7,7 @@ import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
+import org.quorate.protocol.tally.CountFinder;
 
 /** The count of a prefix of the log, and the state of the log's rule after it. */
 record CountedPrefix(Count count, LogRule rule) {

@@ -1,6 +1,5 @@
 package org.quorate.authority.counting;
 
-import org.quorate.protocol.tally.CountFinder;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
@@ -28,6 +27,7 @@ import org.quorate.net.Metrics;
 import org.quorate.net.Network;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.protocol.tally.CountFinder;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.SignedHead;

@@ -1,6 +1,5 @@
 package org.quorate.authority.counting;
 
-import org.quorate.protocol.scheme.TallyScheme;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.Objects.requireNonNull;
@@ -29,7 +28,7 @@ import org.quorate.election.CounterFileNames;
 import org.quorate.election.HoldFile;
 import org.quorate.protocol.entries.CloseHold;
 import org.quorate.protocol.masking.SumsCipher;
-import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.SignedHead;
@@ -201,7 +200,9 @@ public final class CounterFiles {
     folder.delete(name + ".next"); // What a write by release 0.2.0 may have left.
   }
 
-  /** Records the signed opening of the first part, which names its head, before anyone else sees it. */
+  /**
+   * Records the signed opening of the first part, which names its head, before anyone else sees it.
+   */
   void saveOpening(byte[] entry) {
     write(openingFile(), entry);
     write(openingCopy(), entry);

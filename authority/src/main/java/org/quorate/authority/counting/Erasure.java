@@ -1,6 +1,5 @@
 package org.quorate.authority.counting;
 
-import org.quorate.protocol.tally.CountFinder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.quorate.client.reading.Outcome;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.SigningRecord;
+import org.quorate.protocol.tally.CountFinder;
 
 /** Destroys the secrets that could still reveal an authority's share of each ballot. */
 public final class Erasure {

@@ -1,11 +1,10 @@
 package org.quorate.authority.counting;
 
-import java.util.ArrayList;
-import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +20,8 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.tally.Opening;
-import org.quorate.protocol.tally.Tally;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

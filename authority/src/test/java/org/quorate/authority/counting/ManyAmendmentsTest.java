@@ -46,7 +46,8 @@ class ManyAmendmentsTest extends OneFolder {
                 null,
                 List.of(),
                 entries,
-                null, null));
+                null,
+                null));
     byte[] json = Json.MAPPER.writeValueAsBytes(old.store());
     assertTrue(json.length < 25 * AMENDMENTS, json.length / AMENDMENTS + " bytes each");
 

@@ -1,15 +1,15 @@
 package org.quorate.client.reading;
 
-import org.quorate.protocol.definition.QuestionCount;
-import org.quorate.protocol.definition.Turnout;
-import org.quorate.protocol.definition.Term;
-import org.quorate.protocol.definition.Definition;
-import org.quorate.protocol.tally.Hint;
-import org.quorate.protocol.tally.GroupCount;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.definition.Turnout;
+import org.quorate.protocol.tally.GroupCount;
+import org.quorate.protocol.tally.Hint;
 import org.quorate.protocol.tally.Tally;
 import org.quorate.tlog.Hash;
 

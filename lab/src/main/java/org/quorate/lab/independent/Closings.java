@@ -1,7 +1,5 @@
 package org.quorate.lab.independent;
 
-import org.quorate.protocol.scheme.TallyScheme;
-import org.quorate.lab.fixture.memory.WrongOpenings;
 import static org.quorate.lab.independent.LiveElection.both;
 
 import java.io.IOException;
@@ -13,9 +11,11 @@ import java.util.concurrent.Callable;
 import org.quorate.client.member.Verdict;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.OfficerKeyring;
+import org.quorate.lab.fixture.memory.WrongOpenings;
 import org.quorate.lab.independent.Electorate.Holder;
 import org.quorate.net.Request;
 import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;

@@ -1,8 +1,8 @@
 package org.quorate.protocol.encoding;
 
-import org.quorate.base.ByteReader;
 import java.util.List;
 import java.util.Map;
+import org.quorate.base.ByteReader;
 
 /** What can be read from a log entry without knowing the election or doing curve arithmetic. */
 public final class Entry {

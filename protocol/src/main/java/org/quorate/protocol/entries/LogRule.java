@@ -1,6 +1,5 @@
 package org.quorate.protocol.entries;
 
-import java.util.function.IntUnaryOperator;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.IntUnaryOperator;
 import org.quorate.protocol.definition.Definition;
 
 /**
@@ -227,7 +227,10 @@ public final class LogRule {
     if (!closed) {
       return Fit.later("the log has no close entry");
     }
-    long earlier = openings.stream().filter(one -> one.authority() == opened.authority() && one.part() == opened.part()).count();
+    long earlier =
+        openings.stream()
+            .filter(one -> one.authority() == opened.authority() && one.part() == opened.part())
+            .count();
     return earlier < MAX_OPENINGS_PER_AUTHORITY && !openings.contains(opened)
         ? Fit.NOW
         : Fit.never("the log takes no more openings from this authority");

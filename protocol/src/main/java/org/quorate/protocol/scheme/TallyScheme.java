@@ -9,7 +9,10 @@ import org.quorate.protocol.tally.PublicSums;
 /** An election's sums and openings, in the version that its manifest has. */
 public interface TallyScheme {
   static TallyScheme of(Manifest manifest) {
-    return new StandbyTally(manifest);
+    return switch (manifest.parameters().scheme()) {
+      case STANDBY -> new StandbyTally(manifest);
+      case ESCROW -> new EscrowTally(manifest);
+    };
   }
 
   /** The sums of no ballots. */

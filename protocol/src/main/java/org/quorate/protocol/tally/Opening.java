@@ -1,9 +1,9 @@
 package org.quorate.protocol.tally;
 
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.protocol.definition.AuthoritySigner;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.base.ByteWriter;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Label;
 

@@ -1,6 +1,5 @@
 package org.quorate.protocol.standby;
 
-import org.quorate.protocol.definition.Turnout;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -35,6 +34,7 @@ import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionRule;
 import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.definition.Turnout;
 import org.quorate.protocol.definition.Wording;
 import org.quorate.protocol.masking.Step;
 import org.quorate.protocol.scheme.BallotScheme;
@@ -142,9 +142,17 @@ class QuestionKindsTest {
     Definition definition = ELECTION.manifest().definition().with(Term.QUORUM, 10);
     List<Long> oneVoter = Fixtures.count(List.of(AnswerText.parse(LAYOUT, "yes,yes,1,1")));
     assertEquals(
-        "[carried]", QuestionCount.all(definition, Turnout.unweighted(10), oneVoter).get(1).decisions().toString());
+        "[carried]",
+        QuestionCount.all(definition, Turnout.unweighted(10), oneVoter)
+            .get(1)
+            .decisions()
+            .toString());
     assertEquals(
-        "[not quorate]", QuestionCount.all(definition, Turnout.unweighted(9), oneVoter).get(1).decisions().toString());
+        "[not quorate]",
+        QuestionCount.all(definition, Turnout.unweighted(9), oneVoter)
+            .get(1)
+            .decisions()
+            .toString());
   }
 
   @ParameterizedTest

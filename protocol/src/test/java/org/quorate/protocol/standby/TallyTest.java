@@ -71,7 +71,8 @@ class TallyTest {
     List<StandbyOpening> posted = new ArrayList<>(OPENINGS);
     List<Scalar> otherMasks = Fixtures.shifted(first.masks(), 1, Scalar.ONE);
     posted.set(0, new StandbyOpening(1, SIZE, ROOT, otherMasks, first.blinding()));
-    posted.set(1, new StandbyOpening(2, SIZE, ROOT, second.masks(), second.blinding().add(Scalar.ONE)));
+    posted.set(
+        1, new StandbyOpening(2, SIZE, ROOT, second.masks(), second.blinding().add(Scalar.ONE)));
     posted.set(2, new StandbyOpening(3, SIZE - 1, ROOT, third.masks(), third.blinding()));
 
     Tally waiting = tally(SUMS, posted.subList(0, 6));
@@ -122,7 +123,9 @@ class TallyTest {
     late.add(VERIFIED.subList(5, 12));
     StandbyPrivateSums whole = StandbyPrivateSums.decode(MANIFEST, 2, secrets, late.encode());
     whole.merge(early);
-    assertEquals(OPENINGS.get(1).masks(), ((StandbyOpening) whole.open(merged, SIZE, ROOT).getFirst()).masks());
+    assertEquals(
+        OPENINGS.get(1).masks(),
+        ((StandbyOpening) whole.open(merged, SIZE, ROOT).getFirst()).masks());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.quorate.replica.node;
 
-import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,7 +13,7 @@ import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.replica.sequencer.Item;
 import org.quorate.tlog.Frontier;
 import org.quorate.tlog.Hash;

@@ -1,6 +1,5 @@
 package org.quorate.replica.node;
 
-import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -39,6 +38,7 @@ import org.quorate.net.Routes;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Notice;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.replica.sequencer.Committee;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.worker.Ordering;

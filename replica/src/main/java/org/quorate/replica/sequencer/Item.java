@@ -58,7 +58,8 @@ public record Item(Kind kind, int key, long value, byte[] leafHash) {
       case LogEvent.Closed() -> new Item(Kind.CLOSE, VERSION_1, leaf);
       case LogEvent.ClosedAtDeadline(long at) -> new Item(Kind.CLOSE, AT_DEADLINE, at, leaf);
       case LogEvent.ClosedByOrder(long size) -> new Item(Kind.CLOSE, BY_ORDER, size, leaf);
-      case LogEvent.Opened opened -> new Item(Kind.OPENING, opened.authority(), opened.part(), leaf);
+      case LogEvent.Opened opened ->
+          new Item(Kind.OPENING, opened.authority(), opened.part(), leaf);
     };
   }
 

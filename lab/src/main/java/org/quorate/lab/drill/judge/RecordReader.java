@@ -1,6 +1,5 @@
 package org.quorate.lab.drill.judge;
 
-import org.quorate.protocol.scheme.TallyScheme;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,7 +23,7 @@ import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
-import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.tlog.Frontier;
 
 /** Audits a mirrored record, and reads from it what the checker compares with the history. */

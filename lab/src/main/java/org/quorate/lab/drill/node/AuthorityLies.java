@@ -1,7 +1,5 @@
 package org.quorate.lab.drill.node;
 
-import org.quorate.protocol.scheme.TallyScheme;
-import org.quorate.lab.fixture.memory.WrongOpenings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +15,7 @@ import org.quorate.group.Scalar;
 import org.quorate.lab.drill.workload.Lie;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.lab.fixture.memory.Unwrapped;
+import org.quorate.lab.fixture.memory.WrongOpenings;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Network;
@@ -30,6 +29,7 @@ import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.standby.StandbySealReply;
 import org.quorate.protocol.tally.Opening;
 

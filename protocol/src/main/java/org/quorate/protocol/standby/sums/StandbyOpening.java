@@ -1,16 +1,14 @@
 package org.quorate.protocol.standby.sums;
 
-import org.quorate.protocol.tally.Opening;
 import java.util.List;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.definition.AuthoritySigner;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
-import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.encoding.Sizes;
+import org.quorate.protocol.tally.Opening;
 
 /**
  * An authority's sums of its masks over all ballots. A wrong one is signed evidence against it.
@@ -21,7 +19,8 @@ import org.quorate.protocol.encoding.Sizes;
  * @param blinding W_j
  */
 public record StandbyOpening(
-    int authority, long closeSize, byte[] closeRoot, List<Scalar> masks, Scalar blinding) implements Opening {
+    int authority, long closeSize, byte[] closeRoot, List<Scalar> masks, Scalar blinding)
+    implements Opening {
   public StandbyOpening {
     Sizes.require(closeRoot, Sizes.HASH, "a tree's root");
     masks = List.copyOf(masks);

@@ -1,9 +1,5 @@
 package org.quorate.protocol.standby.sums;
 
-import org.quorate.protocol.tally.PrivateSums;
-import org.quorate.protocol.tally.PublicSums;
-import org.quorate.protocol.tally.Opening;
-import org.quorate.protocol.encoding.Sizes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,10 +11,14 @@ import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
+import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.Mask;
 import org.quorate.protocol.standby.StandbyMasks;
 import org.quorate.protocol.standby.VerifiedStandbyBallot;
+import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.tally.PrivateSums;
+import org.quorate.protocol.tally.PublicSums;
 
 /** One authority's sums of its own masks, M_j and W_j, which are its opening. */
 public final class StandbyPrivateSums implements PrivateSums {
@@ -79,7 +79,9 @@ public final class StandbyPrivateSums implements PrivateSums {
 
   @Override
   public void merge(PrivateSums any) {
-    if (!(any instanceof StandbyPrivateSums other) || other.authority != authority || !Arrays.equals(other.manifest.id(), manifest.id())) {
+    if (!(any instanceof StandbyPrivateSums other)
+        || other.authority != authority
+        || !Arrays.equals(other.manifest.id(), manifest.id())) {
       throw new IllegalArgumentException("these sums are of another election or authority");
     }
     sum = sum.plus(other.sum);

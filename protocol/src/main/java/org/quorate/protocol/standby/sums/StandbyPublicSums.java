@@ -1,17 +1,10 @@
 package org.quorate.protocol.standby.sums;
 
-import org.quorate.protocol.tally.Hint;
-import org.quorate.protocol.tally.CountFinder;
-import org.quorate.protocol.tally.GroupCount;
-import org.quorate.protocol.tally.FinalSums;
-import org.quorate.protocol.tally.PublicSums;
-import org.quorate.protocol.tally.Opening;
-import org.quorate.protocol.definition.Turnout;
-import java.util.Optional;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
@@ -21,10 +14,17 @@ import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.definition.Generators;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sharing;
+import org.quorate.protocol.definition.Turnout;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.standby.Commitments;
 import org.quorate.protocol.standby.VerifiedStandbyBallot;
+import org.quorate.protocol.tally.CountFinder;
+import org.quorate.protocol.tally.FinalSums;
+import org.quorate.protocol.tally.GroupCount;
+import org.quorate.protocol.tally.Hint;
+import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.tally.PublicSums;
 
 /** Each authority's sum of C_j and of y_j. */
 public final class StandbyPublicSums implements PublicSums, FinalSums {
