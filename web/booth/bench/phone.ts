@@ -10,7 +10,7 @@ import { gzipSync } from "node:zlib";
 import type { Page } from "playwright-core";
 import { at, times } from "../src/protocol/bytes.ts";
 import { answer, cast, heading, launch, newDevice, PHONE } from "../test/support/browser.ts";
-import { Cluster } from "../test/support/cluster.ts";
+import { Cluster, type NodeName } from "../test/support/cluster.ts";
 import { arrive } from "../test/support/member.ts";
 import { typeOf } from "../test/support/static-site.ts";
 import { slowRenderers } from "./slow-cpu.ts";
@@ -20,18 +20,33 @@ const [SLOWDOWN, ROUND_TRIP, BIT_RATE] = [4, 150, 1_600_000];
 const RUNS = Number(process.argv[2] ?? 5);
 const WARM_UP_BALLOTS = 60;
 
-/** `reviewing` is in seconds. With none, she presses Cast as soon as the page takes it. */
-const CASES = [
+interface Case {
+  readonly name: string;
+  readonly workerToo: boolean;
+  /** In seconds. With none, she presses Cast as soon as the page takes it. */
+  readonly reviewing: number;
+  /** These stay paused for the later cases. */
+  readonly paused?: NodeName[];
+}
+
+const slowed = { workerToo: true, reviewing: 3 };
+const CASES: Case[] = [
   { name: "DevTools throttling", workerToo: false, reviewing: 3 },
-  { name: "worker slowed too", workerToo: true, reviewing: 3 },
-  { name: "worker slowed too, no pause at the review", workerToo: true, reviewing: 0 },
+  { name: "worker slowed too", ...slowed },
+  { name: "worker slowed too, no pause at the review", ...slowed, reviewing: 0 },
+  { name: "worker slowed too, 1 authority silent", ...slowed, paused: ["authority-1"] },
   {
     name: "worker slowed too, 3 authorities and 3 replicas silent",
-    workerToo: true,
-    reviewing: 3,
-    silent: true,
+    ...slowed,
+    paused: [1, 2, 3].flatMap((n) => [`authority-${n}`, `replica-${n}`] as const),
   },
 ];
+
+/** How long the page waited for replies on these paths, in all. */
+const waitedFor = (page: Page, paths: string) =>
+  page.evaluate<number>(`performance.getEntriesByType("resource")
+    .filter(({ name }) => /\\/(${paths})$/.test(name))
+    .reduce((sum, { duration }) => sum + duration, 0)`);
 
 const WATCH = `globalThis.longest = 0;
   new MutationObserver((_, observer) => {
@@ -71,7 +86,7 @@ const workerPace = (page: Page) =>
     return performance.now() - start;
   })()`);
 
-async function run(member: number, { workerToo, reviewing }: (typeof CASES)[number]) {
+async function run(member: number, { workerToo, reviewing }: Case) {
   const link = new SlowLink([host, ...cluster.addresses.values()], ROUND_TRIP, BIT_RATE);
   const proxy = [`--proxy-server=${await link.start()}`, "--proxy-bypass-list=<-loopback>"];
   const browser = await launch(cluster.certificateHash, proxy);
@@ -89,17 +104,16 @@ async function run(member: number, { workerToo, reviewing }: (typeof CASES)[numb
   const reviewed = performance.now();
   await sleep(1000 * reviewing);
   const receipt = await cast(page);
-  const post = await page.evaluate<number>(
-    `performance.getEntriesByType("resource").find(({ name }) => name.endsWith("/ballots")).duration`,
-  );
+  const post = await waitedFor(page, "ballots");
   const seal = (await sealed) - reviewed;
+  const exchanges = await waitedFor(page, "open|commit|respond");
   const connections = link.connections.filter((to) => to !== host).length;
   const questions = await page.evaluate<number>("shown");
-  const slowed = await workerPace(page);
+  const slowPace = await workerPace(page);
   await restore();
-  const workerSlowdown = slowed / (await workerPace(page));
+  const workerSlowdown = slowPace / (await workerPace(page));
   await browser.close();
-  return { questions, seal, receipt, post, longestTask, connections, workerSlowdown };
+  return { questions, seal, exchanges, receipt, post, longestTask, connections, workerSlowdown };
 }
 
 try {
@@ -107,11 +121,8 @@ try {
   let member = 0;
   while (member < WARM_UP_BALLOTS) await arrive(cluster, member++).cast(questions.map(() => true));
   for (const one of CASES.filter(({ name }) => name.includes(process.argv[3] ?? ""))) {
-    if (one.silent) {
-      cluster.signal(
-        "SIGSTOP",
-        ...[1, 2, 3].flatMap((n) => [`authority-${n}`, `replica-${n}`] as const),
-      );
+    if (one.paused) {
+      cluster.signal("SIGSTOP", ...one.paused);
       await sleep(3000);
     }
     const runs: Awaited<ReturnType<typeof run>>[] = [];
@@ -126,6 +137,7 @@ try {
     console.log(`${one.name}: median and range of ${RUNS}, at a load of ${at(loadavg(), 0).toFixed(0)}
   link to questions, ms       ${range("questions")}
   review to seal, ms          ${range("seal")}
+  of that, the requests       ${range("exchanges")}
   Cast to receipt, ms         ${range("receipt")}
   of that, the post           ${range("post")}
   longest task as she reads   ${range("longestTask")}

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
-import { onStandby, watchBallots } from "./support/ballots.ts";
+import { notFresh, watchBallots } from "./support/ballots.ts";
 import {
   answer,
   cast,
@@ -207,7 +207,7 @@ test("an authority that is back by the time she reviews gets a fresh slot", asyn
   }
   await answer(page, () => true);
   await cast(page);
-  assert.deepEqual(onStandby(ballots, 3), []);
+  assert.deepEqual(notFresh(ballots, 3), []);
 });
 
 test("with an authority down, a laptop posts nothing once her phone has voted", async () => {
@@ -218,7 +218,7 @@ test("with an authority down, a laptop posts nothing once her phone has voted", 
   await review(laptop, code, false);
   await review(phone, code);
   await cast(phone);
-  assert.deepEqual(onStandby(fromPhone, 3), [3]);
+  assert.deepEqual(notFresh(fromPhone, 3), [3]);
   await press(laptop, "Cast my ballot");
   await heading(laptop, "You have already voted");
   assert.equal(fromLaptop.size, 0);

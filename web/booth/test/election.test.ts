@@ -4,7 +4,7 @@ import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
-import { onStandby, watchBallots } from "./support/ballots.ts";
+import { notFresh, watchBallots } from "./support/ballots.ts";
 import {
   answer,
   cast,
@@ -254,7 +254,7 @@ test("she casts while three authorities and a replica are paused", async (t) => 
   cluster.signal("SIGSTOP", ...paused);
   t.after(() => cluster.signal("SIGCONT", ...paused));
   t.diagnostic(`cast in ${await vote(page, 7)} ms`);
-  assert.deepEqual(onStandby(ballots, 7), [5, 6, 7]);
+  assert.deepEqual(notFresh(ballots, 7), [5, 6, 7]);
 });
 
 test("she casts while three authorities and a replica are down", async (t) => {
@@ -262,7 +262,7 @@ test("she casts while three authorities and a replica are down", async (t) => {
   const page = await newDevice(browser);
   const ballots = watchBallots(page);
   t.diagnostic(`cast in ${await vote(page, 8)} ms`);
-  assert.deepEqual(onStandby(ballots, 7), [1, 3, 5]);
+  assert.deepEqual(notFresh(ballots, 7), [1, 3, 5]);
 
   await page.goto(`${cluster.site}status.html`);
   await page.getByText(`${voted.length} of ${MEMBERS} members`).waitFor();

@@ -9,7 +9,7 @@ import { at } from "../src/protocol/bytes.ts";
 import { FIRST_BEAT } from "../src/protocol/casting-limits.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { memberKey } from "../src/protocol/credential.ts";
-import { onStandby, watchBallots, watchTickets } from "./support/ballots.ts";
+import { notFresh, watchBallots, watchTickets } from "./support/ballots.ts";
 import {
   answer,
   heading,
@@ -118,7 +118,7 @@ test("she is told how long the line is, keeps her place through a reload, and is
 
   openGate();
   for (const page of [first, second]) await heading(page, "Your ballot is cast");
-  assert.deepEqual(onStandby(ballots, 2), []);
+  assert.deepEqual(notFresh(ballots, 2), []);
   assert.doesNotMatch(JSON.stringify(await stored(first)), /ticket/);
 });
 

@@ -8,17 +8,22 @@ import java.util.stream.IntStream;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Languages;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Scheme;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Sections.Band;
+import org.quorate.protocol.definition.Sections.Section;
 import org.quorate.protocol.definition.Wording;
 
 /**
  * Sets up an election for the browser tests, and prints its id and the members' codes.
  * Arguments: folder, members, hours until it opens, a file with the title and the questions between form feeds, the
- * authorities' addresses, the replicas' public and peer addresses in turn, the version,
- * whether its three questions are of mixed kinds, with a French translation, and whether it is in
- * its grace period, with spare codes.
+ * authorities' addresses, the replicas' public and peer addresses in turn, the version or 0 for
+ * a new election's, whether its three questions are of mixed kinds, with a French translation, whether it is in
+ * its grace period, with spare codes, and whether it has sections.
  */
 final class MakeElection {
   public static void main(String[] args) throws Exception {
@@ -31,13 +36,16 @@ final class MakeElection {
     for (int i = 0; i < addresses.length; i += 2) {
       replicas.add(ReplicaAddresses.single(addresses[i], addresses[i + 1]));
     }
+    int version = args[6].equals("0") ? Definition.VERSION : Integer.parseInt(args[6]);
+    // As in an election of millions.
+    int answersPerLane = Scheme.of(version) == Scheme.ESCROW ? 2 : 10;
     LocalElection.Builder builder =
         LocalElection.builder(authorities, replicas)
             .title(texts.getFirst())
             .questions(texts.subList(1, texts.size()))
             .members(members)
-            .version(Integer.parseInt(args[6]))
-            .answersPerLane(Math.min(10, texts.size() - 1))
+            .version(version)
+            .answersPerLane(Math.min(answersPerLane, texts.size() - 1))
             .opens(Instant.ofEpochSecond(opens.getEpochSecond()));
     if (Boolean.parseBoolean(args[7])) {
       List<String> directors = List.of("Ada", "Bo", "Cy", "Di");
@@ -53,6 +61,14 @@ final class MakeElection {
     }
     if (Boolean.parseBoolean(args[8])) {
       builder.closes(Instant.now().minusSeconds(60)).grace(Duration.ofHours(1)).spares(2);
+    }
+    if (Boolean.parseBoolean(args[9])) {
+      // All answer the first question. The North answers the next two, and the South the last.
+      List<Section> sections =
+          List.of(new Section("North", List.of(0, 1)), new Section("South", List.of(0, 2)));
+      List<Band> bands =
+          List.of(new Band(0, 1, 4, 0, false), new Band(1, 1, 2, 0, false), new Band(1, 5, 2, 0, true));
+      builder.sections(new Sections(1, List.of(1, 2, 1), sections, bands, 8));
     }
     LocalElection election = builder.create(Path.of(args[0]));
     System.out.println(election.folder().manifest().idHex());

@@ -13,17 +13,17 @@ export function watchBallots(page: Page): Set<string> {
   return ballots;
 }
 
-/** The authorities whose slots are on standby, in the first of these ballots. None may be clear. */
-export function onStandby(ballots: Set<string>, authorities: number): number[] {
+/** The authorities whose slots are in escrow or on standby, in the first of these ballots. None may be clear. */
+export function notFresh(ballots: Set<string>, authorities: number): number[] {
   const ballot = Buffer.from(at([...ballots], 0), "hex");
-  const standby: number[] = [];
+  const absent: number[] = [];
   for (let j = 1, offset = 39; j <= authorities; j++) {
     const kind = at(ballot, offset);
     assert.notEqual(kind, 2, `slot ${j} is clear, so its shares are public`);
-    if (kind !== 0) standby.push(j);
-    offset += at([113, 33, 1, 97], kind);
+    if (kind !== 0) absent.push(j);
+    offset += at([113, 33, 1, 97, 1], kind);
   }
-  return standby;
+  return absent;
 }
 
 /** The tickets that her opens have shown, in hex. Her signature follows the ticket. */

@@ -30,8 +30,10 @@ export interface Plan {
   /** 4 by default. */
   readonly replicas?: number;
   readonly opensInHours?: number;
-  /** Of the definition. */
-  readonly version?: 1 | 2;
+  /** Of the definition. By default, that of a new election. */
+  readonly version?: 1 | 2 | 3;
+  /** Gives four questions and eight members the sections that MakeElection.java lists. */
+  readonly sections?: boolean;
   /** Gives three questions the kinds and the French that MakeElection.java lists. */
   readonly mixed?: boolean;
   /** Its deadline has just passed, and its grace period has not. It has spare codes. */
@@ -73,9 +75,14 @@ export class Cluster {
     let printed = await java(
       `${ROOT}web/booth/test/support/MakeElection.java`,
       ...[this.path("made"), plan.members, plan.opensInHours ?? 0, this.path("texts")].map(String),
-      ...[authorities, replicas, plan.version ?? 2, plan.mixed ?? false, plan.overdue ?? false].map(
-        String,
-      ),
+      ...[
+        authorities,
+        replicas,
+        plan.version ?? 0,
+        plan.mixed ?? false,
+        plan.overdue ?? false,
+        plan.sections ?? false,
+      ].map(String),
     );
     if (plan.twoRegistrars) {
       printed = await java(`${ROOT}web/booth/test/support/TwoRegistrars.java`, this.path("made"));

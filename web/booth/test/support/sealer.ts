@@ -39,7 +39,7 @@ import { keyPair, type SmallElection } from "./small-election.ts";
 export const SEALER = 2;
 
 /** A request's header, step, recipient, member and session. */
-const FRAME_BYTES = 40;
+export const FRAME_BYTES = 40;
 
 export interface Lie {
   /** Adds this to her answers, with a public proof that holds. That takes her own `a`. */
