@@ -4,13 +4,31 @@ import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { at, concat, header, Tag, times, u8, u16, unlessInvalid } from "../src/protocol/bytes.ts";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex } from "@noble/hashes/utils.js";
+import {
+  at,
+  type Bytes,
+  concat,
+  header,
+  Invalid,
+  Tag,
+  times,
+  u8,
+  u16,
+  unlessInvalid,
+} from "../src/protocol/bytes.ts";
+import { checkEscrowKeys } from "../src/protocol/escrow/keys.ts";
 import { Point } from "../src/protocol/group.ts";
 import { readBeat, readGreeting } from "../src/protocol/line.ts";
-import type { Manifest } from "../src/protocol/manifest.ts";
+import { type Manifest, readManifest } from "../src/protocol/manifest.ts";
 import { readMasks, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
+import { FalseMasks } from "../src/protocol/session.ts";
+import { shapeOf } from "../src/protocol/shape.ts";
 import { findReceipt } from "../src/ui/pasted.ts";
 import { java, ROOT } from "./support/programs.ts";
+import { openedSession } from "./support/sealer.ts";
+import { honestly, SECTIONS, smallElection } from "./support/small-election.ts";
 
 let seed = 1;
 function below(limit: number): number {
@@ -112,5 +130,57 @@ test("a damaged beat or greeting is refused or read", () => {
       );
     });
     assert.deepEqual(new Set(refused), new Set([true, false]), format);
+  }
+});
+
+/** One byte is changed, or the end is cut off or lengthened. */
+function spoiled(bytes: Bytes): Bytes {
+  const place = below(bytes.length);
+  const changed = bytes.with(place, at(bytes, place) ^ (below(2) ? 1 << below(8) : 1 + below(255)));
+  return at([changed, changed, changed, bytes.slice(0, place), concat(bytes, u8(0))], below(5));
+}
+
+test("a damaged term of sections is refused, or gives every index a shape", () => {
+  const { entry } = smallElection(honestly, SECTIONS);
+  const [, term] = at(SECTIONS, SECTIONS.length - 1);
+  const start = Buffer.from(entry).indexOf(term);
+  const refused = times(1500, () => {
+    const changed = entry.slice();
+    changed.set(spoiled(term), start);
+    const manifest = unlessInvalid(() => readManifest(changed, bytesToHex(sha256(changed))));
+    for (const index of times(manifest?.rollSize ?? 0, (i) => i)) {
+      const { lanes, layout } = shapeOf(manifest ?? assert.fail(), index);
+      assert.equal(lanes.at(-1)?.to ?? 0, layout.answers);
+    }
+    return manifest === undefined;
+  });
+  assert.deepEqual(new Set(refused), new Set([true, false]));
+});
+
+test("a damaged escrow key or proof is refused", () => {
+  const { manifest } = smallElection();
+  for (let i = 0; i < 100; i++) {
+    const changed = spoiled(at(manifest.contributions, 0));
+    // The manifest's reader gives each its size.
+    if (changed.length !== 96) continue;
+    const contributions = manifest.contributions.with(0, changed);
+    assert.throws(() => checkEscrowKeys({ ...manifest, contributions }), Invalid);
+  }
+});
+
+test("a damaged mask, commit reply or seal reply of version 3 is a lie, and gives no ballot", () => {
+  const election = smallElection();
+  for (let i = 0; i < 60; i++) {
+    const bend = (step: number, reply: Bytes) => (i % 3 === step ? spoiled(reply) : reply);
+    const { session, sealer } = openedSession(election, [7, 1, 4].slice(0, 1 + below(3)));
+    const cast = () => {
+      session.takeMask(7, bend(0, sealer.maskReply(7)));
+      const { reply, seal } = sealer.commit(session.commit([true, false, true]));
+      session.finish(bend(2, seal(session.respond(bend(1, reply)))));
+    };
+    assert.throws(
+      cast,
+      i % 3 === 0 ? (e) => e instanceof Invalid || e instanceof FalseMasks : Invalid,
+    );
   }
 });

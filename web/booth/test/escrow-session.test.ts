@@ -3,10 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "../src/client/client.ts";
 import { at, type Bytes, concat, Invalid, times } from "../src/protocol/bytes.ts";
-import { EscrowSession } from "../src/protocol/escrow/session.ts";
+import type { EscrowSession } from "../src/protocol/escrow/session.ts";
 import { encodeScalars, mod } from "../src/protocol/group.ts";
 import { FalseMasks } from "../src/protocol/session.ts";
-import { type Lie, SEALER, Sealer } from "./support/sealer.ts";
+import { type Lie, openedSession } from "./support/sealer.ts";
 import { type Contribute, honestly, keyPair, smallElection } from "./support/small-election.ts";
 
 const ALL = [1, 2, 3, 4, 5, 6, 7];
@@ -17,15 +17,8 @@ const ABSENT = [[], [1], [3, 6, 7]];
 
 const election = smallElection();
 
-/** A session that has its masks. `errors` spoil those of the authorities that they name. */
-function opened(absent: number[], errors: Record<number, bigint> = {}) {
-  const session = new EscrowSession(election.manifest, { ...keyPair(), member: 4 });
-  const sealer = new Sealer(election, 4);
-  session.openRequest(SEALER, 1, new Uint8Array(), undefined);
-  session.takeOpenReply(sealer.openReply());
-  for (const j of ALL) if (!absent.includes(j)) session.takeMask(j, sealer.maskReply(j, errors[j]));
-  return { session, sealer };
-}
+const opened = (absent: number[], errors?: Record<number, bigint>) =>
+  openedSession(election, absent, errors);
 
 /** A sealer cannot learn her `a`. One that did could make a public proof for other answers. */
 function shifted(session: EscrowSession, by: bigint[]): Lie["shift"] {

@@ -100,7 +100,13 @@ for (const version of [1, 2]) {
     const receipt = readReceipt(manifest, fromUtf8(frozen("receipt")));
     checkLeaf(receipt, leafHash(frozen("ballot")));
     assert.equal(receipt.position, 1);
-    const counts = decide(manifest.layout, manifest.ballotsForQuorum, vectors.ballots, vectors.yes);
+    const cast = manifest.questions.map(() => vectors.ballots);
+    const counts = decide(
+      manifest.layout,
+      vectors.ballots >= manifest.ballotsForQuorum,
+      cast,
+      vectors.yes,
+    );
     assert.deepEqual(
       counts.map(({ decisions }) => decisions),
       vectors.decisions,

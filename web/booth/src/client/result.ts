@@ -3,6 +3,7 @@ import { bytesToHex } from "@noble/curves/utils.js";
 import { check } from "../protocol/bytes.ts";
 import type { Close } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
+import { isUniform } from "../protocol/sections.ts";
 import type { Board } from "./board.ts";
 import { fetchJson, isCount, type Json, MIRROR, type Network } from "./network.ts";
 import { PublicRecord } from "./record.ts";
@@ -15,6 +16,8 @@ export interface Result {
   /** After any extensions. A result that was stored by an earlier release has none. */
   readonly deadline: number | undefined;
   readonly yes: number[];
+  /** The weight cast in all, and on each question. Without them, each is `ballots`. */
+  readonly weights?: { readonly total: number; readonly cast: number[] };
   readonly used: number[];
   readonly closeSize: number;
   /** In hex. */
@@ -100,6 +103,9 @@ async function mirroredResult(manifest: Manifest, network: Network, record: Publ
 function resultOf(manifest: Manifest, outcome: Json): Result[] {
   const { state, ballots, proceedings, yes, used, close_size, close_root } = outcome;
   if (state !== "final" || !isCount(ballots) || !isCount(close_size)) return [];
+  const [total, cast] = [outcome.weight, list(outcome.cast).filter(isCount)];
+  const weights = isCount(total) && cast.length === manifest.questions.length && { total, cast };
+  if (!weights && !isUniform(manifest.sections)) return [];
   const { amendments, deadline } = (proceedings ?? {}) as Json;
   const { added, revoked } = (amendments ?? {}) as Json;
   return [
@@ -108,6 +114,7 @@ function resultOf(manifest: Manifest, outcome: Json): Result[] {
       members: manifest.members + (isCount(added) && isCount(revoked) ? added - revoked : 0),
       deadline: (typeof deadline === "string" && Date.parse(deadline)) || undefined,
       yes: list(yes).filter(isCount),
+      ...(weights && { weights }),
       used: list(used).filter(isCount),
       closeSize: close_size,
       closeRoot: typeof close_root === "string" ? close_root : "",

@@ -110,31 +110,32 @@ export type Decision = "carried" | "lost" | "tied" | "no votes" | "not quorate";
 export interface QuestionCount {
   /** For yes and then no, or for each option. */
   readonly votes: number[];
-  /** The ballots that do not abstain. */
+  /** The weight of the ballots that do not abstain. */
   readonly voting: number;
   readonly abstain: number;
   /** The motion's, or each option's. */
   readonly decisions: Decision[];
 }
 
-/** Decides each question from the count of each answer. The products stay below 2^53. */
+/** Decides each question from the count of each answer. `cast` is the weight cast on each question. */
 export function decide(
   layout: Layout,
-  quorum: number,
-  ballots: number,
+  isQuorate: boolean,
+  cast: number[],
   counts: number[],
 ): QuestionCount[] {
   return layout.rules.map((rule, q) => {
+    const weight = at(cast, q);
     const count = (i: number) => at(counts, at(layout.firstAnswers, q) + i);
-    const votes = rule.abstain ? times(boxes(rule), count) : [count(0), ballots - count(0)];
-    const voting = rule.choose > 1 ? ballots - count(boxes(rule)) : votes.reduce((a, b) => a + b);
+    const votes = rule.abstain ? times(boxes(rule), count) : [count(0), weight - count(0)];
+    const voting = rule.choose > 1 ? weight - count(boxes(rule)) : votes.reduce((a, b) => a + b);
     const { numerator, denominator, inclusive } = rule.majority;
     const decision = (own: number): Decision => {
-      if (ballots < quorum) return "not quorate";
+      if (!isQuorate) return "not quorate";
       if (voting === 0) return "no votes";
-      const margin = own * denominator - voting * numerator;
+      const margin = BigInt(own) * BigInt(denominator) - BigInt(voting) * BigInt(numerator);
       const met = own > 0 && (inclusive ? margin >= 0 : margin > 0);
-      const even = !inclusive && 2 * numerator === denominator && margin === 0;
+      const even = !inclusive && 2 * numerator === denominator && margin === 0n;
       if (rule.options.length === 0) return met ? "carried" : even ? "tied" : "lost";
       if (votes.filter((other) => other >= own).length <= rule.choose)
         return met ? "carried" : "lost";
@@ -142,6 +143,6 @@ export function decide(
       return ahead < rule.choose && (met || even) ? "tied" : "lost";
     };
     const decisions = votes.slice(0, rule.options.length || 1).map(decision);
-    return { votes, voting, abstain: ballots - voting, decisions };
+    return { votes, voting, abstain: weight - voting, decisions };
   });
 }

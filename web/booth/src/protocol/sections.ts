@@ -56,10 +56,12 @@ export function readSections(
     term.u8(); // Whether its ballots may be opened by themselves.
     return band;
   });
+  const rises = (paper: number, i: number, own: number[]) =>
+    (own[i - 1] ?? -1) < paper && paper < papers.length;
   check(
-    sections.every((section) => section.papers.every((paper) => paper < papers.length)) &&
+    sections.every((section) => section.papers.every(rises)) &&
       bands.every(({ section }) => section < sections.length),
-    "no such paper or section",
+    "a paper or a section is out of order or unknown",
   );
   check(
     total(bands.map((band) => band.members)) === members &&
@@ -68,6 +70,10 @@ export function readSections(
   );
   return { papers, sections, bands, weightForQuorum };
 }
+
+/** Whether every ballot holds every question, and counts once. */
+export const isUniform = ({ sections, bands }: Sections) =>
+  sections.length === 1 && bands.every(({ weight }) => weight === 1);
 
 export const totalWeight = ({ bands }: Sections) =>
   total(bands.map(({ weight, members, spares }) => weight * (members + spares)));

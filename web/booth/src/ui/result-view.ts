@@ -36,9 +36,11 @@ const FOR_OPTIONS: Partial<Record<Decision, Key>> = {
   lost: "result.not elected",
 };
 
-export function resultParts(manifest: Manifest, { ballots, yes }: Result): Child[] {
-  const { layout, ballotsForQuorum: quorum } = manifest;
-  const rows = decide(layout, quorum, ballots, yes).map((count, q) =>
+export function resultParts(manifest: Manifest, { ballots, yes, weights }: Result): Child[] {
+  const { layout, sections, ballotsForQuorum: quorum } = manifest;
+  const { total, cast } = weights ?? { total: ballots, cast: layout.rules.map(() => ballots) };
+  const isQuorate = ballots >= quorum && total >= sections.weightForQuorum;
+  const rows = decide(layout, isQuorate, cast, yes).map((count, q) =>
     h("li", {}, ...questionParts(manifest, q, count)),
   );
   return [

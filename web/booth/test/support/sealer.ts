@@ -12,6 +12,7 @@ import {
   u32,
 } from "../../src/protocol/bytes.ts";
 import { escrowKey } from "../../src/protocol/escrow/keys.ts";
+import { EscrowSession } from "../../src/protocol/escrow/session.ts";
 import { Slots } from "../../src/protocol/escrow/slots.ts";
 import { type FreshSlot, readFreshSlot } from "../../src/protocol/fresh-slot.ts";
 import { Generators } from "../../src/protocol/generators.ts";
@@ -36,7 +37,7 @@ import { shapeOf } from "../../src/protocol/shape.ts";
 import { combine, dot, minus, pack, plus, weights } from "../../src/protocol/sharing.ts";
 import { keyPair, type SmallElection } from "./small-election.ts";
 
-export const SEALER = 2;
+const SEALER = 2;
 
 /** A request's header, step, recipient, member and session. */
 export const FRAME_BYTES = 40;
@@ -52,7 +53,7 @@ export interface Lie {
 
 const B = Point.BASE;
 
-export class Sealer {
+class Sealer {
   private readonly key = keyPair();
   private readonly name: Bytes;
   private readonly shape;
@@ -205,4 +206,21 @@ export class Sealer {
     };
     return { reply: concat(header(Tag.commitReply), u8(0), statement, checks), seal };
   }
+}
+
+/** A session that has its masks. `errors` spoil those of the authorities that they name. */
+export function openedSession(
+  election: SmallElection,
+  absent: number[],
+  errors: Record<number, bigint> = {},
+) {
+  const member = 4;
+  const session = new EscrowSession(election.manifest, { ...keyPair(), member });
+  const sealer = new Sealer(election, member);
+  session.openRequest(SEALER, 1, new Uint8Array(), undefined);
+  session.takeOpenReply(sealer.openReply());
+  for (const j of times(election.signing.length, (i) => i + 1)) {
+    if (!absent.includes(j)) session.takeMask(j, sealer.maskReply(j, errors[j]));
+  }
+  return { session, sealer };
 }

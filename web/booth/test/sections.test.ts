@@ -1,0 +1,84 @@
+// Elections in which members answer different questions, with different weights.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { at, times } from "../src/protocol/bytes.ts";
+import { decide, layoutOf, PLAIN } from "../src/protocol/questions.ts";
+import { shapeOf } from "../src/protocol/shape.ts";
+import { notFresh, watchBallots } from "./support/ballots.ts";
+import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
+import { Cluster } from "./support/cluster.ts";
+import { quorate } from "./support/programs.ts";
+import { honestly, SECTIONS, smallElection } from "./support/small-election.ts";
+
+test("an index gives its band's questions, and their lanes keep the election's numbers", () => {
+  const { manifest } = smallElection(honestly, SECTIONS);
+  const last = times(13, (index) => at(shapeOf(manifest, index).questions, 1));
+  assert.deepEqual(last, [1, 1, 1, 1, 2, 2, 2, 2, 2, 2, 1, 2, 2]);
+  const { lanes, countBits } = shapeOf(manifest, 12);
+  assert.deepEqual(lanes, [
+    { number: 0, from: 0, to: 1 },
+    { number: 2, from: 1, to: 2 },
+  ]);
+  // The weights add up to 71, spares included.
+  assert.equal(countBits, 7);
+});
+
+test("a majority is exact at the largest weights", () => {
+  const majority = { numerator: 65_533, denominator: 65_535, inclusive: false };
+  const [layout, weight] = [layoutOf([{ ...PLAIN, majority }]), 2 ** 51 + 1];
+  const needed = Number((BigInt(weight) * 65_533n) / 65_535n) + 1;
+  const decision = (yes: number) => at(decide(layout, true, [weight], [yes]), 0).decisions;
+  assert.deepEqual([decision(needed - 1), decision(needed)], [["lost"], ["carried"]]);
+});
+
+test("each member sees and answers only her section's questions, and weights decide", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.close());
+  const questions = ["For all?", "A northern road?", "A northern bridge?", "A southern port?"];
+  const plan = { title: "Regions", questions, members: 8, authorities: 3 };
+  await cluster.setUp({ ...plan, version: 3, sections: true });
+  await cluster.start(...cluster.addresses.keys());
+  const browser = await launch(cluster.certificateHash);
+  t.after(() => browser.close());
+  const plain = (texts: string[]) => texts.map((text) => text.replace(/\s+/g, " ").trim());
+
+  const vote = async (member: number, asked: number[], answers: boolean[]) => {
+    const page = await newDevice(browser, PHONE);
+    const ballots = watchBallots(page);
+    await page.goto(`${cluster.site}#${at(cluster.codes, member)}`);
+    await heading(page, "Your ballot");
+    const hers = asked.map((number) => `${number}. ${at(questions, number - 1)}`);
+    assert.deepEqual(plain(await page.locator("legend").allInnerTexts()), hers);
+    await press(page, "Review my answers");
+    await page
+      .getByRole("alert")
+      .getByText(new RegExp(asked.join("\\D+")))
+      .waitFor();
+    await answer(page, (q) => at(answers, q));
+    assert.deepEqual(
+      plain(await page.locator("ol.rows > li").allInnerTexts()),
+      hers.map((question, q) => `${question} ${answers[q] ? "Yes" : "No"}`),
+    );
+    await scan(page, "section-review-phone");
+    await cast(page);
+    await page.context().close();
+    return notFresh(ballots, 3);
+  };
+  await vote(0, [1, 2, 3], [true, true, false]);
+  await vote(4, [1, 4], [true, false]);
+  cluster.signal("SIGSTOP", "authority-3");
+  assert.deepEqual(await vote(3, [1, 2, 3], [true, true, true]), [3]);
+  assert.deepEqual(await vote(7, [1, 4], [false, true]), [3]);
+  cluster.signal("SIGCONT", "authority-3");
+  await quorate("close", ...cluster.asOperator("officer"), "--yes");
+
+  // The last ballot counts five times, which just makes the quorum of 8.
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}status.html`);
+  await page.getByRole("heading", { name: "Result", exact: true }).waitFor();
+  const rows = plain(await page.locator("ol.rows > li").allInnerTexts());
+  assert.deepEqual(
+    rows.map((row) => /\? (.+) Yes: (\d+) .* No: (\d+) /.exec(row)?.slice(1).join()),
+    ["Lost,3,5", "Carried,2,0", "Tied,1,1", "Carried,5,1"],
+  );
+});
