@@ -3,10 +3,13 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { bytesToHex, bytesToNumberLE, hexToBytes } from "@noble/curves/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
 import { at, type Bytes, concat, fromUtf8 } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { memberKey } from "../src/protocol/credential.ts";
 import { readAmendment, readClose, readExtension } from "../src/protocol/entries.ts";
+import { checkEscrowKeys } from "../src/protocol/escrow/keys.ts";
+import { EscrowSession } from "../src/protocol/escrow/session.ts";
 import { encodeScalars } from "../src/protocol/group.ts";
 import { isTicketFor, readGreeting } from "../src/protocol/line.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
@@ -38,6 +41,60 @@ function drawing<T>(t: TestContext, bytes: Bytes, work: () => T): T {
   return value;
 }
 
+const choicesIn = (answers: string) =>
+  answers
+    .split(",")
+    .map((word) =>
+      /^\d/.test(word) ? word.split("+").map((n) => Number(n) - 1) : (word as Choice),
+    );
+
+const unsigned = (bytes: Bytes) => bytesToHex(bytes.slice(0, -64));
+
+const sessions = readFileSync(`${ROOT}testdata/vectors/version-3/sessions.json`, "utf8");
+for (const vectors of JSON.parse(sessions)) {
+  const frozen = (format: string): Bytes => hexToBytes(vectors.formats[format]);
+
+  /** Checks her requests as far as the commit. */
+  function committed(t: TestContext) {
+    const manifest = readManifest(frozen("manifest"), bytesToHex(sha256(frozen("manifest"))));
+    checkEscrowKeys(manifest);
+    const code = readCode(manifest, vectors.code);
+    assert.ok("member" in code);
+    const session = new EscrowSession(manifest, memberKey(manifest, code));
+    const key = drawing(t, hexToBytes(vectors.key_random), () => new UnwrapKey(manifest));
+    const { ticket } = readGreeting(manifest, frozen("greeting"));
+    const open = session.openRequest(vectors.sealer, 1, key.order([1, 2, 3, 4, 5, 6, 7]), ticket);
+    assert.equal(unsigned(open), unsigned(frozen("open_request")));
+    const { openReply, delivery } = readOpened(manifest, frozen("open_delivery")) ?? assert.fail();
+    session.takeOpenReply(openReply);
+    for (const [j, wrapped] of delivery.notes) {
+      const note = key.unwrap(session.name, j, wrapped) ?? assert.fail();
+      session.takeMask(j, readNote(manifest, note).maskReply);
+    }
+
+    // The page draws u and o before it knows whether it needs them.
+    const { layout, lanes } = shapeOf(manifest, code.member);
+    const random = hexToBytes(vectors.commit_random);
+    const unused = new Uint8Array(vectors.escrow.length > 0 ? 0 : 2 * 64 * lanes.length).fill(7);
+    const drawn = concat(random.slice(0, -64), unused, random.slice(-64));
+    drawing(t, drawn, () => session.warmUp().next());
+    const commit = session.commit(answersOf(layout, choicesIn(vectors.answers)));
+    assert.equal(unsigned(commit), unsigned(frozen("commit_request")));
+    return session;
+  }
+
+  test(`the same random bytes give version 3's requests and ballot: ${vectors.name}`, (t) => {
+    const session = committed(t);
+    assert.equal(
+      unsigned(session.respond(frozen("commit_reply"))),
+      unsigned(frozen("respond_request")),
+    );
+    assert.equal(unsigned(session.finish(frozen("seal_reply"))), unsigned(frozen("ballot")));
+    // With the true key she derives the hidden parts as the authorities did, and finds each right.
+    assert.throws(() => committed(t).respond(frozen("commit_mismatch")), /where there is none/);
+  });
+}
+
 for (const version of [1, 2]) {
   const file = `${ROOT}testdata/vectors/version-${version}/vectors.json`;
   const vectors = JSON.parse(readFileSync(file, "utf8"));
@@ -47,8 +104,8 @@ for (const version of [1, 2]) {
   test(`the same random bytes give version ${version}'s requests and ballot`, (t) => {
     const sameButSignature = (format: string, bytes: Bytes) =>
       assert.equal(
-        bytesToHex(bytes.slice(0, -64)),
-        bytesToHex(frozen(format).slice(0, -64)) +
+        unsigned(bytes),
+        unsigned(frozen(format)) +
           ((format === "commit_request" && vectors.formats.table_proof) || ""),
         format,
       );
@@ -84,12 +141,7 @@ for (const version of [1, 2]) {
       64 * (manifest.threshold - 1) * shapeOf(manifest, member.member).lanes.length;
     const salt = encodeScalars(bytesToNumberLE(random.slice(-64)));
     drawing(t, concat(random.slice(coefficients, -64), salt), () => [...session.warmUp()]);
-    const choices = (vectors.answers as string)
-      .split(",")
-      .map((word) =>
-        /^\d/.test(word) ? word.split("+").map((n) => Number(n) - 1) : (word as Choice),
-      );
-    const answers = answersOf(manifest.layout, choices);
+    const answers = answersOf(manifest.layout, choicesIn(vectors.answers));
     const commit = drawing(t, random.slice(0, coefficients), () => session.commit(answers));
     sameButSignature("commit_request", commit);
     sameButSignature("respond_request", session.respond(frozen("commit_reply")));

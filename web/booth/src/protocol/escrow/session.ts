@@ -95,12 +95,13 @@ export class EscrowSession extends Session {
     const [r, perLane] = [randomScalar, () => times(this.lanes, randomScalar)];
     const a = drawNonces(shape.layout);
     const [xi, eta, zeta, c] = [r(), r(), r(), r()];
-    const escrowNonces = { u: perLane(), o: perLane(), omega: r() };
+    const [u, o] = [perLane(), perLane()];
     const [salt, veil] = [randomBytes(32), randomBytes(32)];
+    const escrowNonces = { u, o, omega: r() };
     const prepared = yield* prepare(bases, { a, xi, eta });
     const fresh = secretSum(...bases.com(pack(shape, a), zeta));
     yield;
-    const z = { fresh, escrow: fresh.subtract(secretSum(...bases.com(escrowNonces.o, 0n))) };
+    const z = { fresh, escrow: fresh.subtract(secretSum(...bases.com(o, 0n))) };
     yield;
     const eph = ephemerals(escrowNonces);
     this.drawn.value = { prepared, zeta, c, escrowNonces, salt, veil, eph, z };
