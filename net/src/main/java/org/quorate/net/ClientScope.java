@@ -20,6 +20,7 @@ public final class ClientScope implements Network {
 
   private final HttpNetwork network;
   private final Dialer dialer;
+  private final Wire wire;
   private final List<Lane> lanes;
   private final boolean oneOfMany;
   private final AtomicInteger made = new AtomicInteger();
@@ -30,7 +31,9 @@ public final class ClientScope implements Network {
 
   private volatile boolean closed;
 
-  ClientScope(HttpNetwork network, Dialer dialer, List<EventLoop> loops, boolean oneOfMany) {
+  ClientScope(
+      HttpNetwork network, Dialer dialer, Wire wire, List<EventLoop> loops, boolean oneOfMany) {
+    this.wire = wire;
     this.network = network;
     this.dialer = dialer;
     this.oneOfMany = oneOfMany;
@@ -100,7 +103,7 @@ public final class ClientScope implements Network {
   Cancel dial(
       EventLoop loop, Endpoint to, Consumer<Channel> connected, Consumer<Unreachable> failed) {
     made.incrementAndGet();
-    return dialer.dial(loop, to, oneOfMany, connected, failed);
+    return dialer.dial(loop, to, wire, oneOfMany, connected, failed);
   }
 
   UnfinishedAnswers unfinishedFrom(Pin organisation) {

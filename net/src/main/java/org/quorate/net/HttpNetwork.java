@@ -27,10 +27,14 @@ public final class HttpNetwork implements Network {
   private volatile boolean closed;
 
   HttpNetwork(Dialer dialer, int threads, int publicThreads) {
+    this(dialer, Wire.DIRECT, threads, publicThreads);
+  }
+
+  private HttpNetwork(Dialer dialer, Wire wire, int threads, int publicThreads) {
     this.dialer = dialer;
     loops = new EventLoops("net", threads);
     publicLoops = publicThreads == 0 ? null : new EventLoops("net-public", publicThreads);
-    shared = new ClientScope(this, dialer, loops.all(), false);
+    shared = new ClientScope(this, dialer, wire, loops.all(), false);
   }
 
   /** For a client, which presents no key. */
@@ -55,14 +59,24 @@ public final class HttpNetwork implements Network {
    * them up.
    */
   public static HttpNetwork node(TlsIdentity identity, int cores) {
+    return node(identity, cores, Wire.DIRECT);
+  }
+
+  /** The same, with this under the connections that it makes. */
+  public static HttpNetwork node(TlsIdentity identity, int cores, Wire wire) {
     Dialer dialer = new Dialer(identity, InetAddress::getAllByName);
-    return new HttpNetwork(dialer, Math.ceilDiv(cores, CORES_PER_PEER_LOOP), cores);
+    return new HttpNetwork(dialer, wire, Math.ceilDiv(cores, CORES_PER_PEER_LOOP), cores);
   }
 
   /** A client that shares one of these threads, and no connection. */
   public ClientScope withOwnConnections() {
+    return withOwnConnections(Wire.DIRECT);
+  }
+
+  /** The same, with this under its connections. */
+  public ClientScope withOwnConnections(Wire wire) {
     int turn = Math.floorMod(scopes.getAndIncrement(), loops.all().size());
-    return new ClientScope(this, dialer, List.of(loops.all().get(turn)), true);
+    return new ClientScope(this, dialer, wire, List.of(loops.all().get(turn)), true);
   }
 
   /** How many connections were not made because this machine ran out of files or ports. */

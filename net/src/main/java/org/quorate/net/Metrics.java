@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A node's Prometheus metrics, starting with {@code process_cpu_seconds_total} and its memory. */
 public final class Metrics {
+  /** The upper ends of a timer's buckets. */
+  public static final List<Integer> TIMER_BUCKETS_MS =
+      List.of(1, 2, 5, 10, 15, 25, 35, 50, 70, 100, 140, 190, 250, 350, 500, 700, 1000, 2000, 5000);
+
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
@@ -92,12 +95,9 @@ public final class Metrics {
     return Counter.builder(name).description(help).tags(tags).register(registry);
   }
 
-  /** A duration with buckets from 5 ms to 5 s. */
+  /** A duration with buckets from 1 ms to 5 s. */
   public Timer timer(String name, String help) {
-    Duration[] buckets =
-        IntStream.of(5, 10, 25, 50, 100, 250, 1000, 5000)
-            .mapToObj(Duration::ofMillis)
-            .toArray(Duration[]::new);
+    Duration[] buckets = TIMER_BUCKETS_MS.stream().map(Duration::ofMillis).toArray(Duration[]::new);
     return Timer.builder(name).description(help).serviceLevelObjectives(buckets).register(registry);
   }
 

@@ -59,6 +59,8 @@ final class DressRehearsal {
     fields.put("members", (int) (rate * seconds));
     fields.put("phases", List.of(new Phase(seconds, rate / 10, rate)));
     fields.put("replicas", real.replicas());
+    fields.put("workers", real.workers());
+    fields.put("round_trip_ms", real.roundTripMs());
     fields.put("yes_share", real.yesShare());
     fields.put("question_kinds", real.questionKinds());
     fields.put("voters", real.voters());

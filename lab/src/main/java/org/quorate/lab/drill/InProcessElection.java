@@ -85,7 +85,15 @@ public final class InProcessElection {
         Conduct honest =
             asSent(
                 new Conduct(
-                    work.resolve("set-up").toString(), data, false, 0, List.of(), 0, false));
+                    work.resolve("set-up").toString(),
+                    data,
+                    false,
+                    0,
+                    List.of(),
+                    0,
+                    false,
+                    null,
+                    null));
         nodes.add(new RunningNode(asSent(spec), honest, () -> honest));
       }
       awaitReady(manifest, missing);

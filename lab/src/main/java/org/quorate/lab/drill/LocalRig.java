@@ -54,11 +54,17 @@ public final class LocalRig implements AutoCloseable {
     Cores.Split cores = Cores.split(workload.serverCores());
     PortBlock ports = PortBlock.reserve();
     try {
-      Layout layout = Layout.simple(workload.replicas(), ports::nextAddress);
+      Layout layout =
+          Layout.withWorkers(workload.replicas(), workload.workers(), ports::nextAddress);
       layout.createElection(workload, questions, work.resolve(SET_UP), progress);
       Cluster cluster =
           Cluster.start(
-              layout.nodes(), work.resolve(SET_UP), work.resolve(DATA), logs, cores.servers());
+              layout.nodes(),
+              workload,
+              work.resolve(SET_UP),
+              work.resolve(DATA),
+              logs,
+              cores.servers());
       return new LocalRig(ports, layout, cluster, cores.voters(), logs, work.resolve(SET_UP));
     } catch (IOException | RuntimeException e) {
       ports.close();
@@ -71,7 +77,7 @@ public final class LocalRig implements AutoCloseable {
       throws IOException {
     setUp = work.resolve(SET_UP);
     election = layout.createElection(workload, questions, setUp, progress);
-    cluster.moveTo(setUp, work.resolve(DATA));
+    cluster.moveTo(workload, setUp, work.resolve(DATA));
   }
 
   public LocalElection election() {

@@ -35,7 +35,8 @@ final class VerifyQueue implements AutoCloseable {
   /** The origin of this worker's own entries. Replicas count from 1. */
   private static final int VOTERS = 0;
 
-  private record Job(List<Candidate> candidates, CompletableFuture<Verdict> verdict) {}
+  private record Job(
+      List<Candidate> candidates, CompletableFuture<Verdict> verdict, long cameNanos) {}
 
   private record Run(List<Job> jobs, boolean own) {}
 
@@ -99,7 +100,7 @@ final class VerifyQueue implements AutoCloseable {
   }
 
   private CompletableFuture<Verdict> submit(int origin, List<Candidate> candidates) {
-    Job job = new Job(candidates, new CompletableFuture<>());
+    Job job = new Job(candidates, new CompletableFuture<>(), System.nanoTime());
     lock.lock();
     try {
       if (closed) {
@@ -240,7 +241,7 @@ final class VerifyQueue implements AutoCloseable {
                 .max(Comparator.comparing(Verdict::kind))
                 .orElseThrow();
         if (run.own() && worst.admitted()) {
-          sender.add(job.candidates().getFirst());
+          sender.add(job.candidates().getFirst(), job.cameNanos());
         }
         job.verdict().complete(worst);
         at = end;

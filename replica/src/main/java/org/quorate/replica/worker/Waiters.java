@@ -2,7 +2,9 @@ package org.quorate.replica.worker;
 
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -25,12 +27,20 @@ final class Waiters {
   private final LogIndex log;
   private final Queue<Waiter> waiting = new ConcurrentLinkedQueue<>();
   private final Timer waited;
+  private final Timer headWaited;
+
+  /**
+   * For each size that the log reached while someone waited, when it did. Only for {@link #wake}.
+   */
+  private final TreeMap<Long, Long> uncoveredSince = new TreeMap<>();
+
   private final AtomicInteger count = new AtomicInteger();
   private final Semaphore firstCame = new Semaphore(0);
 
   Waiters(LogIndex log, Metrics metrics) {
     waited =
         metrics.timer("quorate.receipt.wait", "From a verified entry to the head that decides it");
+    headWaited = metrics.timer("quorate.head.wait", "From a commit to its saved, certified head");
     this.log = log;
   }
 
@@ -73,6 +83,7 @@ final class Waiters {
 
   /** Call after each new head, and at least once a second, from one thread. */
   void wake() {
+    timeHeads();
     for (var each = waiting.iterator(); each.hasNext(); ) {
       Waiter waiter = each.next();
       if (waiter.covered().isDone() || settle(waiter)) {
@@ -102,5 +113,17 @@ final class Waiters {
       waiter.covered().complete(position);
     }
     return waiter.covered().isDone();
+  }
+
+  private void timeHeads() {
+    long now = System.nanoTime();
+    SignedHead head = log.head();
+    long covered = head == null ? 0 : head.size();
+    if (count.get() > 0 && log.tree().size() > covered && uncoveredSince.size() < MAX_WAITING) {
+      uncoveredSince.putIfAbsent(log.tree().size(), now);
+    }
+    Map<Long, Long> done = uncoveredSince.headMap(covered, true);
+    done.values().forEach(since -> headWaited.record(now - since, TimeUnit.NANOSECONDS));
+    done.clear();
   }
 }

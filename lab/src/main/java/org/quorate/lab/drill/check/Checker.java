@@ -72,7 +72,10 @@ public final class Checker {
       due.add(j);
     }
     for (Fault fault : faults) {
-      if (fault.target().isAuthority() && fault.forS() == null && fault.how() == null) {
+      if (fault.target().isAuthority()
+          && fault.forS() == null
+          && fault.how() == null
+          && fault.kind() != Fault.Kind.SLOW_DISK) {
         due.remove(fault.target().number());
       }
     }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.quorate.lab.drill.cluster.NodeProcess.Crash;
 import org.quorate.lab.drill.workload.Target;
+import org.quorate.lab.drill.workload.Workload;
 
 /** The nodes that run on this machine. None outlives this process, however it ends. */
 public final class Cluster implements AutoCloseable {
@@ -27,7 +28,8 @@ public final class Cluster implements AutoCloseable {
    * @param cores those that the nodes are sized for, and share after {@link #confine}
    */
   public static Cluster start(
-      List<NodeSpec> specs, Path election, Path data, Path logs, Cores cores) throws IOException {
+      List<NodeSpec> specs, Workload workload, Path election, Path data, Path logs, Cores cores)
+      throws IOException {
     Files.createDirectories(data);
     Files.createDirectories(logs);
     Jvm jvm = Jvm.sharedBy(Math.max(1, specs.size()), cores);
@@ -39,6 +41,7 @@ public final class Cluster implements AutoCloseable {
                         new NodeProcess(
                             spec,
                             jvm,
+                            workload,
                             election,
                             data.resolve(spec.name()),
                             logs.resolve(spec.name() + ".log")))
@@ -56,10 +59,10 @@ public final class Cluster implements AutoCloseable {
   }
 
   /** Has the running JVMs serve another election, made for the same addresses, and returns. */
-  public void moveTo(Path election, Path data) throws IOException {
+  public void moveTo(Workload workload, Path election, Path data) throws IOException {
     Files.createDirectories(data);
     for (NodeProcess node : nodes) {
-      node.moveTo(election, data.resolve(node.spec().name()));
+      node.moveTo(workload, election, data.resolve(node.spec().name()));
     }
   }
 

@@ -24,9 +24,16 @@ public record Layout(List<NodeSpec> nodes) {
 
   /** One process for each organisation. */
   public static Layout simple(int replicas, Supplier<String> addresses) {
+    return withWorkers(replicas, 1, addresses);
+  }
+
+  /** One process for each authority, and this many for each replica. */
+  public static Layout withWorkers(int replicas, int workers, Supplier<String> addresses) {
     List<NodeSpec> nodes = new ArrayList<>();
     for (int r = 1; r <= replicas; r++) {
-      nodes.add(new NodeSpec(Target.replica(r), Part.WORKER, 0, addresses.get(), List.of()));
+      for (int index = 0; index < workers; index++) {
+        nodes.add(new NodeSpec(Target.replica(r), Part.WORKER, index, addresses.get(), List.of()));
+      }
     }
     for (int j = 1; j <= Workload.AUTHORITIES; j++) {
       nodes.add(new NodeSpec(Target.authority(j), Part.SERVER, 0, addresses.get(), List.of()));

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +16,12 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.lab.drill.Folders;
+import org.quorate.lab.drill.disk.DiskState;
 import org.quorate.lab.drill.node.Conduct;
 import org.quorate.lab.drill.node.DrillNode;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Fault.Kind;
+import org.quorate.lab.drill.workload.Workload;
 
 /** One node's JVM. Its state follows from the faults in force, so faults may overlap freely. */
 public final class NodeProcess {
@@ -26,8 +29,13 @@ public final class NodeProcess {
   private final List<String> command;
   private final Path log;
   private final List<Fault> inForce = new ArrayList<>();
+
+  /** The size to which each full-disk fault in force has shrunk the disk. */
+  private final Map<Fault, Long> diskBytes = new HashMap<>();
+
   private final Map<Long, Sample> samples = new LinkedHashMap<>();
   private final List<Crash> crashes = new ArrayList<>();
+  private Workload workload;
   private Path election;
   private Path data;
   private @Nullable Process process;
@@ -39,7 +47,8 @@ public final class NodeProcess {
   /** A node that stopped although the drill did not stop it. */
   public record Crash(NodeSpec node, String description) {}
 
-  NodeProcess(NodeSpec spec, Jvm jvm, Path election, Path data, Path log) {
+  NodeProcess(NodeSpec spec, Jvm jvm, Workload workload, Path election, Path data, Path log) {
+    this.workload = workload;
     this.spec = spec;
     this.election = election;
     this.data = data;
@@ -56,7 +65,9 @@ public final class NodeProcess {
   }
 
   /** Has the same JVM stop its node and start one of another election. */
-  synchronized void moveTo(Path otherElection, Path otherData) throws IOException {
+  synchronized void moveTo(Workload otherWorkload, Path otherElection, Path otherData)
+      throws IOException {
+    workload = otherWorkload;
     election = otherElection;
     data = otherData;
     settle();
@@ -76,6 +87,11 @@ public final class NodeProcess {
 
   /** Puts a fault in force. A rollback needs {@link #keepCopy} to have been called for it. */
   public synchronized void begin(Fault fault) throws IOException {
+    noticeCrash();
+    if (fault.kind() == Kind.FULL_DISK) {
+      long free = (long) Objects.requireNonNullElse(fault.freeMib(), 0) << 20;
+      diskBytes.put(fault, Folders.size(data) + free);
+    }
     inForce.add(fault);
     settle();
     if (fault.kind() == Kind.WIPE || fault.kind() == Kind.ROLLBACK) {
@@ -87,7 +103,9 @@ public final class NodeProcess {
   }
 
   public synchronized void end(Fault fault) throws IOException {
+    noticeCrash();
     inForce.remove(fault);
+    diskBytes.remove(fault);
     settle();
   }
 
@@ -132,16 +150,29 @@ public final class NodeProcess {
             election.toString(),
             data.toString(),
             inForce.stream().anyMatch(fault -> fault.kind() == Kind.ISOLATE),
-            inForce.stream().map(Fault::delayMs).filter(Objects::nonNull).reduce(0, Integer::sum),
+            delayMs(Kind.SLOW),
             inForce.stream().map(Fault::how).filter(Objects::nonNull).toList(),
             clockAheadMs,
-            false);
+            false,
+            workload.roundTripMs(),
+            workload.playsDisks()
+                ? new DiskState(
+                    delayMs(Kind.SLOW_DISK),
+                    diskBytes.values().stream().reduce(Long.MAX_VALUE, Math::min))
+                : null);
     try {
       input.write((Json.MAPPER.writeValueAsString(conduct) + "\n").getBytes(UTF_8));
       input.flush();
     } catch (IOException e) {
       // The node has just exited, which the next look at it reports as a crash.
     }
+  }
+
+  private int delayMs(Kind kind) {
+    return inForce.stream()
+        .filter(fault -> fault.kind() == kind)
+        .mapToInt(fault -> Objects.requireNonNull(fault.delayMs()))
+        .sum();
   }
 
   private void kill() throws IOException {
@@ -187,7 +218,10 @@ public final class NodeProcess {
     if (process != null && !process.isAlive()) {
       String description =
           "%s exited with status %d; see %s".formatted(spec.name(), process.exitValue(), log);
-      crashes.add(new Crash(spec, description));
+      // A node may stop when a write fails. It is started again when its faults next change.
+      if (diskBytes.isEmpty()) {
+        crashes.add(new Crash(spec, description));
+      }
       process = null;
     }
   }

@@ -146,7 +146,7 @@ public final class HostList {
           default -> Part.SHARD;
         };
     Role kind = part == Part.WORKER || part == Part.SEQUENCER ? Role.REPLICA : Role.AUTHORITY;
-    int all = kind == Role.REPLICA ? replicas : Workload.AUTHORITIES;
+    int all = kind.count(replicas);
     int number = role.group(2) == null ? next(word) % all + 1 : Integer.parseInt(role.group(2));
     Target owner = new Target(kind, number);
     if (number > all) {

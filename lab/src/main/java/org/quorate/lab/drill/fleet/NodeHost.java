@@ -68,7 +68,12 @@ public final class NodeHost {
     Path run = data.resolve(plan.run());
     try (Cluster cluster =
         Cluster.start(
-            host.nodes(), election, run.resolve("data"), run.resolve("logs"), Cores.ANY)) {
+            host.nodes(),
+            plan.workload(),
+            election,
+            run.resolve("data"),
+            run.resolve("logs"),
+            Cores.ANY)) {
       running = cluster;
       out.println("Started " + host.nodes().stream().map(NodeSpec::name).toList());
       play(cluster, new LoadClock(exchange.awaitStart()));

@@ -39,6 +39,10 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
     if (workload.serverCores() > 0) {
       throw new IllegalArgumentException("a workload with server_cores runs on one machine only");
     }
+    if (workload.workers() > 1) {
+      throw new IllegalArgumentException(
+          "on separate machines the list of hosts gives the workers, so leave out \"workers\"");
+    }
     Files.createDirectories(folder.resolve("start"));
     if (!Files.exists(folder.resolve(KEY))) {
       var ownerOnly = PosixFilePermissions.fromString("rw-------");

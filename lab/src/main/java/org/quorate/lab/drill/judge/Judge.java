@@ -30,8 +30,10 @@ import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.lab.drill.report.Counters;
+import org.quorate.lab.drill.report.Histogram;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.Reports;
+import org.quorate.lab.drill.report.TimedStep;
 import org.quorate.lab.drill.report.Usage;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Workload;
@@ -73,6 +75,7 @@ public record Judge(
       published = awaitCount(officer, Checker.dueToOpen(faults));
     }
     List<Usage> usage = new ArrayList<>(stage.usage());
+    List<Map<String, Histogram>> steps = new ArrayList<>(new Probe(manifest, network).steps());
     List<LoadSummary> loads = new ArrayList<>();
     List<AttemptRecord> history = new ArrayList<>();
     Set<SeenHead> heads = new HashSet<>(watcher.heads());
@@ -81,6 +84,7 @@ public record Judge(
       history.addAll(load.history());
       heads.addAll(load.summary().heads());
       usage.add(load.summary().usage());
+      steps.add(load.summary().steps());
     }
     history.sort(Comparator.comparingInt(AttemptRecord::arrivedMs));
     HistoryFile.write(out.resolve("history.jsonl"), history);
@@ -105,6 +109,7 @@ public record Judge(
             usage,
             officer.closeToTallyS(),
             counters(loads),
+            TimedStep.join(steps),
             notes(loads, history, notes));
     Reports.write(report, out);
     return report;

@@ -1,5 +1,7 @@
 package org.quorate.lab.drill.judge;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -16,6 +18,8 @@ import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.Outcome;
+import org.quorate.lab.drill.report.Histogram;
+import org.quorate.lab.drill.report.TimedStep;
 import org.quorate.lab.drill.workload.Target;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
@@ -58,6 +62,19 @@ public final class Probe {
 
   Map<Integer, CompletableFuture<Optional<Outcome>>> askResults() {
     return askCounters("/result", body -> Json.read(body, Outcome.class));
+  }
+
+  /** What each worker has timed since it last started. */
+  List<Map<String, Histogram>> steps() {
+    Map<String, CompletableFuture<Optional<Map<String, Histogram>>>> asked = new TreeMap<>();
+    for (int r = 1; r <= definition.replicas().size(); r++) {
+      for (Endpoint worker : new AddressBook(definition).publicPorts(r)) {
+        asked.put(
+            worker.address(),
+            ask(worker, "/metrics", body -> TimedStep.inMetrics(new String(body, UTF_8))));
+      }
+    }
+    return List.copyOf(answers(asked).values());
   }
 
   /** The leader of the latest round that the first f + 1 replicas to answer know of. */

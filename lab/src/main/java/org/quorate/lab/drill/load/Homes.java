@@ -10,28 +10,44 @@ import java.util.function.Function;
 import org.quorate.base.Futures;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Standing;
+import org.quorate.lab.drill.distance.Distance;
 import org.quorate.lab.drill.report.Counters;
+import org.quorate.lab.drill.workload.Schedule;
+import org.quorate.lab.drill.workload.Workload;
 import org.quorate.net.ClientScope;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
+import org.quorate.net.Wire;
 
 /** The devices of a generator's voters at home, and a count of their connections. */
 final class Homes {
   private final HttpNetwork network;
   private final VotingClient shared;
-  private final Duration roundTrip;
+  private final Workload workload;
+  private final StepTimes steps;
+
+  /** Of the real network, to which the workload's distance is added. */
+  private final Duration realRoundTrip;
+
   private final Set<Home> present = ConcurrentHashMap.newKeySet();
   private final LongSummaryStatistics connections = new LongSummaryStatistics();
 
-  Homes(HttpNetwork network, VotingClient shared, Duration roundTrip) {
+  Homes(
+      HttpNetwork network,
+      VotingClient shared,
+      Workload workload,
+      StepTimes steps,
+      Duration realRoundTrip) {
     this.network = network;
     this.shared = shared;
-    this.roundTrip = roundTrip;
+    this.workload = workload;
+    this.steps = steps;
+    this.realRoundTrip = realRoundTrip;
   }
 
   /** Plays one visit on a device of its own, and closes its connections once they are quiet. */
-  void visit(Function<Device, CompletableFuture<Void>> visit) {
-    Home home = new Home();
+  void visit(int member, Function<Device, CompletableFuture<Void>> visit) {
+    Home home = new Home(member);
     present.add(home);
     Futures.then(visit.apply(home).thenCompose(_ -> home.client().quiet()), (_, _) -> home.leave());
   }
@@ -49,11 +65,22 @@ final class Homes {
 
   private final class Home implements Device {
     /** What a page keeps across a reload, besides her ballot. */
-    private final Standing standing = new Standing();
+    private final Standing standing;
 
-    private ClientScope own = network.withOwnConnections();
-    private VotingClient client = shared.atHome(own, roundTrip, standing);
+    private final Wire wire;
+    private final Duration roundTrip;
+    private ClientScope own;
+    private VotingClient client;
     private int made;
+
+    Home(int member) {
+      Duration added = Schedule.roundTrip(workload, member);
+      wire = Distance.fromHome(added);
+      roundTrip = realRoundTrip.plus(added);
+      standing = new Standing(Schedule.firstSealer(workload, member));
+      own = network.withOwnConnections(wire);
+      client = shared.atHome(steps.timing(own), roundTrip, standing);
+    }
 
     @Override
     public synchronized VotingClient client() {
@@ -73,8 +100,8 @@ final class Homes {
     @Override
     public synchronized void reload() {
       hangUp();
-      own = network.withOwnConnections();
-      client = shared.atHome(own, roundTrip, standing);
+      own = network.withOwnConnections(wire);
+      client = shared.atHome(steps.timing(own), roundTrip, standing);
     }
 
     synchronized void leave() {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.casting.VotingClient;
@@ -19,6 +19,7 @@ import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.lab.drill.cluster.UsageMeter;
+import org.quorate.lab.drill.distance.Distance;
 import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.report.Usage;
 import org.quorate.lab.drill.workload.Arrival;
@@ -69,8 +70,11 @@ public final class LoadGenerator implements AutoCloseable {
             atHome() ? Math.min(cores, 16) : Math.clamp(cores / 4, Math.min(2, cores), 8));
     client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
     booths =
-        Stream.<Network>generate(network::withOwnConnections)
-            .limit(atHome() ? 0 : Schedule.booths(workload))
+        IntStream.range(0, atHome() ? 0 : Schedule.booths(workload))
+            .<Network>mapToObj(
+                booth ->
+                    network.withOwnConnections(
+                        Distance.fromHome(Schedule.roundTrip(workload, booth))))
             .toList();
   }
 
@@ -128,9 +132,10 @@ public final class LoadGenerator implements AutoCloseable {
     var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
     Visitors visitors =
         new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
+    StepTimes steps = new StepTimes();
     List<Device.Booth> boothDevices =
-        booths.stream().map(own -> new Device.Booth(client.over(own), own)).toList();
-    Homes homes = new Homes(network, client, roundTrip);
+        booths.stream().map(own -> new Device.Booth(client.over(steps.timing(own)), own)).toList();
+    Homes homes = new Homes(network, client, workload, steps, roundTrip);
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
     meter.add(sample());
@@ -140,7 +145,7 @@ public final class LoadGenerator implements AutoCloseable {
       clock.sleepUntil(arrival.atMicros() / 1e6);
       maxLagMs = Math.max(maxLagMs, clock.millis() - (int) (arrival.atMicros() / 1000));
       if (atHome()) {
-        homes.visit(device -> visitors.visit(arrival, device));
+        homes.visit(arrival.member(), device -> visitors.visit(arrival, device));
       } else {
         var _ = visitors.visit(arrival, boothDevices.get(arrival.booth()));
       }
@@ -168,6 +173,7 @@ public final class LoadGenerator implements AutoCloseable {
             recorder.heads(),
             recorder.receipts(),
             counters,
+            steps.histograms(),
             meter.usage().getFirst(),
             maxLagMs,
             shortages.found()),

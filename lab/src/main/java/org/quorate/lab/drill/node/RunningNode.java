@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.quorate.authority.AuthorityNode;
@@ -19,11 +20,15 @@ import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.drill.cluster.NodeSpec;
+import org.quorate.lab.drill.disk.DiskState;
+import org.quorate.lab.drill.disk.PlayedDisk;
+import org.quorate.lab.drill.distance.Distance;
 import org.quorate.lab.drill.workload.Lie;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.TlsIdentity;
+import org.quorate.net.Wire;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
@@ -35,14 +40,22 @@ import org.quorate.replica.worker.LateStart;
  */
 public final class RunningNode {
   private final Supplier<Conduct> conduct;
+  private final Wire wire;
   private final Deque<AutoCloseable> running = new ArrayDeque<>();
 
   /** Serves the election that {@code first} names, and asks {@code conduct} how to behave. */
   public RunningNode(NodeSpec spec, Conduct first, Supplier<Conduct> conduct) throws IOException {
     this.conduct = conduct;
     LocalElection election = LocalElection.open(Path.of(first.election()));
-    Path data = Path.of(first.data());
+    Path real = Path.of(first.data());
+    DiskState disk = first.disk();
+    Path data =
+        disk == null
+            ? real
+            : PlayedDisk.at(real, () -> Objects.requireNonNullElse(conduct.get().disk(), disk));
     int number = spec.owner().number();
+    Duration roundTrip = Duration.ofMillis(Objects.requireNonNullElse(first.roundTripMs(), 0));
+    wire = Distance.fromSite(election.folder().definition(), number, roundTrip);
     running.push(
         spec.owner().isAuthority()
             ? startAuthority(election.folder(), election.authorityKeys(number), data, spec)
@@ -110,7 +123,8 @@ public final class RunningNode {
 
   private Network sockets(TlsIdentity identity) {
     int cores = Runtime.getRuntime().availableProcessors();
-    return new IsolatedNetwork(HttpNetwork.node(identity, cores), () -> conduct.get().isolated());
+    return new IsolatedNetwork(
+        HttpNetwork.node(identity, cores, wire), () -> conduct.get().isolated());
   }
 
   private Network network(Network sockets, Path data, Map<Lie, Meddler> ofItsRole) {

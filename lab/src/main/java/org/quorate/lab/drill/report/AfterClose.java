@@ -6,11 +6,15 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.history.AttemptRecord.Kind;
+import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 
 /**
  * How the close reached the members. A time is null if it concerns nobody, or somebody who is lost.
  *
  * @param waiting attempts that had been cast and had no answer when the close was ordered
+ * @param refusedInTime voters who had pressed Cast by then, and were told that voting had closed
+ * @param refusedEarly those of them who had pressed it more than 2 s before
  * @param lastAnswerS from the order to the last of their answers
  * @param longestLaterWaitS the longest wait of an attempt that was cast after the order
  * @param lost attempts that never got an answer
@@ -18,10 +22,14 @@ import org.quorate.lab.drill.history.AttemptRecord;
  */
 public record AfterClose(
     long waiting,
+    long refusedInTime,
+    long refusedEarly,
     @Nullable Double lastAnswerS,
     @Nullable Double longestLaterWaitS,
     long lost,
     long ballotsWithoutReceipt) {
+
+  private static final int EARLY_MS = 2000;
 
   static AfterClose of(List<AttemptRecord> history, long closeMs, int[] memberAt) {
     List<AttemptRecord> waiting =
@@ -31,10 +39,22 @@ public record AfterClose(
     history.stream().filter(AttemptRecord::hasReceipt).forEach(a -> holders.set(a.member()));
     return new AfterClose(
         waiting.size(),
+        refused(history, closeMs),
+        refused(history, closeMs - EARLY_MS),
         longest(waiting, a -> a.endedMs() - closeMs),
         longest(later, AttemptRecord::waitMs),
         history.stream().filter(AttemptRecord::isLost).count(),
         IntStream.of(memberAt).filter(member -> member >= 0 && !holders.get(member)).count());
+  }
+
+  private static long refused(List<AttemptRecord> history, long castBeforeMs) {
+    return history.stream()
+        .filter(
+            a ->
+                a.kind() == Kind.FIRST
+                    && a.outcome() == Outcome.CLOSED
+                    && a.castMs() < castBeforeMs)
+        .count();
   }
 
   private static @Nullable Double longest(

@@ -31,7 +31,9 @@ import org.quorate.lab.drill.report.Report.Second;
 import org.quorate.lab.drill.report.Timeline.Period;
 import org.quorate.lab.drill.report.Timeline.Span;
 import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Schedule;
 import org.quorate.lab.drill.workload.Workload;
+import org.quorate.net.Metrics;
 
 /** Checks a finished drill and works out its figures. */
 public final class Reports {
@@ -50,6 +52,7 @@ public final class Reports {
       List<Usage> usage,
       @Nullable Double closeToTallyS,
       Map<String, Long> clientCounters,
+      Map<String, Histogram> steps,
       List<String> notes) {
     List<PromiseVerdict> verdicts = Checker.check(workload, seen, record);
     List<AttemptRecord> voters =
@@ -85,6 +88,9 @@ public final class Reports {
         round(receipts * 1000.0 / Math.max(1, lastMs)),
         round(bestRate(seconds, PEAK_WINDOW_S)),
         waits(voters, timeline),
+        worst(workload, voters, seen.closeOrderedMs()),
+        Metrics.TIMER_BUCKETS_MS,
+        steps,
         seen.faults().stream().map(fault -> effect(fault, voters)).toList(),
         FaultWindow.of(seen.faults(), voters, closeS),
         timeline.outages().stream().map(span -> outage(span, voters)).toList(),
@@ -133,6 +139,21 @@ public final class Reports {
           Waits.of(voters.stream().filter(a -> timeline.isIn(period, a.castMs() / 1000.0))));
     }
     return waits;
+  }
+
+  private static Map<String, Worst> worst(
+      Workload workload, List<AttemptRecord> voters, long closeMs) {
+    Map<String, List<AttemptRecord>> kinds =
+        voters.stream()
+            .collect(
+                groupingBy(
+                    a -> Schedule.isHasty(workload, a.member()) ? "hasty" : "reviewing",
+                    TreeMap::new,
+                    toList()));
+    kinds.put("all", voters);
+    Map<String, Worst> worst = new TreeMap<>();
+    kinds.forEach((kind, some) -> worst.compute(kind, (_, _) -> Worst.of(some, closeMs)));
+    return worst;
   }
 
   private static FaultEffect effect(Fault fault, List<AttemptRecord> voters) {

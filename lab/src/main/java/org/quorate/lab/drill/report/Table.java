@@ -3,6 +3,7 @@ package org.quorate.lab.drill.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.check.PromiseVerdict;
 import org.quorate.lab.drill.report.Report.Outage;
@@ -15,6 +16,7 @@ record Table(List<String> headings, List<List<String>> rows) {
             promises(report),
             attempts(report),
             waits(report),
+            steps(report),
             outages(report),
             crowd(report),
             roles(report))
@@ -57,6 +59,12 @@ record Table(List<String> headings, List<List<String>> rows) {
   private static Table waits(Report report) {
     List<List<String>> rows = new ArrayList<>();
     report.waits().forEach((period, waits) -> addWaits(rows, period.replace('_', ' '), waits));
+    report
+        .worst()
+        .forEach(
+            (who, worst) ->
+                addWaits(
+                    rows, "worst 5 s, " + who + ", from " + worst.fromS() + " s", worst.waits()));
     for (FaultWindow window : report.windows()) {
       addWaits(
           rows, seconds(window.fromS()) + ": " + window.change() + ", first 5 s", window.first());
@@ -79,6 +87,26 @@ record Table(List<String> headings, List<List<String>> rows) {
               "" + w.p999Ms(),
               "" + w.maxMs()));
     }
+  }
+
+  private static Table steps(Report report) {
+    List<List<String>> rows = new ArrayList<>();
+    report
+        .steps()
+        .forEach(
+            (step, times) ->
+                rows.add(
+                    List.of(
+                        step,
+                        "" + times.total(),
+                        atMost(times, 0.5),
+                        atMost(times, 0.9),
+                        atMost(times, 0.99))));
+    return new Table(List.of("step, at most so many ms", "count", "p50", "p90", "p99"), rows);
+  }
+
+  private static String atMost(Histogram times, double share) {
+    return Objects.toString(times.atMostMs(share), "more");
   }
 
   private static Table outages(Report report) {
@@ -107,12 +135,16 @@ record Table(List<String> headings, List<List<String>> rows) {
               "%.0f",
               backlog.lowestReceiptsPerS()));
     }
+    Worst worst = report.worst().get("all");
+    rows.add(row("longest wait", "%d ms", worst == null ? null : worst.longestMs()));
     rows.add(row("p99 to any answer", "%d ms", backlog.p99Ms()));
     rows.add(row("  in strict order at that best rate", "%d ms", backlog.strictP99Ms()));
     rows.add(
         row("answered within twice strict order plus 5 s", "%.2f%%", 100 * backlog.shareInOrder()));
     AfterClose close = report.afterClose();
     rows.add(row("waiting at the close", "%d", close.waiting()));
+    rows.add(row("  told that it had closed", "%d", close.refusedInTime()));
+    rows.add(row("  of those, cast over 2 s before", "%d", close.refusedEarly()));
     rows.add(List.of("  last answered after", seconds(close.lastAnswerS())));
     rows.add(List.of("longest wait of a later Cast", seconds(close.longestLaterWaitS())));
     rows.add(row("attempts with no answer", "%d", close.lost()));

@@ -20,6 +20,7 @@ public record Fault(
     @Nullable Lie how,
     @Nullable Double ageS,
     @Nullable Integer delayMs,
+    @Nullable Integer freeMib,
     @Nullable Double forS) {
 
   /** What happens to the target. */
@@ -28,6 +29,8 @@ public record Fault(
     PAUSE,
     ISOLATE,
     SLOW,
+    SLOW_DISK,
+    FULL_DISK,
     WIPE,
     ROLLBACK,
     LIE;
@@ -35,6 +38,11 @@ public record Fault(
     /** Whether the process is killed, and started again when the fault ends. */
     public boolean endsProcess() {
       return this == KILL || this == WIPE || this == ROLLBACK;
+    }
+
+    /** Whether it acts on the disk under a running process. */
+    public boolean isOfDisk() {
+      return this == SLOW_DISK || this == FULL_DISK;
     }
 
     @JsonValue
@@ -51,8 +59,12 @@ public record Fault(
     if ((kind == Kind.ROLLBACK) != (ageS != null)) {
       throw new IllegalArgumentException("a rollback needs \"age_s\", and no other kind takes it");
     }
-    if ((kind == Kind.SLOW) != (delayMs != null)) {
-      throw new IllegalArgumentException("slow needs \"delay_ms\", and no other kind takes it");
+    if ((kind == Kind.SLOW || kind == Kind.SLOW_DISK) != (delayMs != null)) {
+      throw new IllegalArgumentException(
+          "slow needs \"delay_ms\", as does slow-disk, and no other kind takes it");
+    }
+    if (kind != Kind.FULL_DISK && freeMib != null) {
+      throw new IllegalArgumentException("only full-disk takes \"free_mib\"");
     }
     if (how != null && !how.suits(target.role())) {
       throw new IllegalArgumentException(
@@ -62,12 +74,12 @@ public record Fault(
 
   /** A fault of the whole target from the start to the end, of a kind that needs no more. */
   public static Fault of(Kind kind, Target target) {
-    return new Fault(0, kind, target, null, null, null, null, null);
+    return new Fault(0, kind, target, null, null, null, null, null, null);
   }
 
   /** A lie of the whole target from the start to the end. */
   public static Fault lie(Target target, Lie how) {
-    return new Fault(0, Kind.LIE, target, null, how, null, null, null);
+    return new Fault(0, Kind.LIE, target, null, how, null, null, null, null);
   }
 
   /** When the fault ends; infinite if it lasts to the end. */
@@ -84,12 +96,15 @@ public record Fault(
    * with a wrong sum, or one that keeps its first process.
    */
   public boolean hindersCasting() {
-    return how != Lie.WRONG_SUM && kind != Kind.SLOW && (process == null || process == 1);
+    return how != Lie.WRONG_SUM
+        && kind != Kind.SLOW
+        && kind != Kind.SLOW_DISK
+        && (process == null || process == 1);
   }
 
   /** This fault as it happened: to which node, and when. */
   public Fault happened(Target node, double startS, @Nullable Double lastedS) {
-    return new Fault(startS, kind, node, process, how, ageS, delayMs, lastedS);
+    return new Fault(startS, kind, node, process, how, ageS, delayMs, freeMib, lastedS);
   }
 
   /** A short description, such as {@code equivocate replica:3}. */

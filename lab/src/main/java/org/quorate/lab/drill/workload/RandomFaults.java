@@ -148,6 +148,7 @@ public final class RandomFaults {
             null,
             age,
             null,
+            null,
             seconds == null ? null : tenths(seconds)));
   }
 
@@ -163,7 +164,7 @@ public final class RandomFaults {
   }
 
   private List<Target> some(Role role, int count) {
-    int all = role == Role.REPLICA ? replicas : Workload.AUTHORITIES;
+    int all = role.count(replicas);
     List<Target> nodes =
         new ArrayList<>(IntStream.rangeClosed(1, all).mapToObj(n -> new Target(role, n)).toList());
     Collections.shuffle(nodes, random);

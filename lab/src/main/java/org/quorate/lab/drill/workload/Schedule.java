@@ -1,9 +1,11 @@
 package org.quorate.lab.drill.workload;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -26,6 +28,12 @@ public final class Schedule {
   private static final long REPEAT_LAG_MICROS = 500_000;
 
   private static final double READING_SIGMA = 0.5;
+
+  /** A member looks over her answers for this long, or a quarter of her time if that is less. */
+  private static final long REVIEW_MICROS = 5_000_000;
+
+  /** A member who does so for less than this is hasty. */
+  private static final long HASTY_MICROS = 1_000_000;
 
   private static final List<Behaviour> SPOILS =
       List.of(Behaviour.BAD_PROOF, Behaviour.BAD_SHARE, Behaviour.BAD_SIGNATURE);
@@ -109,6 +117,38 @@ public final class Schedule {
   /** Whether she is one of those who reload the page while they wait. */
   public static boolean reloads(Workload workload, int member) {
     return drawsOf(workload, member, 4).nextDouble() < workload.reloadShare();
+  }
+
+  /** For how long before Cast she is shown her answers. */
+  public static long reviewMicros(Workload workload, int member) {
+    long usual = Math.min(REVIEW_MICROS, readingMicros(workload, member) / 4);
+    SplittableRandom random = drawsOf(workload, member, 5);
+    return random.nextDouble() < workload.hastyShare()
+        ? Math.min(usual, random.nextLong(HASTY_MICROS))
+        : usual;
+  }
+
+  /** Whether her session has less than a second before Cast. */
+  public static boolean isHasty(Workload workload, int member) {
+    return reviewMicros(workload, member) < HASTY_MICROS;
+  }
+
+  /** The round trip that the drill adds between every site and this member, or this booth. */
+  public static Duration roundTrip(Workload workload, int member) {
+    Workload.Spread spread = workload.memberRoundTripMs();
+    return Duration.ofMillis(
+        spread == null
+            ? workload.roundTripMs()
+            : drawsOf(workload, member, 6).nextInt(spread.from(), spread.to() + 1));
+  }
+
+  /** The sealer that she tries first, if the workload skews that. Authority 1 gets the most. */
+  public static OptionalInt firstSealer(Workload workload, int member) {
+    int count = Workload.AUTHORITIES;
+    return workload.sealerZipf() == 0
+        ? OptionalInt.empty()
+        : OptionalInt.of(
+            1 + new Zipf(count, workload.sealerZipf()).draw(drawsOf(workload, member, 7), count));
   }
 
   /** Mixed, because servers are chosen by member index and a share should use all of them. */

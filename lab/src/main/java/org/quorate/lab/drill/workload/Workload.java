@@ -17,11 +17,16 @@ public record Workload(
     long seed,
     int members,
     int replicas,
+    int workers,
     List<Double> yesShare,
     List<QuestionKind> questionKinds,
     List<Phase> phases,
     Voters voters,
     double readingS,
+    double hastyShare,
+    int roundTripMs,
+    @Nullable Spread memberRoundTripMs,
+    double sealerZipf,
     boolean direct,
     double boothZipf,
     double repeatShare,
@@ -61,6 +66,9 @@ public record Workload(
       return seconds * (fromPerS + toPerS) / 2;
     }
   }
+
+  /** A range of milliseconds, from which each member draws evenly. */
+  public record Spread(int from, int to) {}
 
   public int questions() {
     return yesShare.size();
@@ -111,6 +119,11 @@ public record Workload(
   /** The most voters a second that any phase brings. */
   public double peakPerS() {
     return phases.stream().mapToDouble(p -> Math.max(p.fromPerS(), p.toPerS())).max().orElse(0);
+  }
+
+  /** Whether some fault needs the nodes' disks to be played. */
+  public boolean playsDisks() {
+    return faults.stream().anyMatch(fault -> fault.kind().isOfDisk());
   }
 
   public double expectedVoters() {

@@ -3,6 +3,7 @@ package org.quorate.lab.drill.workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.quorate.base.Json;
@@ -44,6 +45,13 @@ public final class WorkloadFile {
 
   private static final int MAX_DELAY_MS = 60_000;
 
+  private static final int MAX_ROUND_TRIP_MS = 10_000;
+  private static final int MAX_FREE_MIB = 1 << 20;
+
+  /** All replicas' workers together: a local drill has one block of ports. */
+  private static final int MAX_WORKERS = 56;
+
+  private static final int MAX_TIMES = 100;
   private static final int MAX_PROCESSES = 255;
 
   private static final int MAX_CORES = 4096;
@@ -68,6 +76,9 @@ public final class WorkloadFile {
     }
     if (workload.deadline() != null && workload.closeAtS() != null) {
       throw new IllegalArgumentException("give deadline or close_at_s, not both");
+    }
+    if (workload.sealerZipf() > 0 && workload.voters() != Voters.HOME) {
+      throw new IllegalArgumentException("sealer_zipf needs \"voters\": \"home\"");
     }
     var _ = workload.layout();
     if (workload.seconds() > MAX_SECONDS) {
@@ -125,6 +136,7 @@ public final class WorkloadFile {
         f.has("seed") ? f.integer("seed", Long.MIN_VALUE, Long.MAX_VALUE) : 0,
         (int) f.integer("members", 1, MAX_MEMBERS),
         replicas,
+        f.has("workers") ? (int) f.integer("workers", 1, MAX_WORKERS / replicas) : 1,
         f.list("yes_share", 1, MAX_ITEMS, node -> JsonFields.number(node, "a share", 0, 1)),
         f.has("question_kinds")
             ? f.list(
@@ -137,6 +149,12 @@ public final class WorkloadFile {
         // size a real election. See journal/honest-load.md and journal/one-machine-limit.md.
         f.has("voters") ? Words.parse(Voters.values(), "voters", f.text("voters")) : Voters.BOOTH,
         f.numberOrZero("reading_s", MAX_READING_S),
+        f.numberOrZero("hasty_share", 1),
+        f.has("round_trip_ms") ? (int) f.integer("round_trip_ms", 0, MAX_ROUND_TRIP_MS) : 0,
+        f.has("member_round_trip_ms")
+            ? f.object("member_round_trip_ms", WorkloadFile::spread)
+            : null,
+        f.numberOrZero("sealer_zipf", MAX_ZIPF),
         // Tries the voter's fallback, a post straight to a replica, under load. Off, since members
         // post through their sealer. Turn it on to rehearse failing sealers. It gains no speed, and
         // was not measured in this form. journal/home-on-many-machines.md has an older one that
@@ -164,6 +182,11 @@ public final class WorkloadFile {
         f.optionalNumber("extend_to_s", MAX_SECONDS));
   }
 
+  private static Workload.Spread spread(JsonFields f) {
+    int from = (int) f.integer("from", 0, MAX_ROUND_TRIP_MS);
+    return new Workload.Spread(from, (int) f.integer("to", from, MAX_ROUND_TRIP_MS));
+  }
+
   private static Phase phase(JsonFields f) {
     return new Phase(
         f.number("seconds", 0, MAX_SECONDS),
@@ -172,26 +195,46 @@ public final class WorkloadFile {
   }
 
   private static List<Fault> faults(JsonFields f, int replicas) {
-    return f.has("faults")
-        ? f.list("faults", 0, MAX_ITEMS, node -> JsonFields.read(node, g -> fault(g, replicas)))
-        : List.of();
+    List<Fault> faults =
+        !f.has("faults")
+            ? List.of()
+            : f
+                .list("faults", 0, MAX_ITEMS, node -> JsonFields.read(node, g -> item(g, replicas)))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    if (faults.size() > MAX_ITEMS) {
+      throw new IllegalArgumentException("the faults come to more than " + MAX_ITEMS);
+    }
+    return faults;
   }
 
-  private static Fault fault(JsonFields f, int replicas) {
-    Target target = Target.parse(f.text("target"));
-    int count = target.isAuthority() ? Workload.AUTHORITIES : replicas;
-    if (target.number() > count) {
-      throw new IllegalArgumentException(
-          "there is no " + target + "; the last is " + new Target(target.role(), count));
+  /** One item of the list stands for a fault at each of its times, for each of its targets. */
+  private static List<Fault> item(JsonFields f, int replicas) {
+    double atS = f.number("at_s", 0, MAX_SECONDS);
+    Fault.Kind kind = Words.parse(Fault.Kind.values(), "kind", f.text("kind"));
+    Lie how = f.has("how") ? Words.parse(Lie.values(), "how", f.text("how")) : null;
+    if (f.has("times") != f.has("every_s")) {
+      throw new IllegalArgumentException("give both times and every_s, or neither");
     }
-    return new Fault(
-        f.number("at_s", 0, MAX_SECONDS),
-        Words.parse(Fault.Kind.values(), "kind", f.text("kind")),
-        target,
-        f.has("process") ? (int) f.integer("process", 1, MAX_PROCESSES) : null,
-        f.has("how") ? Words.parse(Lie.values(), "how", f.text("how")) : null,
-        f.optionalNumber("age_s", MAX_SECONDS),
-        f.has("delay_ms") ? (int) f.integer("delay_ms", 1, MAX_DELAY_MS) : null,
-        f.optionalNumber("for_s", MAX_SECONDS));
+    long times = f.has("times") ? f.integer("times", 1, MAX_TIMES) : 1;
+    double everyS = f.numberOrZero("every_s", (MAX_SECONDS - atS) / times);
+    List<Fault> faults = new ArrayList<>();
+    for (int time = 0; time < times; time++) {
+      for (Target target : Target.parseAll(f.text("target"), replicas, how)) {
+        faults.add(
+            new Fault(
+                atS + time * everyS,
+                kind,
+                target,
+                f.has("process") ? (int) f.integer("process", 1, MAX_PROCESSES) : null,
+                how,
+                f.optionalNumber("age_s", MAX_SECONDS),
+                f.has("delay_ms") ? (int) f.integer("delay_ms", 1, MAX_DELAY_MS) : null,
+                f.has("free_mib") ? (int) f.integer("free_mib", 0, MAX_FREE_MIB) : null,
+                f.optionalNumber("for_s", MAX_SECONDS)));
+      }
+    }
+    return faults;
   }
 }

@@ -22,6 +22,7 @@ import org.quorate.lab.drill.history.AttemptRecord.Kind;
 import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.history.HistoryFile;
 import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Schedule;
 import org.quorate.lab.drill.workload.Target;
 import org.quorate.lab.drill.workload.Workload;
 
@@ -95,10 +96,48 @@ class ReportsTest {
     var lost = new AttemptRecord(3, Kind.FIRST, "10", 0, 9000, 130_000, Outcome.NONE, null);
     int[] board = {RecordFacts.NO_BALLOT, 0, 1, 3};
     List<AttemptRecord> answered = List.of(receipt(0, 0, 100), receipt(1, 9000, 13_000), late);
-    assertEquals(new AfterClose(1, 3.0, 0.5, 0, 1), AfterClose.of(answered, 10_000, board));
+    assertEquals(new AfterClose(1, 0, 0, 3.0, 0.5, 0, 1), AfterClose.of(answered, 10_000, board));
     assertEquals(
-        new AfterClose(2, null, 0.5, 1, 1),
+        new AfterClose(2, 0, 0, null, 0.5, 1, 1),
         AfterClose.of(Stream.concat(answered.stream(), Stream.of(lost)).toList(), 10_000, board));
+  }
+
+  @Test
+  void thoseWhoCastInTimeAndWereRefusedAreCountedAndHaveWaited() {
+    List<AttemptRecord> history =
+        List.of(
+            receipt(0, 0, 100),
+            new AttemptRecord(1, Kind.FIRST, "10", 0, 7999, 11_000, Outcome.CLOSED, null),
+            new AttemptRecord(2, Kind.FIRST, "10", 0, 9999, 10_100, Outcome.CLOSED, null),
+            new AttemptRecord(3, Kind.FIRST, "10", 0, 10_000, 90_000, Outcome.CLOSED, null));
+    AfterClose close = AfterClose.of(history, 10_000, new int[] {RecordFacts.NO_BALLOT, 0});
+    assertEquals(List.of(2L, 1L), List.of(close.refusedInTime(), close.refusedEarly()));
+    assertEquals(
+        new Worst(3, new Waits(1, 3001, 3001, 3001, 3001), 3001), Worst.of(history, 10_000));
+  }
+
+  /** Three slow voters in 500 are under 1%, and six are over. They straddle the mark of 10 s. */
+  @Test
+  void theWorstFiveSecondsMayBeginAtAnySecond() {
+    List<AttemptRecord> history =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                i -> receipt(i, i * 10, i * 10 + (i == 0 ? 9000 : i >= 997 && i < 1003 ? 800 : 50)))
+            .toList();
+    assertEquals(new Worst(6, new Waits(500, 50, 800, 800, 800), 9000), Worst.of(history, 20_000));
+  }
+
+  @Test
+  void hastyVotersAreReportedApart() {
+    Workload half = WORKLOAD.with("reading_s", 100).with("hasty_share", 0.5);
+    List<AttemptRecord> history =
+        IntStream.range(0, 60)
+            .mapToObj(i -> receipt(i, 0, Schedule.isHasty(half, i) ? 900 : 70))
+            .toList();
+    Map<String, Worst> worst = report(half, history).worst();
+    assertEquals(70, worst.get("reviewing").longestMs());
+    assertEquals(900, worst.get("hasty").waits().p50Ms());
+    assertEquals(60, worst.get("all").waits().count());
   }
 
   @Test
@@ -156,7 +195,7 @@ class ReportsTest {
             new Usage("replica", "a", 1, 0.25, 1 << 20),
             new Usage("replica", "b", 2, 0.5, 2 << 20));
     return Reports.make(
-        workload, seen, RecordFacts.missing("none"), usage, 1.0, Map.of(), List.of());
+        workload, seen, RecordFacts.missing("none"), usage, 1.0, Map.of(), Map.of(), List.of());
   }
 
   private static AttemptRecord receipt(int member, int arrivedMs, int endedMs) {

@@ -31,6 +31,33 @@ class ScheduleTest {
       Set.of(Behaviour.VOTE, Behaviour.LOSE_REPLY, Behaviour.RACE, Behaviour.ABANDON);
 
   @Test
+  void membersDrawTheirHasteTheirDistanceAndTheirSealer() {
+    Workload mixed =
+        Workloads.steady(
+            1,
+            10,
+            """
+            'voters': 'home', 'reading_s': 100, 'hasty_share': 0.2, 'sealer_zipf': 1,
+            'round_trip_ms': 60, 'member_round_trip_ms': {'from': 20, 'to': 200}""");
+    List<Integer> members = IntStream.range(0, 10_000).boxed().toList();
+    assertEquals(
+        2000, (double) members.stream().filter(i -> Schedule.isHasty(mixed, i)).count(), 150.0);
+    var trips =
+        members.stream()
+            .mapToLong(i -> Schedule.roundTrip(mixed, i).toMillis())
+            .summaryStatistics();
+    assertEquals(List.of(20L, 200L), List.of(trips.getMin(), trips.getMax()));
+    assertEquals(60, Schedule.roundTrip(mixed.with("member_round_trip_ms", null), 3).toMillis());
+    // The first of seven ranks has 1 / (1 + 1/2 + .. + 1/7) of the draws.
+    assertEquals(
+        3857,
+        (double)
+            members.stream().filter(i -> Schedule.firstSealer(mixed, i).orElseThrow() == 1).count(),
+        150.0);
+    assertTrue(Schedule.firstSealer(WORKLOAD, 3).isEmpty());
+  }
+
+  @Test
   void readingTimesAreLogNormalAndChangeNoArrival() {
     Workload quick = Workloads.steady(10, 2000, "");
     List<Arrival> readers = Schedule.draw(quick.with("reading_s", 60), 1, 1);

@@ -42,6 +42,26 @@ class WorkloadFileTest {
     assertEquals(List.of(), workload.faults());
   }
 
+  @Test
+  void aSiteIsItsAuthorityAndItsReplicaAndAFaultMayRecur() {
+    Workload workload =
+        Workloads.steady(
+            1,
+            10,
+            """
+            'faults': [{'at_s': 1, 'kind': 'pause', 'target': 'site:4'},
+              {'at_s': 2, 'kind': 'lie', 'how': 'censor', 'target': 'site:2'},
+              {'at_s': 3, 'for_s': 1, 'kind': 'isolate', 'target': 'site:6', 'times': 2, 'every_s': 2.5}]""");
+    assertEquals(
+        List.of(
+            "1.0 pause authority:4",
+            "1.0 pause replica:4",
+            "2.0 censor replica:2",
+            "3.0 isolate authority:6",
+            "5.5 isolate authority:6"),
+        workload.faults().stream().map(fault -> fault.atS() + " " + fault.label()).toList());
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -62,6 +82,13 @@ class WorkloadFileTest {
           'faults': [{'at_s': 1, 'kind': 'lie', 'target': 'replica:1'}]                | a lie needs "how"
           'faults': [{'at_s': 1, 'kind': 'lie', 'target': 'replica:1', 'how': 'stall'}] | lie for the role authority
           'faults': [{'at_s': 1, 'kind': 'rollback', 'target': 'replica:1'}]           | needs "age_s"
+          'faults': [{'at_s': 1, 'kind': 'kill', 'target': 'site:8'}]                  | the last is site:7
+          'faults': [{'at_s': 1, 'kind': 'lie', 'target': 'site:5', 'how': 'censor'}]  | lie for the role replica
+          'faults': [{'at_s': 1, 'kind': 'slow-disk', 'target': 'site:1'}]             | needs "delay_ms"
+          'faults': [{'at_s': 1, 'kind': 'kill', 'target': 'site:1', 'free_mib': 1}]   | only full-disk
+          'faults': [{'at_s': 1, 'kind': 'kill', 'target': 'site:1', 'times': 3}]      | both times and every_s
+          'member_round_trip_ms': {'from': 50, 'to': 20}                               | to must be a whole number from 50
+          'sealer_zipf': 1                                                             | "voters": "home"
           """)
   void aMistakeIsNamed(String fields, String expected) {
     String message =

@@ -1,0 +1,61 @@
+package org.quorate.lab.drill.load;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import org.quorate.base.Futures;
+import org.quorate.lab.drill.report.Histogram;
+import org.quorate.lab.drill.report.TimedStep;
+import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
+import org.quorate.net.Metrics;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+
+/** Times the members' requests that succeed, each with any connecting that it needed. */
+final class StepTimes {
+  private final Map<TimedStep, AtomicLongArray> counts = new ConcurrentHashMap<>();
+
+  Network timing(Network own) {
+    return new ForwardingNetwork(own) {
+      @Override
+      public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+        long began = System.nanoTime();
+        CompletableFuture<Response> reply = super.send(to, request, timeout);
+        TimedStep.ofRequest(request.path())
+            .ifPresent(
+                step ->
+                    Futures.then(
+                        reply,
+                        (response, _) -> {
+                          if (response != null && response.status() == 200) {
+                            add(step, (System.nanoTime() - began) / 1e6);
+                          }
+                        }));
+        return reply;
+      }
+    };
+  }
+
+  private void add(TimedStep step, double millis) {
+    counts
+        .computeIfAbsent(step, _ -> new AtomicLongArray(Metrics.TIMER_BUCKETS_MS.size() + 1))
+        .incrementAndGet(Histogram.bucketOf(millis));
+  }
+
+  Map<String, Histogram> histograms() {
+    Map<String, Histogram> all = new TreeMap<>();
+    counts.forEach(
+        (step, buckets) ->
+            all.put(
+                step.toString(),
+                new Histogram(
+                    IntStream.range(0, buckets.length()).mapToObj(buckets::get).toList())));
+    return all;
+  }
+}

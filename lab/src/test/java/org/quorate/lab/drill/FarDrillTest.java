@@ -1,0 +1,61 @@
+package org.quorate.lab.drill;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.history.HistoryFile;
+import org.quorate.lab.drill.report.Histogram;
+import org.quorate.lab.drill.report.Report;
+import org.quorate.lab.drill.report.TerminalReport;
+import org.quorate.lab.drill.workload.Workload;
+
+/** Real processes that are far apart, with a site and two disks that fail. */
+@Timeout(600)
+class FarDrillTest {
+  private static final Workload WORKLOAD =
+      Workloads.steady(
+          12,
+          15,
+          """
+          'voters': 'home', 'reading_s': 2, 'round_trip_ms': 80, 'hasty_share': 0.2, 'sealer_zipf': 1,
+          'member_round_trip_ms': {'from': 110, 'to': 200}, 'faults': [
+            {'at_s': 2, 'for_s': 3, 'kind': 'pause', 'target': 'site:2'},
+            {'at_s': 5, 'for_s': 3, 'kind': 'slow-disk', 'target': 'site:1', 'delay_ms': 200},
+            {'at_s': 8, 'for_s': 3, 'kind': 'full-disk', 'target': 'site:3'}]""");
+
+  @Test
+  void nobodyIsLostAndNoStepIsQuickerThanItsDistance(@TempDir Path out) throws Exception {
+    var quiet = new PrintStream(OutputStream.nullOutputStream());
+    Report report = LocalDrill.run(WORKLOAD, WORKLOAD.questionTexts(), out, true, 1, quiet);
+    assertTrue(report.ok(), TerminalReport.render(report));
+
+    // Her own round trip, and at least the acks' and the votes' between sites.
+    for (AttemptRecord voter : HistoryFile.read(out.resolve("history.jsonl"))) {
+      assertTrue(voter.waitMs() >= 110 + 2 * 80, voter.toString());
+    }
+    // A hello connects, shakes hands and asks.
+    assertEquals(0, shareWithin(250, report, "hello"));
+    assertEquals(0, shareWithin(100, report, "commit-ahead"));
+    assertEquals(0, shareWithin(70, report, "certify"));
+    // A ballot that was posted twice may be ordered in the other batch.
+    assertTrue(shareWithin(70, report, "order") < 0.5);
+    assertTrue(report.steps().keySet().containsAll(List.of("post", "gather", "head")));
+  }
+
+  private static double shareWithin(int millis, Report report, String step) {
+    List<Long> counts = report.steps().get(step).counts();
+    return (double) sum(counts.subList(0, Histogram.bucketOf(millis) + 1)) / sum(counts);
+  }
+
+  private static long sum(List<Long> counts) {
+    return counts.stream().mapToLong(Long::longValue).sum();
+  }
+}
