@@ -1,7 +1,10 @@
 // Elections in which members answer different questions, with different weights.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { at, times } from "../src/protocol/bytes.ts";
+import { Board } from "../src/client/board.ts";
+import { MIRROR, NO_REPLY } from "../src/client/network.ts";
+import { fetchEnding } from "../src/client/result.ts";
+import { at, times, utf8 } from "../src/protocol/bytes.ts";
 import { decide, layoutOf, PLAIN } from "../src/protocol/questions.ts";
 import { shapeOf } from "../src/protocol/shape.ts";
 import { notFresh, watchBallots } from "./support/ballots.ts";
@@ -81,4 +84,29 @@ test("each member sees and answers only her section's questions, and weights dec
     rows.map((row) => /\? (.+) Yes: (\d+) .* No: (\d+) /.exec(row)?.slice(1).join()),
     ["Lost,3,5", "Carried,2,0", "Tied,1,1", "Carried,5,1"],
   );
+});
+
+test("with sections, figures that lack the weights cast are no result", async () => {
+  const { manifest } = smallElection(honestly, SECTIONS);
+  const resultWith = async (groups: unknown) => {
+    const outcome = { state: "final", ballots: 3, close_size: 5, yes: [1, 1, 1], groups };
+    const body = utf8(JSON.stringify({ ...outcome, election: manifest.idHex }));
+    const board = new Board(manifest, async ({ address }) =>
+      address === MIRROR ? NO_REPLY : { status: 200, body },
+    );
+    return (await fetchEnding(board)).count.result;
+  };
+  const group = (weight: unknown, ...cast: unknown[]) => ({ turnout: { weight, cast } });
+  const north = group(2, 2, 2, 0);
+  const { weights } = (await resultWith([north, group(30, 30, 0, 30)])) ?? assert.fail();
+  assert.deepEqual(weights, { total: 32, cast: [32, 2, 30] });
+  for (const groups of [
+    undefined,
+    [],
+    [north, null],
+    [north, group(30, 30, 0)],
+    [group(-1, 1, 1, 1)],
+  ]) {
+    assert.equal(await resultWith(groups), undefined);
+  }
 });

@@ -100,11 +100,23 @@ async function mirroredResult(manifest: Manifest, network: Network, record: Publ
   });
 }
 
+/** An election with sections gives the weight cast in each group of them, and on each paper there. */
+function weightsOf({ sections }: Manifest, groups: unknown[]): Result["weights"] {
+  const turnouts = groups.map((group) => ((group as Json | null)?.turnout ?? {}) as Json);
+  const sum = (part: (turnout: Json) => unknown) =>
+    turnouts.map(part).reduce((all: number, one) => all + (isCount(one) ? one : Number.NaN), 0);
+  const total = sum(({ weight }) => weight);
+  const cast = sections.papers.flatMap((questions, paper) => {
+    const weight = sum((turnout) => list(turnout.cast)[paper]);
+    return questions.map(() => weight);
+  });
+  return groups.length > 0 && [total, ...cast].every(isCount) ? { total, cast } : undefined;
+}
+
 function resultOf(manifest: Manifest, outcome: Json): Result[] {
   const { state, ballots, proceedings, yes, used, close_size, close_root } = outcome;
   if (state !== "final" || !isCount(ballots) || !isCount(close_size)) return [];
-  const [total, cast] = [outcome.weight, list(outcome.cast).filter(isCount)];
-  const weights = isCount(total) && cast.length === manifest.questions.length && { total, cast };
+  const weights = weightsOf(manifest, list(outcome.groups));
   if (!weights && !isUniform(manifest.sections)) return [];
   const { amendments, deadline } = (proceedings ?? {}) as Json;
   const { added, revoked } = (amendments ?? {}) as Json;
