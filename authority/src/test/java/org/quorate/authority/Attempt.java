@@ -29,6 +29,7 @@ import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.StandbyVoter;
 
 /** One casting session from the voter's side, a message at a time. */
@@ -37,14 +38,14 @@ public final class Attempt {
 
   public final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
 
-  private final StandbyVoter voter;
+  private final Voter voter;
   private final VoterSession session;
   private final Function<Request, Response> sealer;
   private final Parameters parameters;
 
   public Attempt(
       Manifest manifest, MemberKey member, int number, Function<Request, Response> sealer) {
-    this.voter = new StandbyVoter(manifest);
+    this.voter = BallotScheme.of(manifest).voter();
     this.session = voter.begin(member, number);
     this.sealer = sealer;
     this.parameters = manifest.parameters();
@@ -79,7 +80,10 @@ public final class Attempt {
   }
 
   public byte[] fetchRequest(int helper, List<Integer> wanted) {
-    return only(voter.requestMasks(in(Map.of(helper, order(wanted))))).values().iterator().next();
+    return only(((StandbyVoter) voter).requestMasks(in(Map.of(helper, order(wanted)))))
+        .values()
+        .iterator()
+        .next();
   }
 
   public Map<Integer, MaskNote> takeFetched(byte[] reply) {
@@ -90,7 +94,7 @@ public final class Attempt {
   public void goWithout(StandbyProofs proofs) {
     session.wantStandby(
         proofs.items().stream().map(StandbyProofs.Item::authority).collect(Collectors.toSet()));
-    var _ = only(voter.takeStandby(in(proofs.encode())));
+    var _ = only(((StandbyVoter) voter).takeStandby(in(proofs.encode())));
   }
 
   public byte[] commitRequest(byte[] opened) {
@@ -103,7 +107,9 @@ public final class Attempt {
     notes.forEach((j, note) -> masks.put(j, note.mask()));
     assertEquals(List.of(), only(voter.takeMasks(in(masks))));
     boolean[] answers = Fixture.answers(session.member());
-    return only(voter.commit(in(Arrays.copyOf(answers, parameters.layout().answers()))));
+    return only(
+        voter.commit(
+            in(Arrays.copyOf(answers, parameters.shape(session.member()).layout().answers()))));
   }
 
   public byte[] respondRequest(byte[] commitReply) {

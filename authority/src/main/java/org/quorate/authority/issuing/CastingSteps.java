@@ -7,14 +7,11 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.AuthorityLinks.Wish;
 import org.quorate.authority.line.Order;
-import org.quorate.authority.line.Rounds.Lane;
 import org.quorate.base.Tasks;
 import org.quorate.net.Response;
 import org.quorate.protocol.batch.Result;
@@ -61,7 +58,7 @@ final class CastingSteps implements AutoCloseable {
   private record Ready(Job.Signed job, Authentic authentic) {}
 
   private final Authority self;
-  private final WorkLoop work;
+  private final Deliveries deliveries;
   private final Doorway door;
   private final AuthorityLinks peers;
   private final Authenticator authenticator;
@@ -75,7 +72,7 @@ final class CastingSteps implements AutoCloseable {
 
   CastingSteps(
       Authority self,
-      WorkLoop work,
+      Deliveries deliveries,
       Doorway door,
       AuthorityLinks peers,
       SessionTable sessions,
@@ -83,7 +80,7 @@ final class CastingSteps implements AutoCloseable {
       RateLimit forgeries,
       LongSupplier nanos) {
     this.self = self;
-    this.work = work;
+    this.deliveries = deliveries;
     this.door = door;
     this.peers = peers;
     this.authenticator = new Authenticator(self.manifest(), self.number(), self.election());
@@ -210,44 +207,11 @@ final class CastingSteps implements AutoCloseable {
               order.wanted(),
               Order.Kind.SESSION,
               entrant.waiting(),
-              (notes, leftOut) -> deliver(entrant, opened, notes, leftOut)));
+              (notes, leftOut) -> deliveries.deliver(entrant, opened, notes, leftOut)));
     }
   }
 
-  private void deliver(
-      Entrant entrant,
-      Sealer.Opened opened,
-      SortedMap<Integer, byte[]> notes,
-      List<Integer> leftOut) {
-    List<Integer> wanted = entrant.open().order().wanted();
-    List<Integer> standby =
-        IntStream.rangeClosed(1, self.parameters().authorities())
-            .filter(j -> leftOut.contains(j) || !wanted.contains(j))
-            .boxed()
-            .toList();
-    opened.session().goWithout(standby);
-    Waiting waiting = entrant.waiting();
-    Runnable reply =
-        () -> {
-          try {
-            int member = opened.session().member();
-            byte[] proofs =
-                standby.isEmpty() ? NONE : self.election().standbyProofs(member, standby).encode();
-            waiting.answer(
-                Response.ok(new Delivery(opened.reply().encode(), notes, proofs).encode()));
-          } catch (RuntimeException damagedTable) {
-            waiting.reply.completeExceptionally(damagedTable);
-          }
-        };
-    // The tables are on disk, and this may be an event loop.
-    if (standby.isEmpty()) {
-      reply.run();
-    } else if (!work.add(Lane.STARTED, new Job.Chore(reply))) {
-      waiting.answer(FULL);
-    }
-  }
-
-  /** Masks for a session at any sealer, which she could not get there. */
+  /** In versions 1 and 2: masks for a session at any sealer, which she could not get there. */
   private Wish fetch(Job.Signed job) {
     MaskRequest request = MaskRequest.of(self.parameters(), job.request());
     return new Wish(

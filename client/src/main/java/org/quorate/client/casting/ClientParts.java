@@ -15,7 +15,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Policy;
 
 /**
- * What the voters of one client share. None of it can put a slot on standby.
+ * What the voters of one client share. None of it can make her go without a mask.
  *
  * @param home the standing of the one member whose client this is, or null in a booth
  * @param roundTrip what is known of the link, in milliseconds

@@ -19,6 +19,7 @@ final class ClientTotals {
     CANCELLED,
     LIES_CAUGHT,
     BALLOTS_MADE,
+    /** Standby and escrow slots. */
     STANDBY_SLOTS,
     CLEAR_SLOTS
   }

@@ -19,6 +19,7 @@ import org.quorate.client.casting.VoterArithmetic.Operation;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.net.Request;
+import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.masking.Blame;
 import org.quorate.protocol.masking.CastingRequest;
@@ -31,10 +32,13 @@ import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.MemberKey;
-import org.quorate.protocol.roll.StandbyProofs;
+import org.quorate.protocol.scheme.BallotScheme;
 
-/** The cryptography of one session: for each step, the request and the check of its reply. */
-final class SessionSteps {
+/**
+ * The cryptography of one session: for each step, the request and the check of its reply. Its keys
+ * and notes serve one commit.
+ */
+sealed class SessionSteps permits StandbySteps {
   /** A request that is ready to send, and how to read a 200 to it. */
   record Exchange(Request request, Function<byte[], CompletableFuture<Answer>> read) {}
 
@@ -51,18 +55,19 @@ final class SessionSteps {
   private static final AtomicLong STAMPS = new AtomicLong();
 
   private final Parameters parameters;
-  private final VoterArithmetic curve;
-  private final ClientTotals totals;
+  private final BallotScheme scheme;
+  final VoterArithmetic curve;
+  final ClientTotals totals;
   private volatile @Nullable VoterSession session;
   private volatile @Nullable Exchange opening;
   private volatile boolean ended;
-  private volatile boolean ahead;
-  private volatile Set<Integer> standby = Set.of();
-  private volatile int clear;
+  volatile boolean ahead;
+
   private volatile byte[] response = {};
 
   SessionSteps(ClientParts parts) {
     parameters = parts.manifest().parameters();
+    scheme = BallotScheme.of(parts.manifest());
     curve = parts.common().curve();
     totals = parts.totals();
   }
@@ -100,23 +105,6 @@ final class SessionSteps {
                           opening = first;
                           return first;
                         }));
-  }
-
-  CompletableFuture<Exchange> fetch(int helper, Ask.Fetch fetch) {
-    totals.count(Event.FETCHES);
-    List<Integer> wanted = fetch.wanted().stream().sorted().toList();
-    return curve
-        .drawKey
-        .run(true, ahead)
-        .thenCompose(
-            unwrap ->
-                step(curve.requestMasks, Map.of(helper, new MaskOrder(wanted, unwrap.wrapKey())))
-                    .thenApply(
-                        signed ->
-                            new Exchange(
-                                Request.post("/mask", Objects.requireNonNull(signed.get(helper))),
-                                reply ->
-                                    masks(unwrap, delivery(CastingRequest.Step.MASK, reply)))));
   }
 
   CompletableFuture<Exchange> commit(Ask.Commit commit) {
@@ -158,8 +146,11 @@ final class SessionSteps {
 
   private Answer sealed(byte[] ballot) {
     totals.count(Event.BALLOTS_MADE);
-    totals.add(Event.STANDBY_SLOTS, standby.size() - clear);
-    totals.add(Event.CLEAR_SLOTS, clear);
+    for (Slot slot : scheme.decode(ballot).slots()) {
+      if (!slot.isFresh()) {
+        totals.count(slot.kind() == Slot.Kind.CLEAR ? Event.CLEAR_SLOTS : Event.STANDBY_SLOTS);
+      }
+    }
     return new Answer.Sealed(ballot);
   }
 
@@ -167,28 +158,16 @@ final class SessionSteps {
     opening = null;
     Delivery delivery = delivery(CastingRequest.Step.OPEN, reply);
     return step(curve.takeOpen, delivery.openReply())
-        .thenCompose(_ -> takeStandby(delivery.standby()))
-        .thenCompose(_ -> masks(unwrap, delivery));
+        .thenCompose(_ -> takeFixedSlots(delivery))
+        .thenCompose(fixed -> masks(unwrap, delivery, fixed));
   }
 
-  /** Whether she may use these slots is for the errand to say, before it commits. */
-  private CompletableFuture<?> takeStandby(byte[] proofs) {
-    if (proofs.length == 0) {
-      return completedFuture(true);
-    }
-    try {
-      standby =
-          StandbyProofs.decode(proofs).items().stream()
-              .map(StandbyProofs.Item::authority)
-              .collect(Collectors.toSet());
-      Objects.requireNonNull(session).wantStandby(standby);
-    } catch (IllegalArgumentException malformed) {
-      throw new Spoiled(new Answer.SealerLied());
-    }
-    return step(curve.takeStandby, proofs).thenAccept(wrongTables -> clear = wrongTables.size());
+  /** Gives the slots that the sealer has fixed as not fresh. From version 3 it fixes none. */
+  CompletableFuture<Set<Integer>> takeFixedSlots(Delivery delivery) {
+    return completedFuture(Set.of());
   }
 
-  private CompletableFuture<Answer> masks(UnwrapKey unwrap, Delivery delivery) {
+  final CompletableFuture<Answer> masks(UnwrapKey unwrap, Delivery delivery, Set<Integer> fixed) {
     return step(curve.unwrap, new Voter.Wrapped(unwrap, delivery.notes()))
         .thenCompose(
             notes -> {
@@ -213,12 +192,12 @@ final class SessionSteps {
                         blame.forEach(one -> liars.add(one.authority()));
                         totals.add(Event.LIES_CAUGHT, liars.size());
                         reports.keySet().removeAll(liars);
-                        return new Answer.Masks(reports, liars, unopened, standby);
+                        return new Answer.Masks(reports, liars, unopened, fixed);
                       });
             });
   }
 
-  private Delivery delivery(CastingRequest.Step step, byte[] reply) {
+  final Delivery delivery(CastingRequest.Step step, byte[] reply) {
     try {
       return Delivery.decode(parameters, step, reply);
     } catch (IllegalArgumentException malformed) {
@@ -226,12 +205,16 @@ final class SessionSteps {
     }
   }
 
+  final VoterSession session() {
+    return Objects.requireNonNull(session);
+  }
+
   private Request request(String path, byte[] body) {
     return Request.post(ahead ? "/ahead" + path : path, body);
   }
 
-  private <I, O> CompletableFuture<O> step(Operation<Voter.In<I>, Step<O>> operation, I input) {
-    VoterSession live = Objects.requireNonNull(session);
+  final <I, O> CompletableFuture<O> step(Operation<Voter.In<I>, Step<O>> operation, I input) {
+    VoterSession live = session();
     if (ended) {
       live.end();
       return CompletableFuture.failedFuture(new Spoiled(new Answer.Failed()));

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Batcher;
 import org.quorate.base.Futures;
 import org.quorate.client.member.Answer;
@@ -26,6 +27,7 @@ import org.quorate.protocol.masking.Voter.In;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.StandbyVoter;
 
 /** The voters' curve arithmetic, batched across all who are at the same step. */
@@ -81,7 +83,12 @@ final class VoterArithmetic implements AutoCloseable {
     }
   }
 
-  private final StandbyVoter voter;
+  /** The steps that only versions 1 and 2 have. */
+  record Standby(
+      Operation<In<Map<Integer, MaskOrder>>, Step<Map<Integer, byte[]>>> requestMasks,
+      Operation<In<byte[]>, Step<List<Integer>>> takeStandby) {}
+
+  private final Voter voter;
   private final RandomGenerator choices;
   private final List<Operation<?, ?>> operations = new ArrayList<>();
   private final Batcher<Job<?, ?>, Boolean> forWaiters;
@@ -95,27 +102,29 @@ final class VoterArithmetic implements AutoCloseable {
   final Operation<Boolean, UnwrapKey> drawKey;
   final Operation<In<OpenRequest>, Step<byte[]>> open;
   final Operation<In<byte[]>, Step<byte[]>> takeOpen;
-  final Operation<In<Map<Integer, MaskOrder>>, Step<Map<Integer, byte[]>>> requestMasks;
+
   final Operation<In<Voter.Wrapped>, Step<Map<Integer, byte[]>>> unwrap;
   final Operation<In<Map<Integer, byte[]>>, Step<List<Blame>>> takeMasks;
-  final Operation<In<byte[]>, Step<List<Integer>>> takeStandby;
+  final @Nullable Standby standby;
   final Operation<In<boolean[]>, Step<byte[]>> commit;
   final Operation<In<byte[]>, Step<byte[]>> respond;
   final Operation<In<byte[]>, Step<byte[]>> finish;
 
   VoterArithmetic(Manifest manifest, int threads, RandomGenerator choices) {
     this.choices = choices;
-    voter = new StandbyVoter(manifest);
+    voter = BallotScheme.of(manifest).voter();
     // A batch runs them in this order, so that no cheap step waits for a dear one.
     derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
     open = new Operation<>(voter::open);
     takeOpen = new Operation<>(voter::takeOpen);
-    requestMasks = new Operation<>(voter::requestMasks);
     respond = new Operation<>(voter::respond);
     drawKey = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
     judge = new Operation<>(checks -> checks.stream().map(Supplier::get).toList());
     verify = new Operation<>(VoterArithmetic::verifyAll);
-    takeStandby = new Operation<>(voter::takeStandby);
+    standby =
+        voter instanceof StandbyVoter old
+            ? new Standby(new Operation<>(old::requestMasks), new Operation<>(old::takeStandby))
+            : null;
     takeMasks = new Operation<>(voter::takeMasks);
     finish = new Operation<>(voter::finish);
     commit = new Operation<>(voter::commit);

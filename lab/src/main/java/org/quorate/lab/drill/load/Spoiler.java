@@ -5,10 +5,15 @@ import java.util.List;
 import org.quorate.group.Scalar;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
 import org.quorate.lab.fixture.memory.Altered;
+import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.ballot.Responses;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.escrow.EscrowBallot;
+import org.quorate.protocol.escrow.EscrowProof;
+import org.quorate.protocol.escrow.Shares;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.StandbyBallot;
 
 /** Makes a ballot that decodes but does not verify. A bad proof or share is properly signed. */
@@ -21,15 +26,42 @@ final class Spoiler {
       spoiled[spoiled.length - Scalar.BYTES] ^= 1;
       return spoiled;
     }
-    StandbyBallot ballot = StandbyBallot.decode(manifest.parameters(), entry);
     MemberKey key = MemberKey.derive(manifest.definition(), List.of(credential)).getFirst();
-    if (how == Behaviour.BAD_PROOF) {
-      Responses r = ballot.responses();
-      Responses wrong = new Responses(r.f(), r.z1().add(Scalar.ONE), r.z2());
-      return Altered.responses(ballot, wrong).sign(manifest, key);
-    }
-    List<Scalar> shares = new ArrayList<>(ballot.shares());
-    shares.set(0, shares.getFirst().add(Scalar.ONE));
-    return Altered.shares(ballot, shares).sign(manifest, key);
+    Ballot ballot = BallotScheme.of(manifest).decode(entry);
+    boolean proof = how == Behaviour.BAD_PROOF;
+    Ballot spoiled =
+        ballot instanceof EscrowBallot escrow
+            ? spoil(escrow, proof)
+            : spoil((StandbyBallot) ballot, proof);
+    return spoiled.sign(manifest, key);
+  }
+
+  private static Ballot spoil(EscrowBallot b, boolean proof) {
+    EscrowProof p = b.proof();
+    Shares s = b.shares();
+    return new EscrowBallot(
+        b.name(),
+        b.slots(),
+        b.veil(),
+        proof ? s : new Shares(wrong(s.written()), s.ciphertexts()),
+        b.first(),
+        proof ? new EscrowProof(p.o(), wrong(p.responses()), p.link()) : p,
+        b.seal());
+  }
+
+  private static Ballot spoil(StandbyBallot b, boolean proof) {
+    return proof
+        ? Altered.responses(b, wrong(b.responses()))
+        : Altered.shares(b, wrong(b.shares()));
+  }
+
+  private static Responses wrong(Responses r) {
+    return new Responses(r.f(), r.z1().add(Scalar.ONE), r.z2());
+  }
+
+  private static List<Scalar> wrong(List<Scalar> shares) {
+    List<Scalar> changed = new ArrayList<>(shares);
+    changed.set(0, changed.getFirst().add(Scalar.ONE));
+    return changed;
   }
 }

@@ -23,6 +23,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.CommitReply;
@@ -30,7 +31,6 @@ import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskReply;
 import org.quorate.protocol.scheme.TallyScheme;
-import org.quorate.protocol.standby.StandbySealReply;
 import org.quorate.protocol.tally.Opening;
 
 /** The lies of an authority. */
@@ -46,9 +46,7 @@ final class AuthorityLies {
             .toList();
     return Map.of(
         Lie.BAD_MASK,
-        new BadMask(
-            manifest.parameters(),
-            new ForgedNotes(manifest, number, secrets, AuthorityLies::spoiled)),
+        new BadMask(new ForgedNotes(manifest, number, secrets, AuthorityLies::spoiled)),
         Lie.WRONG_SUM,
         new WrongSum(manifest, secrets),
         Lie.STALL,
@@ -84,7 +82,7 @@ final class AuthorityLies {
    * Hands out masks that do not match their signed commitments. As a sealer it spoils every
    * session: half with a false claim that the masks are wrong, and half at the very last step.
    */
-  private record BadMask(Parameters parameters, ForgedNotes notes) implements Meddler {
+  private record BadMask(ForgedNotes notes) implements Meddler {
     @Override
     public CompletableFuture<Response> incoming(Request request, Handler honest) {
       return notes
@@ -100,10 +98,10 @@ final class AuthorityLies {
                 ? Response.ok(new CommitReply.Mismatch(Scalar.random()).encode())
                 : reply;
         case "respond" -> {
-          StandbySealReply s = StandbySealReply.decode(parameters, reply.body());
-          yield Response.ok(
-              new StandbySealReply(s.responses(), s.u(), s.tau(), plusOne(s.delta()), s.seal())
-                  .encode());
+          // In every version the scalar before the seal is one that only her own check reads.
+          byte[] spoiled = reply.body().clone();
+          spoiled[spoiled.length - Sizes.SIGNATURE - Sizes.SCALAR] ^= 1;
+          yield Response.ok(spoiled);
         }
         default -> reply;
       };

@@ -73,7 +73,8 @@ final class ForgedNotes implements Meddler {
             : new MaskJob(
                 request.member(),
                 authority,
-                OpenReply.decode(parameters.allPapers(), delivery.openReply()).session(),
+                OpenReply.decode(parameters.shape(request.member()), delivery.openReply())
+                    .session(),
                 OpenRequest.of(parameters, request).order().key());
     SortedMap<Integer, byte[]> notes = new TreeMap<>(delivery.notes());
     notes.computeIfPresent(authority, (_, _) -> notes(List.of(job)).getFirst());
