@@ -186,10 +186,14 @@ public final class Letters {
 
   static String page(MessageText words, String name, List<String> lines, String link) {
     String address = Stream.concat(Stream.of(name), lines.stream()).collect(joining("\n"));
+    if (ReadingOrder.hasRightToLeft(address)) {
+      address = ReadingOrder.kept(address);
+    }
     // The square follows her code, so that a long description cannot push it onto another sheet.
     String body = words.body();
-    int code = body.lastIndexOf(link.substring(link.indexOf('#') + 1));
-    int cut = body.indexOf("\n\n", code) < 0 ? body.length() : body.indexOf("\n\n", code);
+    String code = link.substring(link.indexOf('#') + 1);
+    int end = body.indexOf("\n\n", body.lastIndexOf(code));
+    int cut = end < 0 ? body.length() : end;
     return """
         <section lang="%s">
         <address dir="auto">%s</address>
@@ -202,15 +206,18 @@ public final class Letters {
             words.language().toLanguageTag(),
             SafeText.html(MessageText.printable(address)),
             SafeText.html(words.subject()),
-            paragraphs(body.substring(0, cut)),
+            paragraphs(body.substring(0, cut), code),
             qrCode(link),
-            paragraphs(body.substring(cut)));
+            paragraphs(body.substring(cut), code));
   }
 
-  private static String paragraphs(String text) {
+  /** Among right-to-left words a code stays on one line, since its halves would lie far apart. */
+  private static String paragraphs(String text, String code) {
+    String marked = ReadingOrder.MARK + SafeText.html(code);
     return Stream.of(text.split("\n\n"))
         .filter(paragraph -> !paragraph.isBlank())
         .map(paragraph -> "<p dir=\"auto\">" + SafeText.html(paragraph.stripTrailing()) + "</p>\n")
+        .map(html -> html.replace(marked, "<span>" + marked + "</span>"))
         .collect(joining());
   }
 

@@ -86,7 +86,7 @@ public final class Messages {
             .map(wording -> Locale.forLanguageTag(wording.language()))
             .toList();
     for (Path file : templateFiles) {
-      add(Template.read(file, own.isEmpty() ? Locale.ENGLISH : own.getFirst()));
+      add(Template.read(file, own));
     }
     isBuiltIn = templateFiles.isEmpty();
     if (isBuiltIn) {
@@ -281,6 +281,13 @@ public final class Messages {
           String election = version.values.get(key);
           return election == null ? memberValues.apply(key) : election;
         };
+    MessageText plain = fill(version, values);
+    return ReadingOrder.hasRightToLeft(plain.subject() + plain.body())
+        ? fill(version, key -> ReadingOrder.kept(values.apply(key)))
+        : plain;
+  }
+
+  private static MessageText fill(Version version, UnaryOperator<String> values) {
     return new MessageText(
         version.language(),
         Template.fill(version.template.subject(), values),

@@ -11,9 +11,11 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.quorate.election.SmallFile;
 import org.quorate.organiser.members.Headings;
 
@@ -27,29 +29,52 @@ record Template(String source, Locale language, String subject, String body) {
       Pattern.compile("(?is)\\s*+subject\\h*+:\\h*+(\\V++)\\s++(.++)");
   private static final Pattern SLOT = Pattern.compile("\\{\\{([^{}|\\v]++)(?:\\|([^{}\\v]*+))?}}");
 
-  /** The end of a file's name, such as cy.txt or code.pt-BR.txt. */
-  private static final Pattern LANGUAGE =
-      Pattern.compile("(?:.*?[._-])??([a-z]{2}(?:[-_][A-Za-z]{2}(?:[a-z]{2})?)?)\\.\\w+");
+  /** A language, and perhaps a script and a region, as in fil, zh-Hant-TW or es-419. */
+  private static final Pattern TAG =
+      Pattern.compile("[a-z]{2,3}(-[A-Za-z]{4})?(-[A-Za-z]{2}|-[0-9]{3})?");
 
-  /** A file whose name gives no language is taken to be in {@code otherwise}. */
-  static Template read(Path file, Locale otherwise) throws IOException {
-    Matcher named = LANGUAGE.matcher(String.valueOf(file.getFileName()));
+  /**
+   * Reads a file that is named for its language, such as cy.txt or code.pt-BR.txt. One whose name
+   * gives none is taken to be in the election's first, or else in English.
+   */
+  static Template read(Path file, List<Locale> ofElection) throws IOException {
     Locale language =
-        Optional.of(named)
-            .filter(Matcher::matches)
-            .map(end -> Locale.forLanguageTag(end.group(1).replace('_', '-')))
-            .filter(Template::isReal)
-            .orElse(otherwise);
+        endings(String.valueOf(file.getFileName())).stream()
+            .flatMap(ending -> language(ending, ofElection).stream())
+            .findFirst()
+            .orElse(ofElection.isEmpty() ? Locale.ENGLISH : ofElection.getFirst());
     return parse(file.toString(), language, SmallFile.readText(file, MAX_BYTES));
+  }
+
+  /** What may be a tag before the extension, the longest first: code-pt-BR, pt-BR and BR. */
+  private static List<String> endings(String name) {
+    List<String> words = List.of(name.replaceFirst("\\.\\w+$", "").split("[._-]", -1));
+    return IntStream.range(0, words.size())
+        .mapToObj(first -> String.join("-", words.subList(first, words.size())))
+        .toList();
+  }
+
+  private static Optional<Locale> language(String ending, List<Locale> ofElection) {
+    Locale tag = Locale.forLanguageTag(ending);
+    boolean isNamed = ofElection.stream().anyMatch(l -> l.toLanguageTag().equalsIgnoreCase(ending));
+    return isNamed || (TAG.matcher(ending).matches() && isReal(tag))
+        ? Optional.of(tag)
+        : Optional.empty();
   }
 
   /** The "de-vote" of code-de-vote.txt has the form of a language and a script too. */
   private static boolean isReal(Locale tag) {
-    return List.of(Locale.getISOLanguages()).contains(tag.getLanguage())
-        && (tag.getCountry().isEmpty()
-            || List.of(Locale.getISOCountries()).contains(tag.getCountry()))
-        && (tag.getScript().isEmpty()
-            || Locale.availableLocales().anyMatch(l -> l.getScript().equals(tag.getScript())));
+    return isKnown(tag, Locale::getLanguage, Locale.getISOLanguages())
+        && isKnown(tag, Locale::getCountry, Locale.getISOCountries())
+        && isKnown(tag, Locale::getScript);
+  }
+
+  /** Whether this part of the tag is absent, in the list, or part of a locale that Java has. */
+  private static boolean isKnown(Locale tag, Function<Locale, String> part, String... listed) {
+    String own = part.apply(tag);
+    return own.isEmpty()
+        || List.of(listed).contains(own)
+        || Locale.availableLocales().map(part).anyMatch(own::equals);
   }
 
   static String resource(String name) throws IOException {

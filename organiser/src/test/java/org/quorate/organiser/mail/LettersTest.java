@@ -15,6 +15,7 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -166,12 +167,22 @@ class LettersTest extends MailFixture {
     "cy.txt,cy",
     "code_de.txt,de",
     "code.pt-BR.txt,pt-BR",
-    "zh_Hant.txt,zh-Hant"
+    "zh_Hant.txt,zh-Hant",
+    "code.zh-Hant-TW.txt,zh-Hant-TW",
+    "code.fil.txt,fil",
+    "code.es-419.txt,es-419",
+    "es_419.txt,es-419",
+    "code.tet.txt,tet",
+    "code-de-CH-1996.txt,de-CH-1996",
+    "code-new.txt,fr",
+    "code-2024.txt,fr",
+    "code.old.txt,fr"
   })
   void aTemplatesNameGivesOnlyARealLanguage(String name, String language) throws IOException {
     template(name, "Subject: Code\n\n{{code}}");
+    var ofElection = Stream.of("fr", "tet", "de-CH-1996").map(Locale::forLanguageTag).toList();
     assertEquals(
-        language, Template.read(templates.getFirst(), Locale.FRENCH).language().toLanguageTag());
+        language, Template.read(templates.getFirst(), ofElection).language().toLanguageTag());
   }
 
   @Test

@@ -6,16 +6,19 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.text.Bidi;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.client.site.Explanations;
 import org.quorate.client.site.Explanations.Explanation;
+import org.quorate.client.terminal.Pasted;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Languages;
@@ -91,6 +94,49 @@ class MessagesTest extends MailFixture {
     template("de.txt", "Subject: a\n\n{{election_contact}}\n\nMehr: {{election_link}}\n\n{{link}}");
     assertEquals("<link>\n" + end, words(messages(definition, kind, ""), "en", "").body());
     assertEquals("Al, 0163\n\n<link>\n", words(messages(definition, kind, ""), "de", "").body());
+  }
+
+  /** The text from left to right, as it is shown in a right-to-left paragraph. */
+  private static String shown(String line) {
+    Bidi bidi = new Bidi(line, Bidi.DIRECTION_RIGHT_TO_LEFT);
+    byte[] levels = new byte[line.length()];
+    String[] letters = new String[line.length()];
+    for (int i = 0; i < letters.length; i++) {
+      levels[i] = (byte) bidi.getLevelAt(i);
+      letters[i] = line.substring(i, i + 1);
+    }
+    Bidi.reorderVisually(levels, 0, letters, 0, letters.length);
+    return String.join("", letters);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"he.txt,הקוד שלך:", "ar.txt,رمزك:"})
+  void amongRightToLeftWordsEveryValueReadsAsItWasIssued(String name, String label)
+      throws IOException {
+    Map<String, String> values =
+        Map.of(
+            "code", "00000-12345-M3H3V-5HHT9-Y61EZ-AHEZM-9HSV9-77125",
+            "link", "https://vote.example.org/#00000-12345",
+            "site", "https://vote.example.org/",
+            "memberid", "2024-17 B",
+            "phone", "+44 20 7946 0000");
+    String lines =
+        values.keySet().stream()
+            .map(key -> "%s {{%s}} %s\n{{%s}}\n".formatted(label, key, label, key))
+            .collect(Collectors.joining());
+    template(name, "Subject: a\n\n" + lines);
+    for (Kind kind : Kind.values()) {
+      Messages messages = messages(manifest.definition(), kind, "");
+      String body = messages.words(messages.usual(), MIDNIGHT, values::get).body();
+      for (String value : values.values()) {
+        List<String> with = body.lines().filter(line -> line.contains(value)).toList();
+        assertFalse(with.isEmpty());
+        with.forEach(line -> assertHolds(value, shown(line)));
+        assertFalse(body.contains(value + ReadingOrder.MARK), "a mail program would link the mark");
+      }
+      String pasted = body.lines().filter(line -> line.contains("77125")).findFirst().orElseThrow();
+      assertEquals(values.get("code"), Pasted.code(pasted));
+    }
   }
 
   @Test
