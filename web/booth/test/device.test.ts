@@ -93,7 +93,6 @@ test("a second tab says that its answers were not used, after a reload too", asy
   await first.bringToFront();
   await cast(first);
   await second.bringToFront();
-  await press(second, "Cast my ballot");
   for (const _ of ["at once", "reloaded"]) {
     await heading(second, "You have already voted");
     await second.getByText("in this tab were not used").waitFor();

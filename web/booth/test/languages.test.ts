@@ -53,7 +53,13 @@ options = [
 ]
 `;
 
-const RESULT = { ballots: 90, members: 100, yes: [50, 30, 20, 70, 45, 10], used: [1, 2] };
+const RESULT = {
+  ballots: 90,
+  members: 100,
+  yes: [50, 30, 20, 70, 45, 10],
+  used: [1, 2],
+  closeSize: 92,
+};
 const COUNT = { result: RESULT, agreeing: 2, answered: true, excluded: [3], waitingFor: [] };
 const ENDING = {
   close: { position: 91, byOfficer: false, time: Date.UTC(2030, 4, 15) },
@@ -163,6 +169,34 @@ test("only her language is fetched, and without waiting for the page's script", 
   await page.goto(`${site.address}?lang=de`);
   await heading(page, textsOf("de")["code.title"]);
   assert.deepEqual(fetched.filter((name) => name.endsWith(".json")).sort(), words);
+});
+
+test("among right-to-left words, ids and phone numbers keep their order", async () => {
+  const page = await newDevice(browser);
+  await page.route("**/texts.json?*", async (route) => {
+    const arabic = { dir: "rtl", "about.contact": "للمساعدة: {contact}", "footer.id": "المعرف" };
+    await route.fulfill({ json: { ...textsOf("en"), ...arabic } });
+  });
+  await page.route("**/explanations.json?*", async (route) => {
+    const own = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...own, contact: "+44 1632 960000" } });
+  });
+  await page.goto(site.address);
+  await heading(page, "Enter your voting code");
+  const leftToRight = (selector: string) =>
+    page.evaluate<string>(`{
+      const text = document.querySelector("${selector}").firstChild;
+      const placed = [...text.data].map((letter, i) => {
+        const range = new Range();
+        range.setStart(text, i);
+        range.setEnd(text, i + 1);
+        return { letter, box: range.getBoundingClientRect() };
+      });
+      placed.filter(({ box }) => box.width > 0).sort((a, b) => a.box.left - b.box.left)
+        .map(({ letter }) => letter).join("");
+    }`);
+  assert.match(await leftToRight(".contact"), /\+44 1632 960000/);
+  assert.equal(await leftToRight("footer code"), await page.locator("footer code").innerText());
 });
 
 test("the preview shows the same ballot from one file, before anyone has keys", async () => {

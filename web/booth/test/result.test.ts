@@ -9,7 +9,7 @@ import { Board } from "../src/client/board.ts";
 import { MIRROR, NO_REPLY } from "../src/client/network.ts";
 import { checkReceipt } from "../src/client/receipt-check.ts";
 import { PublicRecord } from "../src/client/record.ts";
-import { type Ending, fetchEnding } from "../src/client/result.ts";
+import { type Ending, fetchEnding, isPossible } from "../src/client/result.ts";
 import { hasEnded, KnownEnding } from "../src/device/known-ending.ts";
 import { at, type Bytes, concat, times, u8, utf8 } from "../src/protocol/bytes.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
@@ -19,7 +19,7 @@ import { TiledLog } from "../src/tlog/tiles.ts";
 import { ROOT } from "./support/programs.ts";
 
 const FOLDER = `${ROOT}/testdata/vectors/version-2`;
-const { id, formats } = JSON.parse(readFileSync(`${FOLDER}/vectors.json`, "utf8"));
+const { id, formats, yes: counts } = JSON.parse(readFileSync(`${FOLDER}/vectors.json`, "utf8"));
 const manifest = readManifest(new Uint8Array(readFileSync(`${FOLDER}/record/manifest`)), id);
 
 /** What the mirror and every counter publish, where they exist. No replica answers. */
@@ -40,12 +40,14 @@ function boardWith({ mirror, counters, election = id }: Published) {
 }
 
 const record = new PublicRecord(manifest, boardWith({ mirror: {} }).network);
+const used = times(manifest.threshold, (i) => i + 1);
 const right = await record.inMirror(async (log) => {
   const size = ((await record.ending(log))?.close.position ?? 0) + 1;
   const root = bytesToHex(await log.rootAt(size));
-  return { state: "final", ballots: 3, yes: [1], used: [1, 2], close_size: size, close_root: root };
+  return { state: "final", ballots: 3, yes: counts, used, close_size: size, close_root: root };
 });
-const turned = { ...right, yes: [3] };
+const turned = { ...right, yes: counts.with(0, 0) };
+const device = () => new KnownEnding(id, 0, (result) => isPossible(manifest, result));
 const yes = (ending: Ending | undefined) => ending?.count.result?.yes;
 
 beforeEach(() => {
@@ -58,8 +60,51 @@ beforeEach(() => {
 });
 
 test("the site's copy stands in only while the authorities give no result", async () => {
-  assert.deepEqual(yes(await fetchEnding(boardWith({ mirror: right }))), [1]);
-  assert.deepEqual(yes(await fetchEnding(boardWith({ mirror: turned, counters: right }))), [1]);
+  assert.deepEqual(yes(await fetchEnding(boardWith({ mirror: right }))), counts);
+  assert.deepEqual(yes(await fetchEnding(boardWith({ mirror: turned, counters: right }))), counts);
+});
+
+test("figures that no ballots could give are no result, whoever publishes them", async () => {
+  const damages = [
+    { yes: counts.with(0, 4) },
+    { yes: counts.slice(1) },
+    { yes: [...counts, 0] },
+    { yes: counts.with(1, null) },
+    { yes: counts.with(0, -1) },
+    { yes: counts.with(0, 1.5) },
+    { yes: counts.with(1, 3) }, // Yes and no add up to more than the ballots.
+    { yes: counts.with(3, 3) }, // So do the options of a question that takes one.
+    { yes: [...counts.slice(0, 6), 2, 2, 2, 2, 1] }, // More marks than the voters had.
+    { yes: [...counts.slice(0, 6), 1, 0, 0, 0, 1] }, // Two voted, and one mark.
+    { yes: undefined },
+    { ballots: manifest.members + 1 },
+    { ballots: right?.close_size },
+    { weight: 3, cast: [3, 3, 3, 4] },
+    { weight: 2, cast: [3, 3, 3, 3] },
+    { used: [] },
+    { used: used.with(0, 99) },
+  ];
+  for (const damage of damages) {
+    const [damaged, what] = [{ ...right, ...damage }, JSON.stringify(damage)];
+    assert.equal(yes(await fetchEnding(boardWith({ mirror: damaged }))), undefined, what);
+    assert.equal(yes(await fetchEnding(boardWith({ counters: damaged }))), undefined, what);
+  }
+});
+
+test("a damaged result that a device has stored gives way to the mended one", async () => {
+  const mended = await fetchEnding(boardWith({ mirror: right }));
+  const count = { ...mended.count, agreeing: 2, result: { ...mended.count.result, yes: [1] } };
+  localStorage.setItem(`quorate/1/${id}/ending`, JSON.stringify({ ...mended, count }));
+  assert.equal(yes(device().soFar), undefined);
+  assert.deepEqual(yes(device().merge(mended)), counts);
+});
+
+test("a receipt whose index is past its head is called changed, and not unsigned", async () => {
+  const receipt = Buffer.from(formats.receipt, "hex").toString();
+  for (const index of ["99", "9".repeat(20), "01"]) {
+    const changed = receipt.replace(/index \d+/, `index ${index}`);
+    assert.equal((await checkReceipt(boardWith({ mirror: right }), changed)).kind, "changed");
+  }
 });
 
 test("a wrong opening is named though the site's copy is older", async () => {
@@ -68,26 +113,26 @@ test("a wrong opening is named though the site's copy is older", async () => {
 });
 
 test("counters of another election at the same addresses end nothing", async () => {
-  assert.deepEqual(yes(await fetchEnding(boardWith({ counters: right }))), [1]);
+  assert.deepEqual(yes(await fetchEnding(boardWith({ counters: right }))), counts);
   const ending = await fetchEnding(boardWith({ counters: right, election: "0".repeat(64) }));
   assert.equal(hasEnded(ending), false);
 });
 
 test("a device gives up the copy's figures for the authorities', and never the reverse", async () => {
   const copy = await fetchEnding(boardWith({ mirror: turned }));
-  const known = new KnownEnding(id, 0);
+  const known = device();
   known.merge(copy);
-  assert.deepEqual(yes(known.merge(await fetchEnding(boardWith({ counters: right })))), [1]);
-  assert.deepEqual(yes(known.merge(copy)), [1]);
+  assert.deepEqual(yes(known.merge(await fetchEnding(boardWith({ counters: right })))), counts);
+  assert.deepEqual(yes(known.merge(copy)), counts);
 });
 
 test("a tab that knows less does not erase what another tab stored", async () => {
-  const [first, second] = [new KnownEnding(id, 0), new KnownEnding(id, 0)];
+  const [first, second] = [device(), device()];
   first.merge(await fetchEnding(boardWith({ counters: right })));
   first.extend(8e15);
   second.merge(await fetchEnding(boardWith({ mirror: {} })));
-  const later = new KnownEnding(id, 0);
-  assert.deepEqual([yes(later.soFar), later.deadline], [[1], 8e15]);
+  const later = device();
+  assert.deepEqual([yes(later.soFar), later.deadline], [counts, 8e15]);
 });
 
 test("the site's copy does not vouch for a receipt when the board shows another history", async () => {

@@ -22,10 +22,10 @@ test("a deadline and an ending are kept under the same names, as the same text",
       waitingFor: [4],
     },
   };
-  new KnownEnding("id", 60).merge(ending);
+  new KnownEnding("id", 60, () => true).merge(ending);
   assert.deepEqual(kept, {
     "quorate/1/id/ending": JSON.stringify(ending),
     "quorate/1/id/deadline": "70",
   });
-  assert.deepEqual(new KnownEnding("id", 60).soFar, ending);
+  assert.deepEqual(new KnownEnding("id", 60, () => true).soFar, ending);
 });

@@ -1,9 +1,15 @@
 import { hexToBytes } from "@noble/curves/utils.js";
-import { check, equal, Invalid } from "../protocol/bytes.ts";
+import { check, equal, Invalid, unlessInvalid } from "../protocol/bytes.ts";
 import { isBallot } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { leafHash, type TreeHead } from "../tlog/merkle.ts";
-import { checkLeaf, OtherElection, type Receipt, readReceipt } from "../tlog/receipt.ts";
+import {
+  certifiedHead,
+  checkLeaf,
+  OtherElection,
+  type Receipt,
+  readReceipt,
+} from "../tlog/receipt.ts";
 import type { TiledLog } from "../tlog/tiles.ts";
 import type { Board } from "./board.ts";
 import { PublicRecord } from "./record.ts";
@@ -12,11 +18,12 @@ import { type Ending, fetchEnding } from "./result.ts";
 /**
  * A receipt is "unsigned" if a quorum did not sign its head, and "changed" if the log proves that
  * the rest of it is no ballot's. It is "missing" if the log ends before its head, in the copy with the
- * result or at a quorum of replicas. "unconfirmed" means only that no source could be read.
+ * result or at a quorum of replicas. If that copy may just lack the last openings, a receipt that does
+ * not fit it is "unmatched": changed or missing. "unconfirmed" means only that no source could be read.
  */
 export type Finding =
   | { readonly kind: "other-election" | "unsigned" | "changed" | "conflict" }
-  | { readonly kind: "missing" | "unconfirmed" }
+  | { readonly kind: "missing" | "unmatched" | "unconfirmed" }
   | { readonly kind: "held"; readonly position: number; readonly ending: Ending };
 
 /** Checks a receipt against the public record as it is now. */
@@ -26,21 +33,28 @@ export async function checkReceipt(board: Board, text: string): Promise<Finding>
     receipt = readReceipt(board.manifest, text);
   } catch (error) {
     if (error instanceof OtherElection) return { kind: "other-election" };
-    if (error instanceof Invalid) return { kind: "unsigned" };
-    throw error;
+    if (!(error instanceof Invalid)) throw error;
+    const note = text.slice(text.indexOf("\n\n") + 2);
+    return {
+      kind: unlessInvalid(() => certifiedHead(board.manifest, note)) ? "changed" : "unsigned",
+    };
   }
   const [ending, latest] = await Promise.all([fetchEnding(board), board.head()]);
   const record = new PublicRecord(board.manifest, board.network);
   const { result } = ending.count;
-  let shorter = 0;
+  // Only openings follow the close, one from each authority.
+  const mayBeLater =
+    result && receipt.head.size <= result.closeSize + board.manifest.authorities.length;
+  let [shorter, unmatched] = [0, false];
   const found = await record.anywhere(async (log, { isMirror }) => {
     if (latest && (await diverges(board, log, latest))) return "conflict";
     const finding = await compare(board.manifest, log, receipt, ending);
-    if (finding !== "missing" || result) return finding;
+    if (finding !== "missing" || (result && !mayBeLater)) return finding;
+    unmatched ||= Boolean(mayBeLater);
     // The mirror may be old, and so may any replica that did not sign her head.
     return isMirror || ++shorter < board.manifest.quorum ? undefined : finding;
   });
-  const kind = found ?? "unconfirmed";
+  const kind = found ?? (unmatched ? "unmatched" : "unconfirmed");
   return kind === "held" ? { kind, position: receipt.position, ending } : { kind };
 }
 

@@ -1,9 +1,10 @@
 // How voting ended and what was counted, as far as a browser can learn it. It does not recount.
 import { bytesToHex } from "@noble/curves/utils.js";
-import { check } from "../protocol/bytes.ts";
+import { at, check } from "../protocol/bytes.ts";
 import type { Close } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { isUniform } from "../protocol/sections.ts";
+import { decide, type QuestionCount } from "../protocol/questions.ts";
+import { isUniform, totalWeight } from "../protocol/sections.ts";
 import type { Board } from "./board.ts";
 import { fetchJson, isCount, type Json, MIRROR, type Network } from "./network.ts";
 import { PublicRecord } from "./record.ts";
@@ -120,18 +121,53 @@ function resultOf(manifest: Manifest, outcome: Json): Result[] {
   if (!weights && !isUniform(manifest.sections)) return [];
   const { amendments, deadline } = (proceedings ?? {}) as Json;
   const { added, revoked } = (amendments ?? {}) as Json;
-  return [
-    {
-      ballots,
-      members: manifest.members + (isCount(added) && isCount(revoked) ? added - revoked : 0),
-      deadline: (typeof deadline === "string" && Date.parse(deadline)) || undefined,
-      yes: list(yes).filter(isCount),
-      ...(weights && { weights }),
-      used: list(used).filter(isCount),
-      closeSize: close_size,
-      closeRoot: typeof close_root === "string" ? close_root : "",
-    },
-  ];
+  const result = {
+    ballots,
+    members: manifest.members + (isCount(added) && isCount(revoked) ? added - revoked : 0),
+    deadline: (typeof deadline === "string" && Date.parse(deadline)) || undefined,
+    yes: list(yes) as number[],
+    ...(weights && { weights }),
+    used: list(used) as number[],
+    closeSize: close_size,
+    closeRoot: typeof close_root === "string" ? close_root : "",
+  };
+  return isPossible(manifest, result) ? [result] : [];
+}
+
+/** Each question's figures. The page takes a question's total here alone, to show it and to check it. */
+export function questionCounts(
+  manifest: Manifest,
+  { ballots, yes, weights }: Result,
+): QuestionCount[] {
+  const { layout, sections, ballotsForQuorum } = manifest;
+  const { total, cast } = weights ?? { total: ballots, cast: layout.rules.map(() => ballots) };
+  const isQuorate = ballots >= ballotsForQuorum && total >= sections.weightForQuorum;
+  return decide(layout, isQuorate, cast, yes);
+}
+
+/** Whether any set of valid ballots could give these figures. Only an audit can tell that the log's do. */
+export function isPossible(manifest: Manifest, result: Result): boolean {
+  const { ballots, members, closeSize, yes, used } = result;
+  const { layout, authorities, threshold, sections } = manifest;
+  const { total, cast } = result.weights ?? { total: ballots, cast: [] };
+  const isAuthority = (j: number) => isCount(j) && 1 <= j && j <= authorities.length;
+  const addsUp = ({ votes, voting, abstain }: QuestionCount, q: number) => {
+    const marks = votes.reduce((a, b) => a + b);
+    const inRange = abstain >= 0 && votes.every((count) => 0 <= count && count <= voting);
+    return inRange && voting <= marks && marks <= voting * at(layout.rules, q).choose;
+  };
+  return (
+    ballots <= members &&
+    ballots < closeSize &&
+    ballots <= total &&
+    total <= totalWeight(sections) &&
+    cast.every((weight) => (isUniform(sections) ? weight === ballots : weight <= total)) &&
+    used.every(isAuthority) &&
+    new Set(used).size >= threshold &&
+    yes.length === layout.answers &&
+    yes.every(isCount) &&
+    questionCounts(manifest, result).every(addsUp)
+  );
 }
 
 /** What at least `enough` of these outcomes say. */

@@ -1,4 +1,4 @@
-import type { Count, Ending } from "../client/result.ts";
+import type { Count, Ending, Result } from "../client/result.ts";
 import { permitted, storageKey } from "./storage.ts";
 
 /**
@@ -12,8 +12,9 @@ export class KnownEnding {
   constructor(
     private readonly electionId: string,
     closes: number,
+    private readonly isPossible: (result: Result) => boolean,
   ) {
-    this.known = this.read("ending");
+    this.known = this.stored();
     this.latest = Math.max(closes, this.read<number>("deadline") ?? 0);
   }
 
@@ -34,13 +35,20 @@ export class KnownEnding {
 
   merge(news: Ending): Ending {
     // Another tab may have stored more meanwhile.
-    const ending = joined(this.known, joined(this.read("ending"), news));
+    const ending = joined(this.known, joined(this.stored(), news));
     if (hasEnded(ending)) {
       this.known = ending;
       this.write("ending", ending);
       this.extend(finalDeadline(ending) ?? 0);
     }
     return ending;
+  }
+
+  /** Release 0.5.0 stored a damaged result as it came. That is dropped, and asked for again. */
+  private stored(): Ending | undefined {
+    const ending = this.read<Ending>("ending");
+    const result = ending?.count.result;
+    return result && !this.isPossible(result) ? undefined : ending;
   }
 
   private read<T>(name: string): T | undefined {

@@ -3,7 +3,7 @@
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { answersOf, type Choice, layoutOf, type Rule } from "../protocol/questions.ts";
-import { actions, button, form, h, hint, submit } from "./dom.ts";
+import { actions, button, form, h, hint, setText, submit } from "./dom.ts";
 import { type Explanation, type Explanations, explained } from "./explanations.ts";
 import { commonRuleText, ruleText } from "./majority.ts";
 import type { View } from "./screen.ts";
@@ -171,13 +171,17 @@ export function reviewView(
       choice.length < choose && h("p", { class: "hint limit" }, fewer),
     );
   });
+  const buttons = actions(button(t("review.cast"), cast), button(t("review.back"), back, true));
+  const ignored = h("p", { class: "notice warn", role: "status" });
+  // While a new view guards against double taps, a press passes through its button to this row.
+  buttons.addEventListener("pointerdown", ({ target }) => {
+    if (target !== buttons || !buttons.closest(".settling")) return;
+    setText(ignored, t("review.again"));
+    ignored.scrollIntoView({ block: "nearest" });
+  });
   return {
     title: "review.title",
     step: "review",
-    body: [
-      hint(t("review.hint")),
-      h("ol", { class: "rows tight" }, ...rows),
-      actions(button(t("review.cast"), cast), button(t("review.back"), back, true)),
-    ],
+    body: [hint(t("review.hint")), h("ol", { class: "rows tight" }, ...rows), buttons, ignored],
   };
 }

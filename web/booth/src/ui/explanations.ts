@@ -1,6 +1,6 @@
 // The organiser's descriptions and links. They are the site's word: nobody signs them.
 import { h } from "./dom.ts";
-import { t } from "./texts.ts";
+import { isolated, t } from "./texts.ts";
 
 /** A text that she has not given is empty. */
 export interface Explanation {
@@ -26,6 +26,6 @@ export function explained(about: Explanation | undefined, id?: string): HTMLElem
     "div",
     { class: "about", id: id ?? false },
     description !== "" && h("p", { dir: "auto" }, description),
-    host !== undefined && h("a", away, t("about.link", { host })),
+    host !== undefined && h("a", away, t("about.link", { host: isolated(host) })),
   );
 }

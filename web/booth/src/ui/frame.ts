@@ -5,7 +5,7 @@ import { h } from "./dom.ts";
 import { languageLinks } from "./language.ts";
 import { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
-import { t } from "./texts.ts";
+import { isolated, t } from "./texts.ts";
 
 const ADDRESSES = { vote: "./", receipt: "receipt.html", status: "status.html" } as const;
 
@@ -52,9 +52,9 @@ export class Frame {
           h(
             "p",
             { class: "contact" },
-            t("about.contact", { contact: explanations?.contact ?? "" }),
+            t("about.contact", { contact: isolated(explanations?.contact ?? "") }),
           ),
-        h("div", {}, `${t("footer.id")}: `, h("code", {}, idHex)),
+        h("div", {}, `${t("footer.id")}: `, h("code", { dir: "ltr" }, idHex)),
         h("div", {}, t("footer.compare")),
         explanations !== undefined && h("div", {}, t("about.unsigned")),
         h("div", {}, t("footer.translated")),

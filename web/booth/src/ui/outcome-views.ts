@@ -8,8 +8,6 @@ import { number, t } from "./texts.ts";
 
 export interface Conclusion {
   readonly outcome: Outcome;
-  /** She chose answers in this tab that no ballot in the log holds. */
-  readonly unusedAnswers: boolean;
   /** Filled later with what the servers add, such as a fork or the close. */
   readonly news: HTMLElement;
   readonly finish: () => void;
@@ -17,10 +15,7 @@ export interface Conclusion {
   readonly retry: () => void;
 }
 
-export function outcomeView(
-  site: Site,
-  { outcome, unusedAnswers, news, finish, retry }: Conclusion,
-): View {
+export function outcomeView(site: Site, { outcome, news, finish, retry }: Conclusion): View {
   const done = actions(button(t("receipt.finish"), finish));
   switch (outcome.kind) {
     case "cast":
@@ -41,7 +36,7 @@ export function outcomeView(
         title: "voted.title",
         step: "receipt",
         body: [
-          unusedAnswers && notice("warn", t("voted.unused")),
+          outcome.unused && notice("warn", t("voted.unused")),
           h("p", {}, t("voted.text")),
           news,
           ...receiptParts(site, outcome.receipt, finish),
@@ -96,7 +91,13 @@ function receiptFile(site: Site, { position, proof }: HeldReceipt): string {
 /** For the browsers inside mail apps, which save no file that a page has made. */
 function asText(receipt: string): HTMLElement {
   const label = t("steps.receipt");
-  const text = h("textarea", { class: "field", rows: "6", readonly: "", "aria-label": label });
+  const text = h("textarea", {
+    class: "field",
+    dir: "auto",
+    rows: "6",
+    readonly: "",
+    "aria-label": label,
+  });
   text.value = receipt;
   const said = h("p", { role: "status" });
   const copy = async () => {

@@ -19,10 +19,13 @@ export class PostingView {
     private readonly site: Site,
     private readonly show: (view: View) => void,
     saved: Promise<boolean>,
+    /** The ballot is another tab's, with other answers than she gave in this one. */
+    private readonly unused: boolean,
     private readonly leave: () => void,
   ) {
     setTimeout(async () => {
-      this.progress.textContent = t((await saved) ? "wait.slow" : "wait.unsaved");
+      const slow = unused ? "saved.waiting" : "wait.slow";
+      this.progress.textContent = t((await saved) ? slow : "wait.unsaved");
       if (await saved) this.leaving.append(actions(button(t("leave.posting"), leave, true)));
       this.slow = true;
     }, SLOW_POST);
@@ -38,13 +41,20 @@ export class PostingView {
     const gaveUp = this.slow && (ended !== undefined || seemsOver);
     if (gaveUp === this.gaveUp) return;
     this.gaveUp = gaveUp;
+    const unused = this.unused && notice("warn", t("posting.unused"));
     if (gaveUp) {
       const why = ended ? this.site.hours() : t("silent.late");
       const finish = actions(button(t("receipt.finish"), this.leave));
-      const body = [h("p", {}, why), notice("warn", t("unanswered.text")), finish];
+      const body = [h("p", {}, why), unused, notice("warn", t("unanswered.text")), finish];
       this.show({ title: "unanswered.title", body });
     } else {
-      const body = [notice("warn", t("posting.unknown")), this.line, this.progress, this.leaving];
+      const body = [
+        unused,
+        notice("warn", t("posting.unknown")),
+        this.line,
+        this.progress,
+        this.leaving,
+      ];
       this.show({ title: "posting.title", step: "review", mark: "spinner", body });
     }
   }

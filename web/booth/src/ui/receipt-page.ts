@@ -17,6 +17,8 @@ async function findings(site: Site, text: string): Promise<HTMLElement[]> {
       return [notice("bad", t("check.bad"))];
     case "changed":
       return [notice("bad", t("check.changed"))];
+    case "unmatched":
+      return [notice("bad", t("check.unmatched"))];
     case "conflict":
       return [notice("bad", t("fork.text"))];
     case "missing":
@@ -38,7 +40,13 @@ async function findings(site: Site, text: string): Promise<HTMLElement[]> {
 export function receiptPage(site: Site, screen: Screen): void {
   const outcome = h("div", { role: "status", class: "findings" });
   const file = h("input", { id: "file", class: "field", type: "file", "aria-describedby": "how" });
-  const pasted = h("textarea", { id: "pasted", class: "field", rows: "4", spellcheck: "false" });
+  const pasted = h("textarea", {
+    id: "pasted",
+    class: "field",
+    dir: "auto",
+    rows: "4",
+    spellcheck: "false",
+  });
   let latest = 0;
   const check = async () => {
     const text = file.files?.[0]?.slice(0, MAX_PASTED_RECEIPT).text() ?? pasted.value;

@@ -1,8 +1,8 @@
 // Turnout, and each question's result.
-import type { Result } from "../client/result.ts";
+import { questionCounts, type Result } from "../client/result.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { type Decision, decide, type QuestionCount } from "../protocol/questions.ts";
+import type { Decision, QuestionCount } from "../protocol/questions.ts";
 import { option, question } from "./ballot-views.ts";
 import { type Child, h, hint } from "./dom.ts";
 import { ruleText } from "./majority.ts";
@@ -36,11 +36,9 @@ const FOR_OPTIONS: Partial<Record<Decision, Key>> = {
   lost: "result.not elected",
 };
 
-export function resultParts(manifest: Manifest, { ballots, yes, weights }: Result): Child[] {
-  const { layout, sections, ballotsForQuorum: quorum } = manifest;
-  const { total, cast } = weights ?? { total: ballots, cast: layout.rules.map(() => ballots) };
-  const isQuorate = ballots >= quorum && total >= sections.weightForQuorum;
-  const rows = decide(layout, isQuorate, cast, yes).map((count, q) =>
+export function resultParts(manifest: Manifest, result: Result): Child[] {
+  const [{ ballots }, quorum] = [result, manifest.ballotsForQuorum];
+  const rows = questionCounts(manifest, result).map((count, q) =>
     h("li", {}, ...questionParts(manifest, q, count)),
   );
   return [

@@ -1,4 +1,4 @@
-import type { Ending } from "../client/result.ts";
+import { type Ending, isPossible } from "../client/result.ts";
 import { finalDeadline, hasEnded, KnownEnding } from "../device/known-ending.ts";
 import { type Fate, Outbox } from "../device/outbox.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
@@ -27,7 +27,9 @@ export class Site {
     readonly explanations: Explanations | undefined,
     readonly client: Promise<RemoteClient>,
   ) {
-    this.endings = new KnownEnding(manifest.idHex, manifest.closes);
+    this.endings = new KnownEnding(manifest.idHex, manifest.closes, (result) =>
+      isPossible(manifest, result),
+    );
     this.outbox = new Outbox(client, new SavedBallots(manifest.idHex), (fates) => {
       this.fates = fates;
       this.drawLines();

@@ -21,6 +21,9 @@ export function t(key: Key, values: Record<string, string | number> = {}): strin
   });
 }
 
+/** Keeps a code, a host's name or a phone number in its own order within a right-to-left sentence. */
+export const isolated = (text: string) => (texts.dir === "rtl" ? `\u2068${text}\u2069` : text);
+
 /** If not, as with Welsh in Chromium, the page takes no word from the browser, not even a month. */
 const browserSpeaks = () => Intl.DateTimeFormat.supportedLocalesOf(texts.lang).length > 0;
 

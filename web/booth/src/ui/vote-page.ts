@@ -3,6 +3,7 @@ import type { Delay } from "../client/visit.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
 import { reloadIfReplaced } from "../device/fresh-page.ts";
 import { hasEnded } from "../device/known-ending.ts";
+import { OtherTabs, type TabNews } from "../device/other-tabs.ts";
 import type { TabMemory, Visit } from "../device/tab-memory.ts";
 import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
@@ -17,7 +18,7 @@ import { possibleCodes } from "./pasted.ts";
 import { PostingView } from "./posting-view.ts";
 import type { Screen, View } from "./screen.ts";
 import type { Site } from "./site.ts";
-import { t } from "./texts.ts";
+import { isolated, t } from "./texts.ts";
 
 /** Milliseconds between asking whether voting has ended, once she awaits a receipt or it is overdue. */
 const URGENT_HOURS_GAP = 20_000;
@@ -54,15 +55,16 @@ export class VotePage {
   private secret: string | undefined;
   /** The codes that came in links. Only these may outlast a reload. */
   private readonly linked = new Set<string>();
-  /** The outcome on the screen. */
-  private shown: Outcome | undefined;
+  private readonly otherTabs: OtherTabs;
 
   constructor(
     private readonly site: Site,
     private readonly screen: Screen,
     private readonly frame: Frame,
     private readonly tab: TabMemory,
-  ) {}
+  ) {
+    this.otherTabs = new OtherTabs(site.manifest.idHex);
+  }
 
   start(): void {
     this.listen();
@@ -103,6 +105,11 @@ export class VotePage {
       }
     });
     window.addEventListener("pagehide", ({ persisted }) => persisted && this.blank());
+    this.otherTabs.listen((news) => this.hearOtherTab(news));
+    // A tab that the browser had put to sleep may have missed the news.
+    document.addEventListener("visibilitychange", () => {
+      if (!document.hidden && this.casting) this.run(this.casting.catchUp());
+    });
     this.screen.element.addEventListener("change", () => {
       if (this.stage !== "answering") return;
       this.cleared = false;
@@ -113,6 +120,18 @@ export class VotePage {
       window.addEventListener(type, (event) => this.touch(event), { capture: true });
     }
     setInterval(() => this.lockIfIdle() || this.run(this.watchHours()), 1000);
+  }
+
+  private hearOtherTab(news: TabNews): void {
+    const { casting, stage } = this;
+    if (casting?.member !== news.member) return;
+    // What she has cast in this tab goes on, and shows no answers.
+    const isCasting = this.form?.sealing || (stage === "posting" && this.tab.visit.made);
+    if (news.kind === "made") this.run(casting.catchUp(news.ballot));
+    else if (stage !== "code" && stage !== "locked" && !isCasting) {
+      this.hideMember();
+      this.askCode([stage === "answering" && notice("warn", t("leave.elsewhere"))]);
+    }
   }
 
   /** Neither a ballot nor the wait for a receipt may look live once voting is over. */
@@ -127,10 +146,8 @@ export class VotePage {
     await (posting && !site.overdue ? site.askMirror() : site.checkHours());
     if (this.stage === "posting") return this.searchMirror();
     if (!site.ended || this.stage !== "answering") return;
-    const outcome = await this.casting?.lookUp();
-    if (this.stage !== "answering") return;
-    if (outcome) this.conclude(outcome);
-    else this.form?.delayed("unreachable");
+    await this.casting?.lookUp();
+    if (this.stage === "answering") this.form?.delayed("unreachable");
   }
 
   private checkGap(): number {
@@ -209,6 +226,13 @@ export class VotePage {
     return undefined;
   }
 
+  /** She is done with this device, so no tab of it goes on showing her ballot. */
+  private leave(): void {
+    const { member } = this.tab.visit;
+    if (member !== undefined) this.otherTabs.tell({ kind: "left", member });
+    this.restart({});
+  }
+
   /** A reload leaves nothing of the last member in memory. */
   private restart(visit: Visit): void {
     this.blank();
@@ -222,12 +246,16 @@ export class VotePage {
   }
 
   private finish(): void {
-    this.stage = "done";
     this.casting?.leave();
+    this.casting = undefined;
+    this.dropBallot();
+  }
+
+  private dropBallot(): void {
+    this.stage = "done";
     this.form = undefined;
     this.posting = undefined;
     this.secret = undefined;
-    this.shown = undefined;
   }
 
   /** Somebody else may be here. An open ballot waits for its own code, and all else is forgotten. */
@@ -258,10 +286,23 @@ export class VotePage {
       },
       delayed: (delay, seconds) => this.run(this.delayed(delay, seconds)),
       deadlineMoved: (deadline) => this.site.extend(deadline),
-      posting: (saved) => this.showPosting(saved),
+      askCode: () => {
+        this.finish();
+        this.stage = "code";
+        this.askCodeAgain();
+      },
+      made: (ballot) => this.otherTabs.tell({ kind: "made", member, ballot }),
+      posting: (saved, unused) => this.unlessLocked(() => this.showPosting(saved, unused)),
+      ended: (outcome) => this.unlessLocked(() => this.conclude(outcome)),
     });
     this.casting = casting;
-    this.run(casting.run(code).then((outcome) => this.conclude(outcome)));
+    this.run(casting.run(code));
+  }
+
+  /** A hidden ballot that can no longer be cast is dropped, and whoever is here sees nothing of it. */
+  private unlessLocked(show: () => void): void {
+    if (this.stage === "locked") this.finish();
+    else show();
   }
 
   /** Where no server answers, the mirror may know that voting has ended, and hold her ballot. */
@@ -276,28 +317,27 @@ export class VotePage {
 
   /** It can show that she has a ballot, but not that she has none. */
   private async searchMirror(): Promise<void> {
-    const outcome = this.site.ended && (await this.casting?.findInMirror());
-    if (outcome) this.conclude(outcome);
+    if (this.site.ended) await this.casting?.searchCopy();
   }
 
   private showForm(view: View): void {
     if (this.stage !== "answering") return;
-    const whose = h("span", {}, t("leave.whose", { ending: this.ending.toUpperCase() }));
+    const whose = h("span", {}, t("leave.whose", { ending: isolated(this.ending.toUpperCase()) }));
     // After Cast this button may lie where Cast was.
     const isSure = () => !this.form?.sealing || confirm(t("leave.sure"));
-    const leave = button(t("leave.button"), () => isSure() && this.restart({}), true);
+    const leave = button(t("leave.button"), () => isSure() && this.leave(), true);
     const cleared = this.cleared && notice("warn", t("questions.cleared"));
     const result = this.site.ended && this.resultLink();
     const body = [cleared, ...view.body, result, h("div", { class: "leave hint" }, whose, leave)];
     this.screen.show({ ...view, body });
   }
 
-  private showPosting(saved: Promise<boolean>): void {
+  private showPosting(saved: Promise<boolean>, unused: boolean): void {
+    this.dropBallot();
     this.stage = "posting";
-    this.form = undefined;
     this.checked = Date.now();
     const show = (view: View) => this.screen.show(view);
-    this.posting = new PostingView(this.site, show, saved, () => this.restart({}));
+    this.posting = new PostingView(this.site, show, saved, unused, () => this.leave());
     this.posting.draw();
   }
 
@@ -313,30 +353,18 @@ export class VotePage {
     return true;
   }
 
-  private conclude(outcome: Outcome | undefined): void {
-    const { stage } = this;
-    this.finish();
-    if (stage === "locked") return;
-    if (outcome === undefined) {
-      this.stage = "code";
-      this.askCodeAgain();
-      return;
-    }
-    const justCast = stage === "posting" && outcome.kind === "cast";
+  private conclude(outcome: Outcome): void {
+    const justCast = this.stage === "posting" && outcome.kind === "cast";
+    this.dropBallot();
     this.tab.update({ code: undefined });
     const news = h("div", { role: "status" });
-    const unusedAnswers = this.tab.visit.answered === true || this.tab.visit.made !== undefined;
-    const [finish, retry] = [() => this.restart({}), () => this.restart(this.tab.visit)];
-    this.screen.show(outcomeView(this.site, { outcome, unusedAnswers, news, finish, retry }));
+    const [finish, retry] = [() => this.leave(), () => this.restart(this.tab.visit)];
+    this.screen.show(outcomeView(this.site, { outcome, news, finish, retry }));
     // A ballot that was taken under an extension must not stand below the first deadline.
     if (this.site.overdue) this.run(this.site.refreshDeadline());
     const compares = !justCast || Math.random() < COMPARES_HEADS;
     if ("receipt" in outcome && compares) this.run(this.warnOfFork(outcome.receipt.proof, news));
     if (!justCast) this.run(this.tellOfClose(outcome, news));
-    this.shown = outcome;
-    const other = "receipt" in outcome ? outcome.recheck?.() : undefined;
-    if (other)
-      this.run(other.then((now) => void (now && this.shown === outcome && this.conclude(now))));
   }
 
   private async warnOfFork(proof: string, place: HTMLElement): Promise<void> {

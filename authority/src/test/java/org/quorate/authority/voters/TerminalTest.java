@@ -234,6 +234,34 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void oneWhoFirstComesInTheGracePeriodIsAskedNoQuestions() {
+    cluster.clock.now = Parties.CLOSES.plusSeconds(2);
+    // The board's word on the deadline comes last, so that no timer is raced.
+    notice =
+        () -> {
+          eventually("their word", () -> screen.toString().contains("too late to begin"));
+          return "";
+        };
+    var late =
+        assertThrows(
+            IllegalStateException.class, () -> session(client, "").run(code, null, folder));
+    assertTrue(late.getMessage().contains("too late to begin"), late.getMessage());
+    assertFalse(screen.toString().contains("First?"), screen::toString);
+  }
+
+  @Test
+  void aReceiptWhoseBallotAClosedBoardLacksIsCalledLost() throws Exception {
+    Path receipt = session(client, "").run(code, Parties.answers(), folder).receipt();
+    FakeBoard restored = new FakeBoard(parties);
+    restored.close();
+    cluster.conduct = (call, _) -> restored.handle(call.request()).now();
+    TerminalVote.Ending again = session(client, "").run(code, null, folder);
+    assertInstanceOf(Verdict.Closed.class, again.verdict());
+    assertEquals(receipt, again.receipt());
+    assertTrue(screen.toString().contains("has lost that ballot"), screen::toString);
+  }
+
+  @Test
   void aDamagedTicketIsReplaced() throws Exception {
     Path own = Files.createDirectories(folder.resolve(parties.manifest.idHex() + "/member-7"));
     byte[] forged = new byte[1 + Ticket.BYTES];

@@ -27,6 +27,11 @@ public final class Visit {
     return runner.greeted;
   }
 
+  /** The latest deadline that she has proof of, in Unix milliseconds. */
+  public long deadline() {
+    return runner.deadline();
+  }
+
   /**
    * Sends the hellos by which an open page learns of the close, so that a drill's servers bear that
    * load too. She herself learns of it at her review.

@@ -85,7 +85,7 @@ public record ReceiptCheck(long position, int member, long boardSize, boolean in
     if (position >= log.size()) {
       throw new IllegalArgumentException(
           closesAfter(log, 0)
-              ? "the record has closed, and does not hold this ballot. Give the receipt to the organiser"
+              ? "the record has closed, and does not hold this ballot. Either the receipt's index has been changed, or the record has lost its ballot. `quorate vote` gives your code its receipt again; if there is none, give this one to the organiser"
               : "this copy of the record is older than the receipt's ballot. Check against a later one");
     }
     byte[] entry = log.entry(position);

@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -18,7 +17,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Futures;
@@ -29,6 +27,10 @@ import org.quorate.client.member.Observer;
 import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.reading.Proven;
+import org.quorate.client.terminal.Evidence.Fact;
+import org.quorate.client.terminal.Evidence.Source;
+import org.quorate.client.terminal.Evidence.Whose;
+import org.quorate.client.terminal.Told.Kind;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
 import org.quorate.protocol.definition.Definition;
@@ -46,7 +48,8 @@ import org.quorate.tlog.ForkEvidence;
 
 /**
  * One member's vote at a terminal. Her finished ballot is synced to her own locked folder before it
- * is posted and stays there, so no later or concurrent run makes a second one.
+ * is posted and stays there, so no later or concurrent run makes a second one. This class asks and
+ * gathers evidence, and {@link Told} says what that means.
  */
 public final class TerminalVote {
 
@@ -62,6 +65,10 @@ public final class TerminalVote {
 
   private static final String FROM_BEFORE =
       "This is the receipt that was saved before. Check it with `quorate receipt check`.";
+
+  private static final String LOST =
+      "This computer holds a receipt, but the record has lost that ballot and no longer accepts it."
+          + " Give the receipt to the organiser.";
 
   /** How long she waits to learn that she need not answer. Posting finds that out in any case. */
   private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
@@ -82,11 +89,9 @@ public final class TerminalVote {
   private final FutureTask<String> deadline;
   private final Dialogue dialogue;
   private final Wording wording;
-  private final Set<Delay> told = ConcurrentHashMap.newKeySet();
+  private final Set<Delay> explained = ConcurrentHashMap.newKeySet();
   private final CountDownLatch over = new CountDownLatch(1);
-
-  /** Open once the site's copy has been searched once. */
-  private final CountDownLatch searched = new CountDownLatch(1);
+  private final Findings findings;
 
   private boolean toldDeadline;
 
@@ -103,6 +108,7 @@ public final class TerminalVote {
       Dialogue dialogue,
       Wording wording) {
     this.inCopy = inCopy;
+    this.findings = new Findings(manifest.policy());
     this.deadline = new FutureTask<>(deadline);
     this.wording = wording;
     this.manifest = manifest;
@@ -126,23 +132,12 @@ public final class TerminalVote {
     Thread.startVirtualThread(deadline);
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
-      Verdict verdict = preferProof(credential, answers, folder);
-      Proven logged =
-          switch (verdict) {
-            case Verdict.Receipt receipt -> new Proven(receipt.ballot(), receipt.proof());
-            case Verdict.AlreadyVoted earlier -> new Proven(earlier.ballot(), earlier.proof());
-            case Verdict.Revoked _, Verdict.Closed _, Verdict.Invalid _ -> null;
-          };
-      if (logged == null) {
-        // Her ballot stays even if it was refused: refusals are unsigned, and a second could leak.
-        return new Ending(verdict, null);
+      gather(credential, answers, folder);
+      if (findings.told().kind() == Kind.AWAITS_COPY) {
+        dialogue.say("Looking for your ballot in the site's copy of the record.");
+        findings.awaitSearch();
       }
-      if (verdict instanceof Verdict.AlreadyVoted) {
-        folder.write(OTHER_BALLOT, logged.entry());
-      }
-      folder.write(RECEIPT, logged.proof());
-      warnOfFork(folder);
-      return new Ending(verdict, folder.resolve(RECEIPT));
+      return conclude(findings.told(), folder);
     } finally {
       over.countDown();
     }
@@ -160,142 +155,148 @@ public final class TerminalVote {
     return Credential.parse(manifest, codes.get(0)).and(Credential.parse(manifest, codes.get(1)));
   }
 
-  /** That the replicas refuse her, or are not running, is unsigned. A receipt outweighs it. */
-  private Verdict preferProof(
-      Credential credential, boolean @Nullable [] answers, DataFolder folder)
-      throws IOException, InterruptedException {
-    Path file = folder.resolve(BALLOT);
-    byte[] saved = Files.exists(file) ? Files.readAllBytes(file) : null;
-    Verdict held = savedReceipt(folder);
-    CompletableFuture<Verdict> copied = searchCopy(credential.member(), saved);
-    try {
-      Verdict verdict = decide(credential, answers, folder, saved, held, copied);
-      return verdict instanceof Verdict.Invalid ? awaitSearch(copied).orElse(verdict) : verdict;
-    } catch (BoardNotice.NotRunning down) {
-      if (held == null) {
-        return awaitSearch(copied).orElseThrow(() -> down);
-      }
-      dialogue.say("The board is not running, so this is the receipt that was saved before.");
-      return held;
-    }
-  }
-
-  private Optional<Verdict> awaitSearch(CompletableFuture<Verdict> copied)
-      throws InterruptedException {
-    if (searched.getCount() > 0) {
-      dialogue.say("Looking for your ballot in the site's copy of the record.");
-      searched.await();
-    }
-    return Futures.answer(copied);
-  }
-
-  private Verdict decide(
-      Credential credential,
-      boolean @Nullable [] answers,
-      DataFolder folder,
-      byte @Nullable [] saved,
-      @Nullable Verdict held,
-      CompletableFuture<Verdict> copied)
+  /** Asks her and the nodes until the evidence ends her visit. */
+  private void gather(Credential credential, boolean @Nullable [] answers, DataFolder folder)
       throws IOException, InterruptedException {
     int member = credential.member();
-    if (saved != null) {
-      if (!MemberMessage.isSigned(manifest, Label.BALLOT, key(credential), saved)) {
-        tellDeadline();
-        return judgeOnBoard(member, saved, folder.resolve(BALLOT), copied);
-      }
+    Path file = folder.resolve(BALLOT);
+    byte[] saved = Files.exists(file) ? Files.readAllBytes(file) : null;
+    byte[] hers = saved != null && isHers(credential, saved) ? saved : null;
+    if (hers != null) {
       dialogue.say("This computer has already made your ballot. Its answers stand.");
-      return held == null
-          ? await(client.post(member, saved, client.anyReplica()), copied)
-          : confirm(() -> client.post(member, saved, client.anyReplica()), held);
+      findings.made(hers, Whose.EARLIER);
     }
-    if (held != null) {
-      Optional<Verdict> known =
-          confirm(() -> client.lookUp(member, client.anyReplica()), Optional.of(held));
-      if (known.isPresent()) {
-        return known.get();
-      }
-      if (!client.boardShowsAHead(SECOND_LOOK)) {
-        dialogue.say("The replicas show no log of this election. " + FROM_BEFORE);
-        return held;
-      }
+    Thread.startVirtualThread(() -> searchCopy(member));
+    if (takeReceipt(folder, BALLOT) || takeReceipt(folder, OTHER_BALLOT)) {
+      confirm(member, hers);
     }
-    CompletableFuture<Prepared> refusal = new CompletableFuture<>();
-    var _ = copied.thenAccept(verdict -> refusal.complete(new Prepared.Refused(verdict)));
+    if (findings.endVisit()) {
+      return;
+    }
+    if (hers != null) {
+      awaitPost(client.post(member, hers, client.anyReplica()));
+    } else if (saved != null) {
+      judgeOnBoard(member, saved, file);
+    } else {
+      vote(credential, answers, folder);
+    }
+  }
+
+  /** Her ballot stays even if it was refused: refusals are unsigned, and a second could leak. */
+  private Ending conclude(Told told, DataFolder folder) throws IOException {
+    Verdict verdict = findings.verdict(told);
+    Source source = told.source();
+    if (source == null) {
+      return new Ending(verdict, null);
+    }
+    if (source == Source.SAVED) {
+      dialogue.say(told.kind() == Kind.LOST ? LOST : whyFromBefore());
+    } else {
+      Proven logged = findings.proof(source);
+      if (told.kind() == Kind.ALREADY_VOTED) {
+        folder.write(OTHER_BALLOT, logged.entry());
+      }
+      folder.write(RECEIPT, logged.proof());
+    }
+    warnOfFork(folder);
+    return new Ending(verdict, folder.resolve(RECEIPT));
+  }
+
+  private String whyFromBefore() {
+    if (findings.has(Fact.NOT_RUNNING)) {
+      return "The board is not running, so this is the receipt that was saved before.";
+    } else if (findings.has(Fact.INVALID)) {
+      return "The replicas refuse the ballot with no proof, and may serve another election now. "
+          + FROM_BEFORE;
+    } else if (findings.has(Fact.NO_LOG)) {
+      return "The replicas show no log of this election. " + FROM_BEFORE;
+    }
+    return "The board does not answer, so this is the receipt that was saved before.";
+  }
+
+  private void vote(Credential credential, boolean @Nullable [] answers, DataFolder folder)
+      throws IOException, InterruptedException {
+    int member = credential.member();
     SavedTicket ticket = new SavedTicket(folder, manifest, member);
-    Observer observer = observer(ticket, refusal);
+    Observer observer = observer(ticket);
     Visit visit = client.arrive(credential, observer, ticket.get());
     try {
-      CompletableFuture<Prepared> prepared =
-          visit.prepared().applyToEither(refusal, first -> first);
       tellDeadline();
-      awaitGreeting(visit, prepared);
-      if (!prepared.isDone()) {
-        var _ =
-            visit.seal(
-                answers != null
-                    ? answers
-                    : dialogue.askAnswers(
-                        manifest.parameters().layout(),
-                        wording,
-                        shown -> {
-                          var _ = visit.review(shown);
-                        }));
+      awaitGreeting(visit, ticket);
+      if (!visit.prepared().isDone() && !findings.endVisit()) {
+        var _ = visit.seal(answers != null ? answers : ask(visit));
+        findings.add(Fact.ANSWERED);
       }
-      Prepared made = Futures.await(prepared);
-      if (made instanceof Prepared.Refused(Verdict verdict)) {
-        return verdict instanceof Verdict.Closed ? afterClose(member, copied) : verdict;
+      switch (findings.await(visit.prepared()).orElse(null)) {
+        case null -> {}
+        case Prepared.Refused(Verdict.Closed _) -> afterClose(member);
+        case Prepared.Refused(Verdict verdict) -> findings.add(verdict);
+        case Prepared.Ballot made -> {
+          folder.write(BALLOT, made.bytes());
+          findings.made(made.bytes(), Whose.THESE);
+          awaitPost(client.post(member, made, observer));
+        }
       }
-      folder.write(BALLOT, ((Prepared.Ballot) made).bytes());
-      return await(client.post(member, made, observer), copied);
     } finally {
       visit.leave();
     }
   }
 
+  private boolean[] ask(Visit visit) throws IOException {
+    if (findings.told().kind() == Kind.LATE) {
+      throw new IllegalStateException(
+          "the authorities say that it is too late to begin a ballot. If the deadline is extended, run this command again");
+    }
+    return dialogue.askAnswers(
+        manifest.parameters().layout(),
+        wording,
+        shown -> {
+          var _ = visit.review(shown);
+        });
+  }
+
   private void tellDeadline() throws InterruptedException {
     if (!toldDeadline) {
       toldDeadline = true;
-      dialogue.say(Futures.await(deadline));
+      try {
+        dialogue.say(Futures.await(deadline));
+      } catch (BoardNotice.NotRunning down) {
+        findings.add(Fact.NOT_RUNNING);
+      }
     }
   }
 
-  private MemberKey key(Credential credential) {
-    return MemberKey.derive(manifest, List.of(credential)).getFirst();
+  private boolean isHers(Credential credential, byte[] ballot) {
+    MemberKey key = MemberKey.derive(manifest, List.of(credential)).getFirst();
+    return MemberMessage.isSigned(manifest, Label.BALLOT, key, ballot);
   }
 
-  /** Completes only if the site's copy has her ballot. Nothing that could succeed waits for it. */
-  private CompletableFuture<Verdict> searchCopy(int member, byte @Nullable [] saved) {
-    CompletableFuture<Verdict> found = new CompletableFuture<>();
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            do {
-              inCopy
-                  .apply(member)
-                  .map(logged -> verdict(logged, Arrays.equals(logged.entry(), saved)))
-                  .ifPresent(found::complete);
-              searched.countDown();
-            } while (!found.isDone() && !over.await(COPY_GAP.toMillis(), TimeUnit.MILLISECONDS));
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-          } finally {
-            searched.countDown();
-          }
-        });
-    return found;
+  /** Blocks until it finds her ballot or the run ends. Nothing that could succeed waits for it. */
+  private void searchCopy(int member) {
+    try {
+      Optional<Proven> found;
+      do {
+        found = inCopy.apply(member);
+        found.ifPresent(ballot -> findings.add(Source.COPY, ballot));
+        findings.add(Fact.SEARCHED);
+      } while (found.isEmpty() && !over.await(COPY_GAP.toMillis(), TimeUnit.MILLISECONDS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      findings.add(Fact.SEARCHED);
+    }
   }
 
   /**
    * Either the file or the code is wrong. Only the board has her key, and can tell which. The
    * ballot may also have been posted before its file was damaged.
    */
-  private Verdict judgeOnBoard(
-      int member, byte[] saved, Path file, CompletableFuture<Verdict> copied)
-      throws InterruptedException {
+  private void judgeOnBoard(int member, byte[] saved, Path file) throws InterruptedException {
+    tellDeadline();
     dialogue.say("This code does not fit the ballot that is saved here. Asking the board.");
-    Optional<Verdict> known = lookUp(member, copied);
-    if (known.isPresent()) {
-      return known.get();
+    lookUp(member);
+    if (findings.endVisit()) {
+      return;
     }
     Verdict posted =
         names(saved, member)
@@ -306,18 +307,14 @@ public final class TerminalVote {
           file
               + " is damaged, and the board has no ballot for this code. Delete that file to answer afresh");
     }
-    return posted instanceof Verdict.Receipt hers
-        ? new Verdict.AlreadyVoted(hers.position(), hers.ballot(), hers.proof())
-        : posted;
+    findings.add(posted);
   }
 
-  /** From the board or the site's copy, whichever answers first. */
-  private Optional<Verdict> lookUp(int member, CompletableFuture<Verdict> copied)
-      throws InterruptedException {
-    return Futures.await(
-        client
-            .lookUp(member, client.anyReplica())
-            .applyToEither(copied.thenApply(Optional::of), v -> v));
+  private void lookUp(int member) throws InterruptedException {
+    findings
+        .await(client.lookUp(member, client.anyReplica()))
+        .flatMap(known -> known)
+        .ifPresent(findings::add);
   }
 
   /** The board answers a post about whichever member the bytes name. */
@@ -330,54 +327,51 @@ public final class TerminalVote {
   }
 
   /**
-   * The board's answer, or what she holds if none comes soon or it is an unsigned refusal. A
-   * receipt is no reason not to ask, since a board that was restored may lack her ballot.
+   * A receipt is no reason not to ask the board, since one that was restored may lack her ballot.
    */
-  private <T> T confirm(Supplier<CompletableFuture<T>> ask, T held) throws InterruptedException {
+  private void confirm(int member, byte @Nullable [] ballot)
+      throws IOException, InterruptedException {
     tellDeadline();
-    var _ = Futures.await(client.findBoard());
-    T answer =
-        Futures.await(
-            ask.get().completeOnTimeout(held, SECOND_LOOK.toMillis(), TimeUnit.MILLISECONDS));
-    if (answer.equals(held)) {
-      dialogue.say("The board does not answer, so this is the receipt that was saved before.");
-    } else if (answer instanceof Verdict.Invalid) {
-      dialogue.say(
-          "The replicas refuse the ballot with no proof, and may serve another election now. "
-              + FROM_BEFORE);
-      return held;
+    if (findings.has(Fact.NOT_RUNNING)) {
+      return;
     }
-    return answer;
+    var _ = Futures.await(client.findBoard());
+    CompletableFuture<Optional<Verdict>> asked =
+        ballot == null
+            ? client.lookUp(member, client.anyReplica())
+            : thenOptional(client.post(member, ballot, client.anyReplica()));
+    Futures.awaitAll(List.of(asked), SECOND_LOOK);
+    if (asked.isCancelled()) {
+      return;
+    }
+    Optional<Verdict> known = Futures.await(asked);
+    if (known.isPresent()) {
+      findings.add(known.get());
+    } else {
+      findings.add(client.boardShowsAHead(SECOND_LOOK) ? Fact.NO_BALLOT : Fact.NO_LOG);
+    }
   }
 
-  /** Null unless the file is a valid receipt for a ballot that lies beside it. */
-  private @Nullable Verdict savedReceipt(DataFolder folder) {
-    Verdict own = savedReceipt(folder, BALLOT);
-    return own != null ? own : savedReceipt(folder, OTHER_BALLOT);
+  private static <T> CompletableFuture<Optional<T>> thenOptional(CompletableFuture<T> answer) {
+    return Futures.linked(answer, answer.thenApply(Optional::of));
   }
 
-  private @Nullable Verdict savedReceipt(DataFolder folder, String name) {
+  /** Whether the folder has a valid receipt for the ballot in the file of this name. */
+  private boolean takeReceipt(DataFolder folder, String name) {
     try {
       byte[] ballot = Files.readAllBytes(folder.resolve(name));
-      byte[] proof = Files.readAllBytes(folder.resolve(RECEIPT));
-      return verdict(new Proven(ballot, proof), name.equals(BALLOT));
+      findings.add(Source.SAVED, new Proven(ballot, Files.readAllBytes(folder.resolve(RECEIPT))));
+      return true;
     } catch (IOException | IllegalArgumentException none) {
-      return null;
+      return false;
     }
   }
 
-  private Verdict verdict(Proven logged, boolean madeHere) {
-    long position = logged.verify(manifest.policy()).index();
-    return madeHere
-        ? new Verdict.Receipt(position, logged.entry(), logged.proof())
-        : new Verdict.AlreadyVoted(position, logged.entry(), logged.proof());
-  }
-
-  private Observer observer(SavedTicket saved, CompletableFuture<Prepared> refusal) {
+  private Observer observer(SavedTicket saved) {
     return new Observer() {
       @Override
       public void delayed(Delay delay, int quote) {
-        explain(delay, quote, refusal);
+        explain(delay, quote);
       }
 
       @Override
@@ -392,48 +386,41 @@ public final class TerminalVote {
   }
 
   /** One node can prove the close, but not that she has no ballot. That takes f + 1 replicas. */
-  private Verdict afterClose(int member, CompletableFuture<Verdict> copied)
-      throws InterruptedException {
+  private void afterClose(int member) throws InterruptedException {
+    findings.add(Fact.ENDED);
     dialogue.say("Voting has closed. Asking the board whether this code has voted.");
-    while (true) {
-      Optional<Verdict> known = lookUp(member, copied);
-      if (known.isPresent()) {
-        return known.get();
-      }
+    for (lookUp(member); !findings.endVisit(); lookUp(member)) {
       // Those that answered have not reached the close yet.
       Thread.sleep(CastingLimits.FIRST_CONNECTION_GAP);
     }
   }
 
   /** Spares her the questions if she has voted, or has come outside the voting hours. */
-  private void awaitGreeting(Visit visit, CompletableFuture<Prepared> prepared)
-      throws InterruptedException {
-    Object first =
-        Futures.await(
-            CompletableFuture.anyOf(visit.greeted(), prepared)
-                .completeOnTimeout(true, FIRST_LOOK.toMillis(), TimeUnit.MILLISECONDS));
+  private void awaitGreeting(Visit visit, SavedTicket saved) throws InterruptedException {
+    findings.await(
+        CompletableFuture.anyOf(visit.greeted(), visit.prepared()), () -> false, FIRST_LOOK);
     Instant opens = definition.opens();
-    if (first instanceof Instant theirs
-        && theirs.isBefore(opens)
-        && Instant.now().isBefore(opens)) {
+    boolean mayBeEarly =
+        Futures.answer(visit.greeted()).filter(opens::isAfter).isPresent()
+            && Instant.now().isBefore(opens);
+    Ticket ticket = saved.get();
+    if (mayBeEarly || (ticket != null && ticket.time() >= visit.deadline())) {
       // She is asking other sealers whether they agree.
-      var _ =
-          Futures.await(
-              CompletableFuture.anyOf(prepared)
-                  .completeOnTimeout(true, FIRST_LOOK.toMillis(), TimeUnit.MILLISECONDS));
+      findings.await(visit.prepared(), () -> findings.has(Fact.LATE), FIRST_LOOK);
     }
   }
 
-  private Verdict await(CompletableFuture<Verdict> post, CompletableFuture<Verdict> copied)
-      throws InterruptedException {
+  private void awaitPost(CompletableFuture<Verdict> post) throws InterruptedException {
     tellDeadline();
-    dialogue.say("Posting the ballot. It is not cast until there is a receipt.");
-    dialogue.say("If this is interrupted, run the same command again.");
-    return Futures.await(post.applyToEither(copied, v -> v));
+    if (!findings.endVisit()) {
+      dialogue.say("Posting the ballot. It is not cast until there is a receipt.");
+      dialogue.say("If this is interrupted, run the same command again.");
+    }
+    findings.await(post).ifPresent(findings::add);
   }
 
   /** The authorities' word that it is too early stops her only if her own clock agrees. */
-  private void explain(Delay delay, int quote, CompletableFuture<Prepared> refusal) {
+  private void explain(Delay delay, int quote) {
     String why =
         switch (delay) {
           case AUTHORITIES_SAY_EARLY ->
@@ -453,11 +440,14 @@ public final class TerminalVote {
           case BOARD_IS_SLOW -> "The board is slow to answer. Still waiting.";
           case TOO_FEW_AUTHORITIES -> "Too few authorities answer. Still trying.";
         };
+    if (delay == Delay.AUTHORITIES_SAY_CLOSED) {
+      findings.add(Fact.LATE);
+    }
     boolean early =
         delay == Delay.AUTHORITIES_SAY_EARLY && Instant.now().isBefore(definition.opens());
     if (early || delay == Delay.CODE_NOT_RECOGNISED) {
-      refusal.completeExceptionally(new IllegalStateException(why));
-    } else if (told.add(delay)) {
+      findings.obstruct(new IllegalStateException(why));
+    } else if (explained.add(delay)) {
       dialogue.say(
           delay == Delay.AUTHORITIES_SAY_EARLY
               ? "The authorities' clocks have not reached the opening. Still waiting."

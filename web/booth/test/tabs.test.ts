@@ -1,0 +1,149 @@
+// What she is told in one tab of what happened in another, and when she comes after the deadline.
+// The tests run in order: the election begins in its grace period, and is then extended.
+import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
+import { before, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { at } from "../src/protocol/bytes.ts";
+import { watchBallots } from "./support/ballots.ts";
+import {
+  answer,
+  cast,
+  heading,
+  launch,
+  newDevice,
+  PHONE,
+  press,
+  scan,
+  tidyAfterTests,
+} from "./support/browser.ts";
+import { Cluster } from "./support/cluster.ts";
+import { quorate } from "./support/programs.ts";
+
+const cluster = new Cluster();
+let browser: Browser;
+let lastMember = 0;
+
+const nextCode = () => at(cluster.codes, lastMember++);
+const main = (page: Page) => page.getByRole("main").innerText();
+
+/** Two tabs of one device, with different answers under review and a ballot sealed for each. */
+async function twoTabs(code: string, script = ""): Promise<[Page, Page]> {
+  const first = await newDevice(browser);
+  await first.context().addInitScript(script);
+  const tabs: [Page, Page] = [first, await first.context().newPage()];
+  for (const page of tabs) {
+    await page.goto(`${cluster.site}#${code}`);
+    await Promise.all([page.waitForResponse("**/respond"), answer(page, () => page === first)]);
+  }
+  return tabs;
+}
+
+before(async () => {
+  const plan = { title: "Tabs", questions: ["Agreed?"], members: 16, authorities: 3 };
+  await cluster.setUp({ ...plan, replicas: 1, opensInHours: -2, overdue: true });
+  await cluster.start(...cluster.addresses.keys());
+  browser = await launch(cluster.certificateHash);
+});
+
+tidyAfterTests(cluster, () => browser);
+
+test("one who first comes in the grace period gets no ballot, until the deadline moves", async () => {
+  const page = await newDevice(browser, PHONE);
+  await page.addInitScript(`new MutationObserver(() => {
+    window.promised ||= document.body?.innerText.includes("may still be accepted");
+  }).observe(document, { childList: true, subtree: true });`);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  try {
+    await heading(page, "The deadline has passed");
+    assert.equal(await page.getByRole("radio").count(), 0);
+    assert.equal(await page.evaluate("promised"), false);
+    await scan(page, "too-late-phone");
+
+    writeFileSync(cluster.path("code.txt"), nextCode());
+    const pinned = ["--election", cluster.election, "--id", cluster.id];
+    const own = ["--data", cluster.path("terminal"), "--code-file", cluster.path("code.txt")];
+    await assert.rejects(quorate("vote", ...pinned, ...own), /too late to begin a ballot/);
+  } finally {
+    const lastDay = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 10);
+    for (const name of ["authority-1", "authority-2"] as const) {
+      const closes = ["--closes", `${lastDay} 24:00`, "--yes"];
+      await quorate("election", "extend", ...cluster.asOperator(name), ...closes);
+    }
+  }
+  await answer(page, () => true);
+  await cast(page);
+});
+
+for (const [storage, script] of Object.entries({
+  works: "",
+  "is refused": "indexedDB.open = () => { throw new Error('refused'); }",
+})) {
+  test(`her answers leave a tab once she casts in another, where storage ${storage}`, async () => {
+    const [left, used] = await twoTabs(nextCode(), script);
+    const ballots = watchBallots(left);
+    await cast(used);
+    await heading(left, "You have already voted");
+    assert.match(await main(left), /in this tab were not used/);
+    await press(used, "Finish");
+    await heading(left, "Enter your voting code");
+    assert.deepEqual(await left.evaluate("Object.values(sessionStorage)"), ["{}"]);
+    assert.ok(ballots.size <= 1);
+  });
+}
+
+test("a tab that slept through the news reads it when it is shown again", async () => {
+  const [left, used] = await twoTabs(
+    nextCode(),
+    "BroadcastChannel.prototype.postMessage = () => {}",
+  );
+  await cast(used);
+  await left.evaluate(`document.dispatchEvent(new Event("visibilitychange"))`);
+  await heading(left, "You have already voted");
+});
+
+test("leaving in one tab hides her answers in another, until her code is given", async () => {
+  const code = nextCode();
+  const [kept, left] = await twoTabs(code);
+  const his = await kept.context().newPage();
+  await his.goto(`${cluster.site}#${nextCode()}`);
+  await answer(his, () => true);
+  await press(left, "Leave without voting");
+  await kept.getByText("in another tab").waitFor();
+  assert.doesNotMatch(await main(kept), /Agreed/);
+  await kept.getByLabel("Voting code").fill(code);
+  await press(kept, "Continue");
+  await cast(kept);
+  await cast(his);
+});
+
+for (const hears of [true, false]) {
+  test(`offline, a tab that ${hears ? "hears of" : "misses"} the first ballot says whose answers count`, async () => {
+    const deaf = "BroadcastChannel.prototype.postMessage = () => {}";
+    const [first, second] = await twoTabs(nextCode(), hears ? "" : deaf);
+    await first.context().setOffline(true);
+    await press(first, "Cast my ballot");
+    await first.getByText("Your ballot is saved on this device").waitFor();
+    if (!hears) await press(second, "Cast my ballot");
+    await second.getByRole("button", { name: "Leave, and check later" }).waitFor();
+    assert.match(await main(second), /in this tab will not be used/);
+    assert.doesNotMatch(await main(second), /Your ballot is saved/);
+    await scan(second, "posting-another-tabs");
+    await first.context().setOffline(false);
+    await heading(first, "Your ballot is cast");
+    await second.getByText("in this tab were not used").waitFor();
+  });
+}
+
+test("a press of Cast that comes too soon after Review is not dropped in silence", async () => {
+  const page = await newDevice(browser, PHONE);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await page.getByRole("radio", { name: "Yes" }).check();
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 5000);
+  await press(page, "Review my answers");
+  await page.getByRole("button", { name: "Cast my ballot" }).tap({ force: true });
+  assert.match(await main(page), /That press was not taken/);
+  await page.clock.resume();
+  await cast(page);
+});
