@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
       "  organiser   quorate election define election.toml --election election",
       "  registrar   quorate roll publish members.csv --election election \\",
       "                --secret roll.secret",
-      "  authority   quorate election table --election election --keys north.key",
+      "  authority   quorate election escrow-key --election election \\",
+      "                --keys north.key",
       "  authority   quorate election sign --election election --keys north.key",
       "  organiser   quorate election assemble --election election",
       "  replica     quorate election check --election election --keys replica.key"
@@ -117,17 +118,18 @@ final class ElectionCommand {
   }
 
   @Command(
-      name = "table",
-      description = "Authority: check the roll, and make and sign this authority's standby table.",
-      footer = {"%nExample:", "  quorate election table --election election --keys north.key"})
-  void table(@Mixin Folder folder, @Mixin Keys keys) throws IOException {
+      name = "escrow-key",
+      aliases = "table",
+      description = "Authority: check the roll, and make and sign this authority's escrow key.",
+      footer = {"%nExample:", "  quorate election escrow-key --election election --keys north.key"})
+  void escrowKey(@Mixin Folder folder, @Mixin Keys keys) throws IOException {
     askToSend(folder.open().publishPart(keys.read(folder)));
   }
 
   @Command(
       name = "sign",
       description =
-          "Authority: check the roll and every table, read the summary, and sign the manifest.",
+          "Authority: check the roll and escrow keys, read the summary, and sign the manifest.",
       footer = {"%nExample:", "  quorate election sign --election election --keys north.key"})
   void sign(@Mixin Folder folder, @Mixin Keys keys, @Mixin Confirmation confirmation)
       throws IOException {
@@ -161,7 +163,7 @@ final class ElectionCommand {
   @Command(
       name = "check",
       description =
-          "Anyone: check the whole roll and every table, and the manifest once there is one.",
+          "Anyone: check the whole roll and the escrow keys, and the manifest once there is one.",
       footer = {"%nExample:", "  quorate election check --election election --keys replica.key"})
   void check(
       @Mixin Folder folder,
@@ -180,7 +182,7 @@ final class ElectionCommand {
           "Election id " + files.manifest().idHex() + "\nAll files match the signed manifest.";
     } else {
       setUp.check();
-      verdict = "The roll and all tables are whole and signed. There is no manifest yet.";
+      verdict = "The roll and all escrow keys are whole and signed. There is no manifest yet.";
     }
     if (keys.isPresent()) {
       ElectionFolder.requireOutside(folder.dir, keys.get());

@@ -109,7 +109,7 @@ final class KeysCommand {
       name = "check",
       description = "Prove that a key file, such as a backup, is whole and is the right one.",
       footer = {
-        "%nWith --election, an authority's copy must also rebuild part of its signed table.",
+        "%nWith --election, an authority's copy must also give its escrow key, as the manifest has it.",
         "%nExamples:",
         "  quorate keys check /media/usb/north.key --card north.card",
         "  quorate keys check /media/usb/north.key --election election"

@@ -134,7 +134,7 @@ final class RollCommand {
       return;
     }
     System.out.printf(
-        "Keep %s private: `quorate keys passphrase` can encrypt it.%nSend %s to every authority, for `quorate election table`.%n",
+        "Keep %s private: `quorate keys passphrase` can encrypt it.%nSend %s to every authority, for `quorate election escrow-key`.%n",
         options.secret, options.folder.dir);
   }
 

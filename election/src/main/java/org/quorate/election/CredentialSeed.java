@@ -7,11 +7,13 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.tlog.Sha256;
 
@@ -99,18 +101,41 @@ public final class CredentialSeed {
 
   /** The roll index of each row of the member list: a secret, uniform permutation. */
   public int[] rollOrder() {
-    return rollOrder(seed, definition.members());
+    return rollOrder(_ -> 0);
   }
 
-  static int[] rollOrder(byte[] seed, int members) {
-    int[] order = new int[members];
-    for (int row = 0; row < order.length; row++) {
-      // Fisher-Yates, inside out. Reducing 64 bits to at most 31 leaves a bias under 2^-33.
-      int other = Math.floorMod(ByteBuffer.wrap(prf(ORDER, seed, row)).getLong(), row + 1);
-      order[row] = order[other];
-      order[other] = row;
+  /**
+   * The same where the members are in several bands. Each row gets an index of its own band.
+   *
+   * @throws IllegalArgumentException if a band has more rows than the definition says
+   */
+  public int[] rollOrder(IntUnaryOperator bandOfRow) {
+    return rollOrder(seed, definition.sections(), bandOfRow);
+  }
+
+  static int[] rollOrder(byte[] seed, Sections sections, IntUnaryOperator bandOfRow) {
+    List<Sections.Band> bands = sections.bands();
+    int[] starts = new int[bands.size() + 1];
+    for (int band = 0; band < bands.size(); band++) {
+      starts[band + 1] = starts[band] + bands.get(band).members();
     }
-    return order;
+    int[] next = starts.clone();
+    int[] unshuffled = new int[starts[bands.size()]];
+    int[] shuffled = new int[unshuffled.length];
+    for (int row = 0; row < unshuffled.length; row++) {
+      int band = bandOfRow.applyAsInt(row);
+      int own = next[band]++;
+      if (own == starts[band + 1]) {
+        throw new IllegalArgumentException("the list has too many members in band " + band);
+      }
+      // Fisher-Yates, inside out. Reducing 64 bits to at most 31 leaves a bias under 2^-33.
+      long random = ByteBuffer.wrap(prf(ORDER, seed, row)).getLong();
+      int other = starts[band] + Math.floorMod(random, own - starts[band] + 1);
+      shuffled[own] = shuffled[other];
+      shuffled[other] = own;
+      unshuffled[row] = own;
+    }
+    return Arrays.stream(unshuffled).map(own -> shuffled[own]).toArray();
   }
 
   /** Inputs under one label have one length, so SHA-256's length extension gains nothing. */

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 import org.quorate.base.PendingFile;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.roll.MemberKey;
@@ -137,11 +138,16 @@ public final class RollHalves {
 
   /** The roll index of each member, in the order of their ids. Only the registrars can tell it. */
   public int[] rollOrder(ElectionFolder election) {
+    return rollOrder(election, _ -> 0);
+  }
+
+  /** The same where the members are in several bands. Each gets an index of her own band. */
+  public int[] rollOrder(ElectionFolder election, IntUnaryOperator bandOfMember) {
     MemberKey own =
         MemberKey.derive(definition, List.of(seed.credential(definition.registrarIndex(self))))
             .getFirst();
     byte[] shared = Roll.sharedSecret(own, election.rollKey(definition.registrarIndex(other)));
-    return CredentialSeed.rollOrder(shared, definition.members());
+    return CredentialSeed.rollOrder(shared, definition.sections(), bandOfMember);
   }
 
   /** The other registrar's own key must be hers alone, so this half has the identity there. */

@@ -90,8 +90,8 @@ public final class SetUp {
     if (definition.version() < Definition.VERSION && !isFinished()) {
       throw new IllegalArgumentException(
           ("this definition is of version %d, which protects ballots less well than version %d."
-                  + " Nothing was signed. Ask the organiser to define the election again with this"
-                  + " release of Quorate.")
+                  + " An older release of Quorate made it. Nothing was signed. Ask the organiser to define the election again with this"
+                  + " release, in a new folder. The key files can be kept.")
               .formatted(definition.version(), Definition.VERSION));
     }
     if (!isFinished()) {

@@ -17,9 +17,9 @@ import org.quorate.tlog.Sha256;
 /**
  * What an authority's keys have signed, kept beside the key file.
  *
- * <p>It keeps the authority from signing two drafts for one definition: a key that is on both rolls
- * would have the same standby masks in both elections, so that its two ballots could be compared.
- * It also shows which elections still need the keys.
+ * <p>It keeps the authority from signing two drafts for one definition, which would be two
+ * elections with the same escrow keys, and with the same credentials wherever their rolls agree. It
+ * also shows which elections still need the keys.
  */
 public final class SigningRecord {
   private static final String KIND = "signing-record";
@@ -41,7 +41,7 @@ public final class SigningRecord {
     for (Path file : noted) {
       if (!Arrays.equals(hash, HexFields.read(file, fields -> fields.expect(KIND).get("draft")))) {
         throw new IllegalStateException(
-            "these keys have signed this definition with another roll or other tables. Ask the"
+            "these keys have signed this definition with another roll or other escrow keys. Ask the"
                 + " organiser to define the election again.");
       }
     }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Sections;
 
 /** The files that release 0.3.0 wrote at set-up are read, and written again byte for byte. */
 class FrozenFilesTest {
@@ -66,7 +67,8 @@ class FrozenFilesTest {
   @Test
   void theOrderOfTheRoll() {
     assertArrayEquals(
-        new int[] {5, 6, 4, 7, 0, 3, 2, 1}, CredentialSeed.rollOrder(new byte[32], 8));
+        new int[] {5, 6, 4, 7, 0, 3, 2, 1},
+        CredentialSeed.rollOrder(new byte[32], Sections.single(1, 8, 0), _ -> 0));
   }
 
   @Test

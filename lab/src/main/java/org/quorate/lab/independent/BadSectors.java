@@ -11,10 +11,10 @@ import java.util.SplittableRandom;
 final class BadSectors {
   private static final int SECTOR = 512;
 
-  /** Sectors this far apart are never in one block of the roll or of a table. */
+  /** Sectors this far apart are never in one block of the roll. */
   private static final int OTHER_BLOCK = 8;
 
-  private static final List<String> ELECTION_FILES = List.of("roll", "tables/1", "tables/7");
+  private static final List<String> ELECTION_FILES = List.of("roll");
   private static final String BUNDLE = "worker-1/record/tile/entries/001";
 
   private BadSectors() {}

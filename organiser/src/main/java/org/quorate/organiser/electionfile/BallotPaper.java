@@ -12,12 +12,11 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.quorate.client.site.Explanations;
 import org.quorate.protocol.definition.BallotLayout;
-import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Languages;
 import org.quorate.protocol.definition.Majority;
-import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.QuestionRule;
 import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.definition.Terms;
 import org.quorate.protocol.definition.Wording;
 
 /**
@@ -84,23 +83,20 @@ final class BallotPaper {
     return explanations;
   }
 
-  /** Gives the rules, quorum and translations to a definition whose roll has its final size. */
-  Definition addTo(Definition plain) {
-    int widest = Definition.widestPacking(plain.rollSize(), new BallotLayout(rules).answers());
-    // A lower answers_per_lane shares fewer answers together, and 1 shares each by itself. It has
-    // no measured gain. Unset, since 1 made a ballot 5,790 bytes in place of 2,206, and took the
-    // voter 1,178 microseconds in place of 634. Set it only to compare the two, or where rules
-    // demand a sharing for each answer. See journal/ballot-protocol.md.
-    Definition definition = plain.withRules(rules, top.number("answers_per_lane", widest));
+  /** Adds the rules, quorum and translations to a definition's terms. */
+  Terms addTo(Terms others, int members) {
+    Terms terms = others;
+    if (!new BallotLayout(rules).equals(BallotLayout.plain(rules.size()))) {
+      terms = terms.with(Term.QUESTION_RULES, List.copyOf(rules));
+    }
     if (top.has("quorum")) {
-      definition = definition.with(Term.QUORUM, quorum(plain.members()));
+      terms = terms.with(Term.QUORUM, quorum(members));
     }
     if (top.has("languages")) {
       List<Wording> translations = wordings().subList(1, languages.size());
-      definition = definition.with(Term.LANGUAGES, new Languages(languages.get(0), translations));
+      terms = terms.with(Term.LANGUAGES, new Languages(languages.get(0), translations));
     }
-    Manifest.requireRoomFor(definition);
-    return definition;
+    return terms;
   }
 
   private void read(Section question) {

@@ -23,7 +23,9 @@ import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Entropy;
 import org.quorate.organiser.BrowserAddress;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.definition.Terms;
 import tools.jackson.core.JacksonException;
 import tools.jackson.dataformat.toml.TomlMapper;
 
@@ -209,17 +211,17 @@ public final class ElectionFile {
       throw top.wrong("members", "must be the number that `quorate roll check` prints.");
     }
     ZoneId zone = LocalTimes.zone(top, "time_zone");
+    Terms terms = paper.addTo(withRollTerms(ownReplicas(replicas), members), members);
     Definition definition =
         new Definition(
             paper.own().title(),
             questions,
             top.number("threshold", authorities.size() / 2 + 1),
-            // This fits any roll. The paper widens it once the spares are known.
-            Definition.widestPacking(Integer.MAX_VALUE, questions.size()),
+            answersPerLane(questions, members, terms),
             members,
             LocalTimes.time(top, "opens", zone),
             LocalTimes.time(top, "closes", zone),
-            zone,
+            zone.getId(),
             Duration.ofSeconds(top.number("grace_seconds", DEFAULT_GRACE_SECONDS)),
             salt,
             // An officer can close early. That gain has no figure. Off, since she can then cut off
@@ -229,8 +231,10 @@ public final class ElectionFile {
                 ? card(top, "officer_card", "officer", 1).asOfficerKey()
                 : null,
             authorities,
-            replicas);
-    definition = paper.addTo(withRollTerms(withOwnReplicas(definition)));
+            replicas,
+            Definition.VERSION,
+            terms);
+    Manifest.requireRoomFor(definition);
     NewThreshold.require(definition);
     requireEnoughReplicas(definition);
     if (definition.replicas().size() > MAX_REPLICAS) {
@@ -242,12 +246,22 @@ public final class ElectionFile {
     return definition;
   }
 
+  // More answers to a lane make a ballot smaller, and the search for the counts longer: its work
+  // grows with the square root of a lane's range. Unset, since the default keeps that search to
+  // seconds. Set it to compare the two, or to 1 where rules demand a sharing for each answer. See
+  // journal/finding-the-counts.md.
+  private int answersPerLane(List<String> questions, int members, Terms terms) {
+    return top.number(
+        "answers_per_lane",
+        Definition.defaultPacking(Definition.VERSION, questions, members, terms));
+  }
+
   // With `replica =`, a counter skips the proofs that this replica verified: 40% of them with ten
   // replicas, so 45 microseconds a ballot in place of 70, as worked out from timed parts. Off,
   // since the authority then trusts that replica. Set it only where one organisation runs both. See
   // journal/counting-cost.md.
-  private Definition withOwnReplicas(Definition plain) {
-    List<String> names = plain.replicas().stream().map(Definition.Replica::name).toList();
+  private Terms ownReplicas(List<Definition.Replica> replicas) {
+    List<String> names = replicas.stream().map(Definition.Replica::name).toList();
     List<Integer> own = new ArrayList<>();
     for (Section section : top.sections("authority", AUTHORITY)) {
       int replica = section.has("replica") ? names.indexOf(section.text("replica")) + 1 : 0;
@@ -259,12 +273,13 @@ public final class ElectionFile {
       }
       own.add(replica);
     }
-    return Collections.max(own) == 0 ? plain : plain.with(Term.OWN_REPLICAS, List.copyOf(own));
+    return own.stream().allMatch(replica -> replica == 0)
+        ? Terms.NONE
+        : Terms.NONE.with(Term.OWN_REPLICAS, List.copyOf(own));
   }
 
-  private Definition withRollTerms(Definition plain) {
-    int members = plain.members();
-    int turnout = top.number("minimum_turnout", plain.minimumTurnout());
+  private Terms withRollTerms(Terms plain, int members) {
+    int turnout = top.number("minimum_turnout", Definition.defaultMinimumTurnout(members));
     if (turnout < 0 || turnout > members) {
       throw top.wrong("minimum_turnout", "is a number of ballots, from 0 to " + members + ".");
     }
@@ -274,7 +289,7 @@ public final class ElectionFile {
     if (spares < 0 || spares > most) {
       throw top.wrong("spare_codes", "must be from 0 to " + most + ".");
     }
-    // With 2, neither registrar can vote for a member or read her standby shares. That gain has no
+    // With 2, neither registrar can vote for a member. That gain has no
     // figure. It is 1, since two need a list and a route to the members each, and she must enter
     // two codes. Set it unless one party can be trusted with every code. See journal/amendments.md.
     int registrars = top.number("registrars", 1);

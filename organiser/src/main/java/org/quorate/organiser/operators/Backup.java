@@ -14,6 +14,7 @@ import org.quorate.election.SafeText;
 import org.quorate.election.SetUp;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.standby.StandbyTable;
 
 /**
@@ -42,7 +43,7 @@ public final class Backup {
       case AuthorityKeyring authority -> {
         int j = authority.numberIn(definition);
         if (setUp.isFinished()) {
-          rebuildEntries(ElectionFolder.open(election), j, authority);
+          rebuildPart(ElectionFolder.open(election), j, authority);
         }
         yield "authority " + j + " (" + SafeText.spelled(definition.authority(j).name()) + ")";
       }
@@ -65,6 +66,18 @@ public final class Backup {
               + DisplayText.time(definition.closes(), definition.zone()));
     }
     checkAgainst(officer, Card.officer(listed));
+  }
+
+  private static void rebuildPart(ElectionFolder files, int j, AuthorityKeyring keys) {
+    Manifest manifest = files.manifest();
+    if (manifest.definition().tables() > 0) {
+      rebuildEntries(files, j, keys);
+    } else if (!Arrays.equals(
+        keys.secrets().escrowKey(manifest.definitionHash(), j),
+        manifest.draft().parts().get(j - 1))) {
+      throw new IllegalArgumentException(
+          "these keys do not give authority " + j + "'s escrow key. Tell the organiser.");
+    }
   }
 
   private static void rebuildEntries(ElectionFolder files, int j, AuthorityKeyring keys) {

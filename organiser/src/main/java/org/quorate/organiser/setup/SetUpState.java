@@ -85,6 +85,12 @@ final class SetUpState {
       if (DefinitionSummary.fingerprint(define(seats.all(), kept.salt()))
           .equals(seats.definition())) {
         coordinatorFiles = CoordinatorFiles.of(state, kept);
+      } else if (kept.version() < sketch.version()) {
+        say.accept(
+            ("An older release of Quorate began this set-up, with ballots of version %d. It starts"
+                    + " again in version %d, and every party must confirm anew. If that election"
+                    + " was signed and is to be held, stop now: it needs no coordinator.")
+                .formatted(kept.version(), sketch.version()));
       }
     }
     if (coordinatorFiles == null && sketch.closes().isBefore(Instant.now())) {
@@ -209,7 +215,7 @@ final class SetUpState {
         "to confirm and send the roll",
         s -> filesOf(s).contains(SetUpApi.ROLL) && !files.contains(SetUpApi.ROLL));
     steps.put(
-        "to confirm and send a table",
+        "to confirm and send an escrow key",
         s -> s.role().equals(AUTHORITY) && !files.containsAll(SetUp.partFiles(sketch, s.number())));
     steps.put("to sign", s -> !files.containsAll(filesOf(s)));
     steps.put("to fetch the finished election", s -> !s.done().equals(hash));

@@ -140,7 +140,10 @@ final class RecordRoutes {
 
   CompletableFuture<Response> standby(Request request) {
     long[] numbers = PathNumbers.after(STANDBY, request);
-    int count = replica.election().definition().authorities().size();
+    int count = replica.manifest().parameters().tables();
+    if (count == 0) {
+      return Response.text(404, "this election has no standby tables").now();
+    }
     List<Integer> authorities =
         Arrays.stream(numbers)
             .skip(1)
