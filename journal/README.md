@@ -14,6 +14,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | file | subject |
 |---|---|
 | [ballot-protocol](ballot-protocol.md) | How a ballot is shared, proven and sealed, and the pitfalls that became tests |
+| [finding-the-counts](finding-the-counts.md) | Two searches for the counts in a point, and why nobody waits for a table |
 | [standby-pads](standby-pads.md) | Why a standby slot has three pads, and what they cost at set-up |
 | [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
 | [question-kinds](question-kinds.md) | Abstentions and options as bits, and how each is decided |
@@ -126,6 +127,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [home-on-many-machines](home-on-many-machines.md) | Voters at home at the peak, with faults and overload |
 | [against-the-release-before](against-the-release-before.md) | Release 0.4.0 and 0.3.0, run in turn on the same machines |
 | [overload-rig](overload-rig.md) | Overloading real servers on one machine, and 0.3.0's collapse there |
+| [distance-in-drills](distance-in-drills.md) | Far sites and bad disks on one machine, and the worst five seconds |
 
 ## Structure and checks
 
