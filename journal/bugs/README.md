@@ -319,6 +319,15 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B432](B432.md) | One failed answer of a web host condemns a valid record | fixed |
 | [B433](B433.md) | A mirror forgets a bundle that a failed update has filled | fixed |
 | [B434](B434.md) | A damaged manifest or checkpoint in its own copy stops `mirror --follow` | fixed |
+| [B505](B505.md) | A code among right-to-left words shows its groups in another order | fixed |
+| [B506](B506.md) | A template for `fil` or `es-419` is taken as English | fixed |
+| [B507](B507.md) | A tab goes on showing her answers after she has cast in another | fixed |
+| [B508](B508.md) | A second tab says that her ballot is saved, though only the first tab's is | fixed |
+| [B509](B509.md) | A first arrival in the grace period gets a whole ballot | fixed |
+| [B510](B510.md) | A damaged result in the site's copy is shown, and stored | fixed |
+| [B511](B511.md) | A changed receipt is called a lost ballot, or blamed on its signatures | fixed |
+| [B555](B555.md) | A press of Cast just after Review is ignored with nothing shown | fixed |
+| [B556](B556.md) | The terminal does not say that a closed board has lost her receipted ballot | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |

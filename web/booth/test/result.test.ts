@@ -99,6 +99,17 @@ test("a damaged result that a device has stored gives way to the mended one", as
   assert.deepEqual(yes(device().merge(mended)), counts);
 });
 
+test("a deadline that only the site's result gave is mended with it", async () => {
+  const withDeadline = async (deadline: string): Promise<Ending> => {
+    const mirror = { ...right, proceedings: { deadline } };
+    const { count } = await fetchEnding(boardWith({ mirror }));
+    return { close: { position: 7, byOfficer: true, time: undefined }, count };
+  };
+  device().merge(await withDeadline("2930-05-14T20:00:00Z"));
+  device().merge(await withDeadline("2030-05-14T20:00:00Z"));
+  assert.equal(device().deadline, Date.parse("2030-05-14T20:00:00Z"));
+});
+
 test("a receipt whose index is past its head is called changed, and not unsigned", async () => {
   const receipt = Buffer.from(formats.receipt, "hex").toString();
   for (const index of ["99", "9".repeat(20), "01"]) {

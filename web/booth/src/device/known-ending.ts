@@ -24,7 +24,7 @@ export class KnownEnding {
   }
 
   get deadline(): number {
-    return this.latest;
+    return Math.max(this.latest, (this.known && finalDeadline(this.known)) ?? 0);
   }
 
   extend(deadline: number): void {
@@ -39,7 +39,10 @@ export class KnownEnding {
     if (hasEnded(ending)) {
       this.known = ending;
       this.write("ending", ending);
-      this.extend(finalDeadline(ending) ?? 0);
+      // A deadline on the mirror's word alone stays with its result, and is mended with it.
+      const count =
+        ending.count.agreeing > 0 ? ending.count : { ...ending.count, result: undefined };
+      this.extend(finalDeadline({ ...ending, count }) ?? 0);
     }
     return ending;
   }

@@ -91,7 +91,7 @@ public final class TerminalVote {
   private final Wording wording;
   private final Set<Delay> explained = ConcurrentHashMap.newKeySet();
   private final CountDownLatch over = new CountDownLatch(1);
-  private final Findings findings;
+  private final GatheredEvidence evidence;
 
   private boolean toldDeadline;
 
@@ -108,7 +108,7 @@ public final class TerminalVote {
       Dialogue dialogue,
       Wording wording) {
     this.inCopy = inCopy;
-    this.findings = new Findings(manifest.policy());
+    this.evidence = new GatheredEvidence(manifest.policy());
     this.deadline = new FutureTask<>(deadline);
     this.wording = wording;
     this.manifest = manifest;
@@ -133,11 +133,11 @@ public final class TerminalVote {
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
       gather(credential, answers, folder);
-      if (findings.told().kind() == Kind.AWAITS_COPY) {
+      if (evidence.told().kind() == Kind.AWAITS_COPY) {
         dialogue.say("Looking for your ballot in the site's copy of the record.");
-        findings.awaitSearch();
+        evidence.awaitSearch();
       }
-      return conclude(findings.told(), folder);
+      return conclude(evidence.told(), folder);
     } finally {
       over.countDown();
     }
@@ -164,13 +164,13 @@ public final class TerminalVote {
     byte[] hers = saved != null && isHers(credential, saved) ? saved : null;
     if (hers != null) {
       dialogue.say("This computer has already made your ballot. Its answers stand.");
-      findings.made(hers, Whose.EARLIER);
+      evidence.made(hers, Whose.EARLIER);
     }
     Thread.startVirtualThread(() -> searchCopy(member));
     if (takeReceipt(folder, BALLOT) || takeReceipt(folder, OTHER_BALLOT)) {
       confirm(member, hers);
     }
-    if (findings.endVisit()) {
+    if (evidence.endsVisit()) {
       return;
     }
     if (hers != null) {
@@ -184,7 +184,7 @@ public final class TerminalVote {
 
   /** Her ballot stays even if it was refused: refusals are unsigned, and a second could leak. */
   private Ending conclude(Told told, DataFolder folder) throws IOException {
-    Verdict verdict = findings.verdict(told);
+    Verdict verdict = evidence.verdict(told);
     Source source = told.source();
     if (source == null) {
       return new Ending(verdict, null);
@@ -192,7 +192,7 @@ public final class TerminalVote {
     if (source == Source.SAVED) {
       dialogue.say(told.kind() == Kind.LOST ? LOST : whyFromBefore());
     } else {
-      Proven logged = findings.proof(source);
+      Proven logged = evidence.proof(source);
       if (told.kind() == Kind.ALREADY_VOTED) {
         folder.write(OTHER_BALLOT, logged.entry());
       }
@@ -203,12 +203,12 @@ public final class TerminalVote {
   }
 
   private String whyFromBefore() {
-    if (findings.has(Fact.NOT_RUNNING)) {
+    if (evidence.has(Fact.NOT_RUNNING)) {
       return "The board is not running, so this is the receipt that was saved before.";
-    } else if (findings.has(Fact.INVALID)) {
+    } else if (evidence.has(Fact.INVALID)) {
       return "The replicas refuse the ballot with no proof, and may serve another election now. "
           + FROM_BEFORE;
-    } else if (findings.has(Fact.NO_LOG)) {
+    } else if (evidence.has(Fact.NO_LOG)) {
       return "The replicas show no log of this election. " + FROM_BEFORE;
     }
     return "The board does not answer, so this is the receipt that was saved before.";
@@ -223,17 +223,17 @@ public final class TerminalVote {
     try {
       tellDeadline();
       awaitGreeting(visit, ticket);
-      if (!visit.prepared().isDone() && !findings.endVisit()) {
+      if (!visit.prepared().isDone() && !evidence.endsVisit()) {
         var _ = visit.seal(answers != null ? answers : ask(visit));
-        findings.add(Fact.ANSWERED);
+        evidence.add(Fact.ANSWERED);
       }
-      switch (findings.await(visit.prepared()).orElse(null)) {
+      switch (evidence.await(visit.prepared()).orElse(null)) {
         case null -> {}
         case Prepared.Refused(Verdict.Closed _) -> afterClose(member);
-        case Prepared.Refused(Verdict verdict) -> findings.add(verdict);
+        case Prepared.Refused(Verdict verdict) -> evidence.add(verdict);
         case Prepared.Ballot made -> {
           folder.write(BALLOT, made.bytes());
-          findings.made(made.bytes(), Whose.THESE);
+          evidence.made(made.bytes(), Whose.THESE);
           awaitPost(client.post(member, made, observer));
         }
       }
@@ -243,7 +243,7 @@ public final class TerminalVote {
   }
 
   private boolean[] ask(Visit visit) throws IOException {
-    if (findings.told().kind() == Kind.LATE) {
+    if (evidence.told().kind() == Kind.LATE) {
       throw new IllegalStateException(
           "the authorities say that it is too late to begin a ballot. If the deadline is extended, run this command again");
     }
@@ -261,7 +261,7 @@ public final class TerminalVote {
       try {
         dialogue.say(Futures.await(deadline));
       } catch (BoardNotice.NotRunning down) {
-        findings.add(Fact.NOT_RUNNING);
+        evidence.add(Fact.NOT_RUNNING);
       }
     }
   }
@@ -277,13 +277,13 @@ public final class TerminalVote {
       Optional<Proven> found;
       do {
         found = inCopy.apply(member);
-        found.ifPresent(ballot -> findings.add(Source.COPY, ballot));
-        findings.add(Fact.SEARCHED);
+        found.ifPresent(ballot -> evidence.add(Source.COPY, ballot));
+        evidence.add(Fact.SEARCHED);
       } while (found.isEmpty() && !over.await(COPY_GAP.toMillis(), TimeUnit.MILLISECONDS));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
-      findings.add(Fact.SEARCHED);
+      evidence.add(Fact.SEARCHED);
     }
   }
 
@@ -295,7 +295,7 @@ public final class TerminalVote {
     tellDeadline();
     dialogue.say("This code does not fit the ballot that is saved here. Asking the board.");
     lookUp(member);
-    if (findings.endVisit()) {
+    if (evidence.endsVisit()) {
       return;
     }
     Verdict posted =
@@ -307,14 +307,14 @@ public final class TerminalVote {
           file
               + " is damaged, and the board has no ballot for this code. Delete that file to answer afresh");
     }
-    findings.add(posted);
+    evidence.add(posted);
   }
 
   private void lookUp(int member) throws InterruptedException {
-    findings
+    evidence
         .await(client.lookUp(member, client.anyReplica()))
         .flatMap(known -> known)
-        .ifPresent(findings::add);
+        .ifPresent(evidence::add);
   }
 
   /** The board answers a post about whichever member the bytes name. */
@@ -332,7 +332,7 @@ public final class TerminalVote {
   private void confirm(int member, byte @Nullable [] ballot)
       throws IOException, InterruptedException {
     tellDeadline();
-    if (findings.has(Fact.NOT_RUNNING)) {
+    if (evidence.has(Fact.NOT_RUNNING)) {
       return;
     }
     var _ = Futures.await(client.findBoard());
@@ -346,9 +346,9 @@ public final class TerminalVote {
     }
     Optional<Verdict> known = Futures.await(asked);
     if (known.isPresent()) {
-      findings.add(known.get());
+      evidence.add(known.get());
     } else {
-      findings.add(client.boardShowsAHead(SECOND_LOOK) ? Fact.NO_BALLOT : Fact.NO_LOG);
+      evidence.add(client.boardShowsAHead(SECOND_LOOK) ? Fact.NO_BALLOT : Fact.NO_LOG);
     }
   }
 
@@ -360,7 +360,7 @@ public final class TerminalVote {
   private boolean takeReceipt(DataFolder folder, String name) {
     try {
       byte[] ballot = Files.readAllBytes(folder.resolve(name));
-      findings.add(Source.SAVED, new Proven(ballot, Files.readAllBytes(folder.resolve(RECEIPT))));
+      evidence.add(Source.SAVED, new Proven(ballot, Files.readAllBytes(folder.resolve(RECEIPT))));
       return true;
     } catch (IOException | IllegalArgumentException none) {
       return false;
@@ -387,9 +387,9 @@ public final class TerminalVote {
 
   /** One node can prove the close, but not that she has no ballot. That takes f + 1 replicas. */
   private void afterClose(int member) throws InterruptedException {
-    findings.add(Fact.ENDED);
+    evidence.add(Fact.ENDED);
     dialogue.say("Voting has closed. Asking the board whether this code has voted.");
-    for (lookUp(member); !findings.endVisit(); lookUp(member)) {
+    for (lookUp(member); !evidence.endsVisit(); lookUp(member)) {
       // Those that answered have not reached the close yet.
       Thread.sleep(CastingLimits.FIRST_CONNECTION_GAP);
     }
@@ -397,7 +397,7 @@ public final class TerminalVote {
 
   /** Spares her the questions if she has voted, or has come outside the voting hours. */
   private void awaitGreeting(Visit visit, SavedTicket saved) throws InterruptedException {
-    findings.await(
+    evidence.await(
         CompletableFuture.anyOf(visit.greeted(), visit.prepared()), () -> false, FIRST_LOOK);
     Instant opens = definition.opens();
     boolean mayBeEarly =
@@ -406,17 +406,17 @@ public final class TerminalVote {
     Ticket ticket = saved.get();
     if (mayBeEarly || (ticket != null && ticket.time() >= visit.deadline())) {
       // She is asking other sealers whether they agree.
-      findings.await(visit.prepared(), () -> findings.has(Fact.LATE), FIRST_LOOK);
+      evidence.await(visit.prepared(), () -> evidence.has(Fact.LATE), FIRST_LOOK);
     }
   }
 
   private void awaitPost(CompletableFuture<Verdict> post) throws InterruptedException {
     tellDeadline();
-    if (!findings.endVisit()) {
+    if (!evidence.endsVisit()) {
       dialogue.say("Posting the ballot. It is not cast until there is a receipt.");
       dialogue.say("If this is interrupted, run the same command again.");
     }
-    findings.await(post).ifPresent(findings::add);
+    evidence.await(post).ifPresent(evidence::add);
   }
 
   /** The authorities' word that it is too early stops her only if her own clock agrees. */
@@ -441,12 +441,12 @@ public final class TerminalVote {
           case TOO_FEW_AUTHORITIES -> "Too few authorities answer. Still trying.";
         };
     if (delay == Delay.AUTHORITIES_SAY_CLOSED) {
-      findings.add(Fact.LATE);
+      evidence.add(Fact.LATE);
     }
     boolean early =
         delay == Delay.AUTHORITIES_SAY_EARLY && Instant.now().isBefore(definition.opens());
     if (early || delay == Delay.CODE_NOT_RECOGNISED) {
-      findings.obstruct(new IllegalStateException(why));
+      evidence.obstruct(new IllegalStateException(why));
     } else if (explained.add(delay)) {
       dialogue.say(
           delay == Delay.AUTHORITIES_SAY_EARLY

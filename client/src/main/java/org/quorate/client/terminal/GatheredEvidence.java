@@ -25,7 +25,7 @@ import org.quorate.tlog.Policy;
  * The evidence of one run, which only grows. Any thread adds to it, and the dialogue's thread waits
  * on it. It ranks nothing: {@link Told#of} does.
  */
-final class Findings {
+final class GatheredEvidence {
   private record Logged(long position, Proven proven) {}
 
   private final Policy policy;
@@ -36,7 +36,7 @@ final class Findings {
   private Whose madeFrom = Whose.OTHER;
   private @Nullable RuntimeException obstacle;
 
-  Findings(Policy policy) {
+  GatheredEvidence(Policy policy) {
     this.policy = policy;
   }
 
@@ -95,7 +95,7 @@ final class Findings {
     return Told.of(new Evidence(whose, made == null ? null : madeFrom, Set.copyOf(facts)));
   }
 
-  boolean endVisit() {
+  boolean endsVisit() {
     return told().kind().endsVisit();
   }
 
@@ -153,10 +153,10 @@ final class Findings {
   }
 
   private boolean isStopped() {
-    if (obstacle != null && !endVisit()) {
+    if (obstacle != null && !endsVisit()) {
       throw obstacle;
     }
-    return endVisit();
+    return endsVisit();
   }
 
   private void wakeOn(CompletableFuture<?> answer) {
