@@ -21,7 +21,7 @@ public enum Scheme {
       return widestPacking(digitBits, answers);
     }
 
-    /** Every slot is fresh in the largest. */
+    // Every slot is fresh in the largest.
     @Override
     int maxBallotBytes(int authorities, int threshold, int lanes, int responses) {
       int proof = 4 * Sizes.POINT + (responses + 3) * Sizes.SCALAR;
@@ -51,7 +51,7 @@ public enum Scheme {
       return Math.max(QUICK_LANE_BITS / digitBits, Math.min(2, widestPacking(digitBits, answers)));
     }
 
-    /** One slot is in escrow in the largest, if any may be. */
+    // One slot is in escrow in the largest, if any may be.
     @Override
     int maxBallotBytes(int authorities, int threshold, int lanes, int responses) {
       int shares = (authorities - threshold + 1) * lanes * Sizes.SCALAR;

@@ -154,7 +154,7 @@ public final class EscrowPrivateSums implements PrivateSums {
   }
 
   /** SumM and SumR, over all the election's lanes. */
-  private Mask ofGroup(SectionGroup group) {
+  Mask ofGroup(SectionGroup group) {
     return group.bands().stream()
         .map(band -> ofBand(band, Scalar.of(parameters.sections().bands().get(band).weight())))
         .reduce(Mask.zero(parameters.lanes()), Mask::plus);

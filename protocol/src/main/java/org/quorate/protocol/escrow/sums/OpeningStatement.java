@@ -66,6 +66,11 @@ final class OpeningStatement {
     removed = differences.stream().map(MultiScalar::evaluate).toList();
   }
 
+  /** phi. */
+  List<Scalar> factors() {
+    return phi;
+  }
+
   /** {@code masks} has each group's SumM and SumR, over all the election's lanes. */
   EscrowOpening.Responses prove(AuthoritySecrets secrets, List<Mask> masks) {
     ByteWriter input = Label.OPENING_NONCE.begin().raw(secrets.seed()).raw(ctx);
