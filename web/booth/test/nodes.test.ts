@@ -15,16 +15,24 @@ const manifest = {
   replicas: ["r1", "r2", "r3", "r4"].map(node),
 } as unknown as Manifest;
 
-test("replicas that serve while they await or check ballots are a quorum", async () => {
-  const canCast = async (said: object) => {
-    const network: Network = async ({ address }) => {
-      const status = { election: "id", state: "ready", ...(address > "r2" && said) };
-      return { status: 200, body: new TextEncoder().encode(JSON.stringify(status)) };
-    };
-    return (await fetchNodes(manifest, network)).canCast;
+function saying(replicas: object, authorities: number) {
+  const network: Network = async ({ address, path }) => {
+    const said = { election: "id", state: "ready", ...(address > "r2" && replicas) };
+    const status = path === "/health" ? authorities : 200;
+    return { status, body: new TextEncoder().encode(JSON.stringify(said)) };
   };
-  assert.equal(await canCast({ state: "starting", serves: true }), true);
-  assert.equal(await canCast({ state: "starting", cause: "it serves, or so it says" }), false);
+  return fetchNodes(manifest, network);
+}
+
+test("a replica serves if it says so, whatever the wording of its cause", async () => {
+  const third = async (said: object) => (await saying(said, 200)).replicas[2];
+  assert.equal(await third({ state: "starting", serves: true }), "partly");
+  assert.equal(await third({ state: "starting", cause: "it serves, or so it says" }), "starting");
+});
+
+test("the authorities' probes decide whether a member can vote, and not the replicas' words", async () => {
+  assert.equal((await saying({ state: "cut_off" }, 200)).canCast, true);
+  assert.equal((await saying({ state: "ready" }, 503)).canCast, false);
 });
 
 for (const state of ["constructor", "__proto__", { toString: 1 }, ["ready"]]) {

@@ -9,7 +9,7 @@ export type Health = "up" | "opened" | "partly" | "starting" | "cut-off" | "faul
 export interface Nodes {
   readonly authorities: Health[];
   readonly replicas: Health[];
-  /** A quorum of replicas and enough authorities for a ballot are serving. */
+  /** Enough authorities for a ballot are healthy. Each is so only while its probes pass the board. */
   readonly canCast: boolean;
   /** Undefined if no replica answers. */
   readonly turnout: Turnout | undefined;
@@ -43,7 +43,7 @@ function healthOf(manifest: Manifest, status: Json | undefined): Health {
 const serves = (health: Health) => health === "up" || health === "opened" || health === "partly";
 
 function together(parts: Health[]): Health {
-  if (parts.every(serves)) return parts.includes("opened") ? "opened" : "up";
+  if (parts.every((part) => part === "up" || part === "opened")) return parts.includes("opened") ? "opened" : "up";
   return parts.some(serves) ? "partly" : (parts.find((part) => part !== "down") ?? "down");
 }
 
@@ -76,7 +76,7 @@ export async function fetchNodes(manifest: Manifest, network: Network): Promise<
   return {
     authorities: authorities.map(({ health }) => health),
     replicas,
-    canCast: replicas.filter(serves).length >= manifest.quorum && missing <= manifest.maxAbsent,
+    canCast: missing <= manifest.maxAbsent,
     turnout: ballots === undefined ? undefined : { ballots, members, confirmed },
     time: time.confirmed ? time.value : undefined,
   };

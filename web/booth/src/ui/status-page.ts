@@ -37,7 +37,8 @@ function headline(site: Site, ending: Ending | undefined, nodes: Nodes | undefin
     return ending.count.answered ? ["good", "status.closed"] : ["warn", "status.unread"];
   }
   if (ending === undefined || nodes === undefined) return ["good", "status.loading"];
-  if (nodes.replicas.every((health) => health === "down")) return ["warn", "status.unknown"];
+  const all = [...nodes.replicas, ...nodes.authorities];
+  if (all.every((health) => health === "down")) return ["warn", "status.unknown"];
   const now = nodes.time ?? Date.now();
   if (now < site.manifest.opens) return ["good", "status.early"];
   if (now < site.deadline) {

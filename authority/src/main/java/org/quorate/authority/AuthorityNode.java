@@ -31,7 +31,7 @@ import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
-import org.quorate.client.health.BoardWatch;
+import org.quorate.client.health.ProbeWatch;
 import org.quorate.client.health.HealthChecks;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.reading.ElectionRepair;
@@ -236,11 +236,11 @@ public final class AuthorityNode implements AutoCloseable {
     CounterFiles counterFiles = new CounterFiles(self, data, besideKeys(), onFatal);
     own(RepeatedTask.scrubWhole("scrub-data", data::scrub, onFatal));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
-    BoardWatch board = own(BoardWatch.ofElection(self.manifest(), network));
-    Group.warmUpInBackground();
+        Group.warmUpInBackground();
     if (config.part() instanceof AuthorityPart.Shard(String address)) {
       serveShard(address);
     } else {
+      ProbeWatch board = own(new ProbeWatch(self.manifest(), network));
       // The counter comes first, so that no server helps a voter before it knows of a halt.
       String counter = self.listing().counter();
       Supplier<Health> counting =
@@ -309,7 +309,7 @@ public final class AuthorityNode implements AutoCloseable {
       String address,
       @Nullable Supplier<Health> elsewhere,
       CounterFiles counterFiles,
-      BoardWatch board,
+      ProbeWatch board,
       ElectionRepair files) {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();

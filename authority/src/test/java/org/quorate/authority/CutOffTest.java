@@ -1,5 +1,8 @@
 package org.quorate.authority;
 
+import org.quorate.net.Request;
+import java.util.concurrent.atomic.AtomicReference;
+import org.quorate.client.health.Probe;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
@@ -69,91 +72,46 @@ class CutOffTest extends CounterHarness {
   }
 
   @Test
-  void itIsNotReadyWhileItReachesNoQuorumOfReplicas() throws IOException {
+  void itIsNotReadyWhileNoProbeGetsThroughThoughEveryReplicaSaysThatItIsReady() throws IOException {
     startFour();
     eventually("health", () -> status(1).ready());
     awaitMoreRounds();
-    network.handlers.remove(workerAddress(1));
-    network.handlers.remove(workerAddress(2));
+    board.passesProbes = false;
     eventually("a complaint", () -> status(1).state() == Health.State.CUT_OFF);
     assertEquals(503, get(1, "/health").status());
     assertTrue(shows("quorate_state{state=\"cut_off\"} 1.0"));
 
-    useBoard(board);
+    board.passesProbes = true;
     eventually("health", () -> status(1).ready() && get(1, "/health").status() == 200);
   }
 
   @Test
-  void itIsNotReadyWhileTheReplicasAnswerAndHaveNoQuorum() throws IOException {
+  void oneWorkerThatPassesItsProbesIsEnoughWhateverTheReplicasSay() throws IOException {
     startFour();
-    for (Health said : List.of(Health.cutOff("no quorum"), Health.joining("no log"))) {
-      eventually("health", () -> get(1, "/health").status() == 200);
-      board.health = said;
-      eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
-      board.health = Health.READY;
-    }
-  }
-
-  @Test
-  void aReplicaThatIsDamagedTooIsStillCutOffOrJoining() throws IOException {
-    startFour();
-    Health damaged = Health.damaged("a ballot is missing");
-    for (Health hidden : List.of(Health.cutOff("no quorum"), Health.joining("no log"))) {
-      board.health = damaged;
-      eventually("health", () -> get(1, "/health").status() == 200);
-      board.health = damaged.and(hidden);
-      eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
-    }
-  }
-
-  @Test
-  void workersThatOnlyCannotCallCountWhileMoreThanMayLieAreReady() throws IOException {
-    startFour();
-    board.health = Health.of(Fault.Kind.CANNOT_CALL, "it reaches 2 replicas");
-    eventually("a complaint", () -> get(1, "/health").text().contains("replicas that can serve"));
-    Response ready =
-        Health.READY
-            .response()
-            .withHeader(
-                Routes.ELECTION_HEADER, get(1, "/health").headers().get(Routes.ELECTION_HEADER));
-    Handler well =
-        request -> request.path().equals("/health") ? ready.now() : board.handle(request);
-    network.handlers.put(workerAddress(4), well);
-    eventually("one replica", () -> get(1, "/health").text().contains("reaches 1 replicas"));
-    network.handlers.put(workerAddress(3), well);
-    eventually("health", () -> get(1, "/health").status() == 200);
-
-    board.health = Health.cutOff("it reaches 2 replicas");
-    eventually("their sequencers", () -> get(1, "/health").text().contains("reaches 2 replicas"));
-  }
-
-  /** It asks a replica again only once it has taken in the last answer. */
-  @Test
-  void aReplicaThatSaysItIsCutOffCountsNoLonger() throws IOException {
-    start(1);
-    eventually("the board", () -> status(1).ready() && board.headsServed.get() > 2);
-    Response cutOff =
-        Health.cutOff("no quorum")
-            .response()
-            .withHeader(Routes.ELECTION_HEADER, fixture.manifest.idHex());
-    CountDownLatch askedAgain = new CountDownLatch(4);
+    board.health = Health.cutOff("its sequencer does not answer");
     for (int replica = 1; replica <= 4; replica++) {
-      AtomicInteger asked = new AtomicInteger();
+      network.handlers.remove(workerAddress(replica));
+    }
+    eventually("a complaint", () -> get(1, "/health").text().contains("no probe"));
+    network.handlers.put(workerAddress(3), board);
+    eventually("health", () -> get(1, "/health").status() == 200);
+  }
+
+  @Test
+  void aProofThatIsGivenAgainCountsForNothing() throws IOException {
+    start(1);
+    eventually("health", () -> status(1).ready());
+    AtomicReference<Request> first = new AtomicReference<>();
+    for (int replica = 1; replica <= 4; replica++) {
       network.handlers.put(
           workerAddress(replica),
-          request -> {
-            if (!request.path().equals("/health")) {
-              return board.handle(request);
-            }
-            if (asked.incrementAndGet() == 2) {
-              askedAgain.countDown();
-            }
-            return cutOff.now();
-          });
+          request ->
+              board.handle(
+                  request.path().startsWith(Probe.PATH)
+                      ? first.updateAndGet(old -> old == null ? request : old)
+                      : request));
     }
-    eventually("second questions", () -> askedAgain.getCount() == 0);
-    String said = get(1, "/health").text();
-    assertTrue(said.contains("replicas that can serve"), said);
+    eventually("a complaint", () -> status(1).cause().contains("no probe"));
   }
 
   @Test

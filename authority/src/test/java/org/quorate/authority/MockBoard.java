@@ -1,5 +1,7 @@
 package org.quorate.authority;
 
+import java.util.function.Function;
+import org.quorate.client.health.Probe;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +45,7 @@ public final class MockBoard implements Handler {
   volatile List<byte[]> vouchedFor = List.of();
   volatile boolean logsOpenings = true;
   volatile int signers;
+  volatile boolean passesProbes = true;
   volatile Health health = Health.READY;
   volatile Instant now = Instant.EPOCH;
   final AtomicInteger clocksAsked = new AtomicInteger();
@@ -107,6 +110,9 @@ public final class MockBoard implements Handler {
               health
                   .response()
                   .withHeader(Routes.ELECTION_HEADER, election.folder().manifest().idHex());
+          case String path when path.startsWith(Probe.PATH) ->
+              (passesProbes ? proof(List.of(Probe.nonceOf(path))) : Response.text(503, "no quorum"))
+                  .withHeader(Routes.ELECTION_HEADER, election.folder().manifest().idHex());
           case "/status" -> Response.json(status());
           case "/close" -> latest(Entry.Kind.CLOSE);
           case "/extension" ->
@@ -130,6 +136,16 @@ public final class MockBoard implements Handler {
     SortedMap<Integer, WillingSpans.Span> all = new TreeMap<>();
     IntStream.rangeClosed(1, others ? 7 : 0).forEach(j -> all.put(j, span));
     return Response.text(200, new WillingSpans(span, all).text());
+  }
+
+  private Response proof(List<Hash> nonces) {
+    Hash challenge = Probe.challenge(nonces);
+    Probe probe = new Probe(election.folder().manifest());
+    Function<Probe.Role, List<Probe.Signed>> signed =
+        role -> IntStream.rangeClosed(1, policy.quorum())
+            .mapToObj(r -> new Probe.Signed(r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
+            .toList();
+    return Response.ok(new Probe.Proof(nonces, signed.apply(Probe.Role.WORKER), signed.apply(Probe.Role.SEQUENCER)).encode());
   }
 
   private ReplicaStatus status() {

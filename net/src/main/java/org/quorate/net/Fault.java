@@ -28,8 +28,6 @@ public record Fault(Kind kind, String cause) {
     JOINING(State.JOINING),
     /** Too few replicas hear it, answer it, or order its ballots. */
     CUT_OFF(State.CUT_OFF),
-    /** A worker cannot call the other replicas, while they and its sequencer are in touch. */
-    CANNOT_CALL(State.CUT_OFF),
     /** A server reaches too few authorities to seal a ballot. It still gives masks. */
     FEW_AUTHORITIES(State.CUT_OFF),
     BAD_CERTIFICATE(State.BAD_CERTIFICATE),

@@ -16,7 +16,7 @@ public final class HealthChecks {
   public static Supplier<Health> of(
       Supplier<String> address,
       @Nullable PublicCertificate certificate,
-      BoardWatch board,
+      Supplier<Health> board,
       Metrics metrics) {
     metrics.gauge(
         "quorate.certificate.expiry.seconds",
@@ -26,13 +26,13 @@ public final class HealthChecks {
                 ? Double.POSITIVE_INFINITY
                 : (double) certificate.expires().getEpochSecond());
     if (certificate == null) {
-      return board::health;
+      return board;
     }
     Health atStart = certificate.health(address.get(), Instant.now());
     if (!atStart.ready()) {
       LoggerFactory.getLogger(HealthChecks.class)
           .error("{} is not ready: {}", address.get(), atStart.cause());
     }
-    return () -> board.health().and(certificate.health(address.get(), Instant.now()));
+    return () -> board.get().and(certificate.health(address.get(), Instant.now()));
   }
 }

@@ -36,12 +36,14 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
    * What is lacking in this phase.
    *
    * @param openings the authorities that have opened, or null if no replica could tell
+   * @param orders whether a probe has got through the board
    * @param recordIsServed asked only of a finished count whose board has no quorum
    */
   List<String> in(
       Phase phase,
       @Nullable List<Integer> openings,
       Set<Integer> excluded,
+      boolean orders,
       BooleanSupplier recordIsServed) {
     List<Integer> opened = openings == null ? List.of() : openings;
     List<String> problems = new ArrayList<>();
@@ -56,35 +58,11 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
         problems.add(grave.getValue().formatted(count));
       }
     }
-    long replicasUp = replicas.stream().filter(Shortfalls::takesBallots).count();
-    // A worker acknowledges the close only once it has itself called a quorum for the time.
-    long voting =
-        replicas.stream()
-            .filter(
-                r ->
-                    takesBallots(r)
-                        || (phase != Phase.CLOSING
-                            && r.parts().stream()
-                                .anyMatch(
-                                    p ->
-                                        p.state() == State.CUT_OFF
-                                            && p.isUpBut(
-                                                Fault.Kind.CANNOT_CALL,
-                                                Fault.Kind.INCOMPLETE,
-                                                Fault.Kind.CATCHING_UP))))
-            .count();
-    boolean orders = replicasUp > definition.faults() && voting >= definition.quorum();
     boolean finished =
         phase == Phase.CLOSED
             && opened.stream().filter(j -> !excluded.contains(j)).count() >= definition.threshold();
     if (!orders && !(finished && recordIsServed.getAsBoolean())) {
-      problems.add(
-          tooFew(
-              replicas,
-              "replica",
-              "worker",
-              "The board needs %d replicas and has %d ready."
-                  .formatted(definition.quorum(), replicasUp)));
+      problems.add(whyNoOrder());
       if (isVouchedFor(State.JOINING)) {
         problems.add(
             "Replicas began late with no log, or on copied folders. If the board has never run, each"
@@ -133,6 +111,16 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
               "The count needs %d authorities and has %d.".formatted(threshold, counting)));
     }
     return problems;
+  }
+
+  /** The replicas' own words only explain a probe that has failed. */
+  private String whyNoOrder() {
+    long ready = replicas.stream().filter(Shortfalls::takesBallots).count();
+    return ready < definition.quorum()
+        ? tooFew(replicas, "replica", "worker",
+            "The board needs %d replicas and has %d ready.".formatted(definition.quorum(), ready))
+        : "No probe got through the board, though %d replicas say that they are ready. Check the links between their peer ports."
+            .formatted(ready);
   }
 
   /** The grave states that so few report that all of them may be lying. */

@@ -1,5 +1,6 @@
 package org.quorate.organiser.operators;
 
+import org.quorate.client.health.Probe;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -88,6 +89,7 @@ public final class StatusProbe {
   }
 
   private ClusterStatus askListed(Instant now) {
+    CompletableFuture<Boolean> orders = probeBoard();
     var workers = numbers(definition.replicas()).mapToObj(this::askWorkers).toList();
     var asked = numbers(definition.authorities()).mapToObj(this::askAuthority).toList();
     ClosingStatus closing = new ClosingStatus(definition, network, knocking.timeout());
@@ -138,6 +140,7 @@ public final class StatusProbe {
             phase,
             board.isEmpty() ? null : opened,
             closing.excluded(),
+ Futures.join(orders, LONGEST),
             () -> anyReplicaServes(size));
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened, !board.isEmpty()));
@@ -161,6 +164,18 @@ public final class StatusProbe {
         replicas,
         problems,
         claims);
+  }
+
+  /** A ballot needs only one worker that can get it ordered. */
+  private CompletableFuture<Boolean> probeBoard() {
+    Probe probe = new Probe(manifest);
+    CompletableFuture<Boolean> proven = new CompletableFuture<>();
+    var tries =
+        allWorkers()
+            .map(worker -> probe.through(path -> knocking.get(worker, path)).thenRun(() -> proven.complete(true)))
+            .toArray(CompletableFuture<?>[]::new);
+    Futures.then(CompletableFuture.allOf(tries), (_, _) -> proven.complete(false));
+    return proven;
   }
 
   private BoardQuery.Standing standing(List<ReplicaStatus> board, boolean byQuorum) {

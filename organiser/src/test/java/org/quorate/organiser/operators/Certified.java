@@ -1,5 +1,8 @@
 package org.quorate.organiser.operators;
 
+import org.quorate.net.Response;
+import java.util.function.Function;
+import org.quorate.client.health.Probe;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.client.reading.Proven;
@@ -36,6 +39,18 @@ final class Certified {
     Hash first = Merkle.leaf(election.folder().manifest().encode());
     TreeHead head = new TreeHead(2, Merkle.node(first, Merkle.leaf(entry)));
     return new Receipt(1, List.of(first), head(election, head, signers)).encode();
+  }
+
+  /** A worker's answer to the probe at this path. */
+  static Response probe(LocalElection election, String path, int signers) {
+    List<Hash> nonces = List.of(Probe.nonceOf(path));
+    Hash challenge = Probe.challenge(nonces);
+    Probe probe = new Probe(election.folder().manifest());
+    Function<Probe.Role, List<Probe.Signed>> signed =
+        role -> IntStream.rangeClosed(1, signers)
+            .mapToObj(r -> new Probe.Signed(r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
+            .toList();
+    return Response.ok(new Probe.Proof(nonces, signed.apply(Probe.Role.WORKER), signed.apply(Probe.Role.SEQUENCER)).encode());
   }
 
   /** The entry with such a receipt, as nodes serve it. */

@@ -1,5 +1,6 @@
 package org.quorate.organiser.operators;
 
+import org.quorate.client.health.Probe;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -27,12 +28,15 @@ final class ScriptedNetwork implements Network {
   /** What every address says to some requests, in place of its one reply. */
   volatile Function<Request, Optional<Response>> script = _ -> Optional.empty();
 
+  /** What every address that is up says to the probe at a path. */
+  volatile Function<String, Response> probes = _ -> Response.text(503, "no quorum");
+
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     Response reply = script.apply(request).orElse(replies.get(to.address()));
     return reply == null
         ? CompletableFuture.failedFuture(new Unreachable(failure, false))
-        : reply.now();
+        : (request.path().startsWith(Probe.PATH) ? probes.apply(request.path()) : reply).now();
   }
 
   @Override

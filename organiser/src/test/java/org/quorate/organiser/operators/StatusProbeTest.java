@@ -1,5 +1,10 @@
 package org.quorate.organiser.operators;
 
+import org.junit.jupiter.api.BeforeEach;
+import java.util.function.UnaryOperator;
+import java.util.Collections;
+import java.util.HashSet;
+import org.quorate.client.health.Probe;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -43,6 +48,14 @@ class StatusProbeTest {
   private static Manifest manifest;
   private final ScriptedNetwork network = new ScriptedNetwork();
 
+  /** The replicas that sign a probe. Unless a test says otherwise, those that say they serve. */
+  private final Set<Integer> signing = new HashSet<>();
+
+  @BeforeEach
+  void answerProbes() {
+    network.probes = path -> Certified.probe(local, path, Math.min(3, signing.size()));
+  }
+
   private String election = manifest.idHex();
   private Health health = Health.READY;
 
@@ -53,7 +66,8 @@ class StatusProbeTest {
   }
 
   private void replica(int r, Response reply) {
-    network.replies.put(manifest.definition().replica(r).workers().getFirst().address(), reply);
+    signing.remove(r);
+    network.replies.put(address(r), reply);
   }
 
   private void replica(int r, long ballots, boolean closed, Integer... openings) {
@@ -75,6 +89,7 @@ class StatusProbeTest {
                 0,
                 manifest.definition().closes(),
                 manifest.definition().members())));
+ if (election.equals(manifest.idHex()) && health.readyBut(Fault.Kind.INCOMPLETE)) { signing.add(r); }
   }
 
   private void authority(int j, long size) {
@@ -134,11 +149,10 @@ class StatusProbeTest {
   void theWordingOfACauseDecidesNothing() {
     askAll();
     health = Health.starting(ReplicaStatus.CHECKS_BALLOTS.cause());
-    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
-    assertEquals(1, ask().problems().size());
+    List.of(1, 2).forEach(r -> replica(r, 10, false));
     health = Health.of(Fault.Kind.INCOMPLETE, "other words");
-    IntStream.rangeClosed(1, 4).forEach(r -> replica(r, 10, false));
-    assertEquals(List.of(), ask().problems());
+    List.of(3, 4).forEach(r -> replica(r, 10, false));
+    assertTrue(ask().problems().getFirst().startsWith("The board needs 3 replicas and has 2 ready"));
   }
 
   @Test
@@ -186,7 +200,7 @@ class StatusProbeTest {
     assertEquals(
         List.of("The count needs 2 authorities and has 1."),
         new Shortfalls(manifest.definition(), authorities, replicas)
-            .in(ClusterStatus.Phase.OPEN, List.of(), Set.of(), () -> true));
+            .in(ClusterStatus.Phase.OPEN, List.of(), Set.of(), true, () -> true));
   }
 
   @Test
@@ -381,22 +395,37 @@ class StatusProbeTest {
   }
 
   @Test
-  void replicasWhoseWorkersCannotDialOutStillMakeAQuorum() {
+  void aProbeThatGetsThroughOutweighsReplicasThatSayTheyAreCutOff() {
     askAll();
-    health = Health.of(Fault.Kind.CANNOT_CALL, "it reaches 2 replicas, and a quorum is 3");
-    List.of(1, 2).forEach(r -> replica(r, 10, false));
+    health = Health.cutOff("its sequencer does not answer");
+    List.of(1, 2, 3).forEach(r -> replica(r, 10, false));
+    assertEquals(1, ask().problems().size());
+    signing.addAll(List.of(1, 2));
     assertEquals(List.of(), ask().problems());
-    Instant closes = manifest.definition().closes();
-    assertEquals(1, new StatusProbe(manifest, network).ask(closes).problems().size(), "no close");
-    replica(3, 10, false);
-    assertEquals(1, ask().problems().size(), "only one takes ballots, and it may lie");
   }
 
   @Test
-  void replicasThatAreCutOffInAnyOtherWayMakeNoQuorum() {
+  void replicasThatSayTheyAreReadyProveNothing() {
     askAll();
-    health = Health.cutOff("1 other replicas reach the peer port");
-    List.of(1, 2).forEach(r -> replica(r, 10, false));
+    signing.removeAll(List.of(3, 4));
+    assertTrue(ask().problems().getFirst().startsWith("No probe got through the board, though 4"));
+  }
+
+  @Test
+  void aProofMustBeOfThisProbeAndOfAWholeQuorumInBothRoles() {
+    askAll();
+    List<UnaryOperator<Probe.Proof>> lies =
+        List.of(
+            p -> new Probe.Proof(p.nonces(), p.workers(), p.workers()),
+            p -> new Probe.Proof(p.nonces(), p.sequencers(), p.sequencers()),
+            p -> new Probe.Proof(p.nonces(), Collections.nCopies(3, p.workers().getFirst()), p.sequencers()),
+            p -> new Probe.Proof(Collections.nCopies(2, p.nonces().getFirst()), p.workers(), p.sequencers()));
+    for (var lie : lies) {
+      network.probes =
+          path -> Response.ok(lie.apply(Probe.Proof.decode(Certified.probe(local, path, 3).body())).encode());
+      assertEquals(1, ask().problems().size());
+    }
+    network.probes = _ -> Certified.probe(local, Probe.PATH + "00".repeat(32), 3);
     assertEquals(1, ask().problems().size());
   }
 

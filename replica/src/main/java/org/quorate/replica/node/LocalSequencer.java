@@ -1,5 +1,8 @@
 package org.quorate.replica.node;
 
+import org.quorate.base.ByteWriter;
+import org.quorate.tlog.Hash;
+import org.quorate.client.health.Probe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -65,6 +68,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final WillingAuthorities willing = new WillingAuthorities();
   private final Sequencer sequencer;
   private final SharedCall<Long> sizePoll;
+  private final SequencerProbe probe;
 
   LocalSequencer(Replica replica, Path folder) throws IOException {
     peers = replica.peers();
@@ -98,6 +102,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
           .warn("replica {} is joining: {}", peers.self(), LateStart.JOINING.cause());
     }
 
+    probe = new SequencerProbe(replica, () -> sequencer.status().ready() && !sequencer.hangs());
     sizePoll = new SharedCall<>("poll-sizes", () -> pollSizes(replica.committee().quorum()));
     replica
         .metrics()
@@ -163,6 +168,10 @@ final class LocalSequencer implements Ordering, AutoCloseable {
           sequencer.receive(peers.sender(request), request.body());
           return DONE.now();
         });
+    // A probe's signatures are bound to the election.
+    routes.post(PeerProtocol.PROBE_VOTE, probe::answer);
+    routes.post(PeerProtocol.PROBE, own(request -> probe(Hash.of(request.body()))
+        .thenApply(signed -> Response.ok(Probe.Signed.writeAll(new ByteWriter(), signed).bytes()))));
     // A certificate's acks are bound to the election.
     routes.post(
         PeerProtocol.SUBMIT,
@@ -271,6 +280,11 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     CompletableFuture<Feed> feed = sequencer.feed(position, headSize);
     var _ = Futures.gather(List.of(feed), FEED_TIMEOUT);
     return feed;
+  }
+
+  @Override
+  public CompletableFuture<List<Probe.Signed>> probe(Hash challenge) {
+    return probe.run(challenge);
   }
 
   @Override

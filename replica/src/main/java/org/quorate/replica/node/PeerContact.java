@@ -39,7 +39,6 @@ final class PeerContact implements AutoCloseable {
   /** What this replica's sequencer says of its contact and the log, if it is in another process. */
   private volatile Health sequencer = Health.READY;
 
-  private volatile boolean sequencerIsReady;
   private volatile long sequencerHeardAt = System.nanoTime();
   private volatile boolean closed;
 
@@ -90,7 +89,6 @@ final class PeerContact implements AutoCloseable {
         (response, _) -> {
           Health said = response == null ? unanswered(own) : answered(own, Health.of(response));
           sequencer = new Health(said.faults().stream().filter(PeerContact::isPassedOn).toList());
-          sequencerIsReady = response != null && said.ready();
           peers.after(said.ready() ? EVERY : WHILE_UNWELL, this::followSequencer);
         });
   }
@@ -117,17 +115,6 @@ final class PeerContact implements AutoCloseable {
                         ? new Fault(fault.kind(), says + fault.cause())
                         : fault)
             .toList());
-  }
-
-  /**
-   * Adds this to what a worker finds by its own calls. One that only cannot call out still
-   * acknowledges the batches that reach it.
-   */
-  Health and(Health own) {
-    Health heard = health();
-    return own.state() == Health.State.CUT_OFF && heard.ready() && sequencerIsReady
-        ? Health.of(Fault.Kind.CANNOT_CALL, "its replica votes, but " + own.cause())
-        : own.and(heard);
   }
 
   Health health() {

@@ -1,5 +1,10 @@
 package org.quorate.replica.node;
 
+import org.quorate.replica.worker.ProbeQuorum;
+import org.quorate.base.ByteReader;
+import org.quorate.tlog.Hash;
+import java.util.List;
+import org.quorate.client.health.Probe;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.Duration;
@@ -65,6 +70,13 @@ final class RemoteSequencer implements Ordering {
                   Long.parseLong(response.headers().getOrDefault(SequencerPaths.RESTORED, "0")));
               return feed;
             });
+  }
+
+  @Override
+  public CompletableFuture<List<Probe.Signed>> probe(Hash challenge) {
+    return peers
+        .ask(sequencer, Request.post(PeerProtocol.PROBE, challenge.bytes()), ProbeQuorum.TIMEOUT.plus(TIMEOUT))
+        .thenApply(answer -> ByteReader.whole(body(answer), Probe.Signed::readAll));
   }
 
   @Override

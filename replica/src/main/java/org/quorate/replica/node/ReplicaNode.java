@@ -172,10 +172,10 @@ public final class ReplicaNode implements AutoCloseable {
       own(worker).routePeers(peerRoutes);
       BranchWatch branch = own(new BranchWatch(manifest, network, self));
       Supplier<Health> outside =
-          HealthChecks.of(published, config.certificate(), board, replica.metrics());
+          HealthChecks.of(published, config.certificate(), board::health, replica.metrics());
       Routes publicRoutes =
           worker.publicRoutes(
-              both(both(storage, branch::health), () -> contact.and(outside.get())));
+              both(both(storage, branch::health), () -> outside.get().and(contact.health())));
       branch.start(publicRoutes);
       peerRoutes.get(WitnessPoll.PATH, publicRoutes);
       ownWorkers.put(network.book().peerPorts(self).get(index), publicRoutes);

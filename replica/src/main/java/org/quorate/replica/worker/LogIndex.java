@@ -48,6 +48,7 @@ final class LogIndex implements Closeable {
 
   private final Set<Integer> opened = new ConcurrentSkipListSet<>();
   private volatile long extension = UNDECIDED;
+  private volatile long latestRuling;
   private volatile long close = UNDECIDED;
   private volatile @Nullable SignedHead head;
 
@@ -80,6 +81,9 @@ final class LogIndex implements Closeable {
     LogEvent event = item.event();
     if (item.kind() != Item.Kind.BALLOT) {
       others.put(Hash.of(item.leafHash()), (long) position);
+    }
+    if (item.kind() != Item.Kind.BALLOT && item.kind() != Item.Kind.OPENING) {
+      latestRuling = position;
     }
     switch (event) {
       case LogEvent.Cast(int member) -> positions.set(member, position);
@@ -170,6 +174,11 @@ final class LogIndex implements Closeable {
     return under == null || position < 0 || position >= under.size()
         ? null
         : new Receipt(position, tree.inclusion(position, under.size()), under).encode();
+  }
+
+  /** The position of the latest amendment, extension or close, or else the manifest's. */
+  long latestRuling() {
+    return latestRuling;
   }
 
   long closePosition() {

@@ -1,5 +1,8 @@
 package org.quorate.replica.worker;
 
+import org.quorate.tlog.Hash;
+import java.util.List;
+import org.quorate.client.health.Probe;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.replica.sequencer.Certificate;
@@ -21,6 +24,9 @@ public interface Ordering {
 
   /** A size of this replica's log that holds every entry with a receipt. See {@code SizePoll}. */
   CompletableFuture<Long> confirmedSize();
+
+  /** The sequencers' signatures on a probe: a quorum's, or as many as came. */
+  CompletableFuture<List<Probe.Signed>> probe(Hash challenge);
 
   /** See {@link WillingCalls}. */
   CompletableFuture<WillingSpans> willing(int authority, long deadline, WillingSpans.Span span);

@@ -86,45 +86,6 @@ class HealthTest {
   }
 
   @Test
-  void aWorkerThatOnlyCannotDialOutSaysThatItsReplicaVotes() throws Exception {
-    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      Pin own = Pin.of(board.manifest.definition().replica(1).pin());
-      board.wrapper =
-          wire -> new WatchedNetwork(wire, to -> !to.pin().equals(own), new AtomicLong());
-      board.stop(1, 1);
-      board.start(1, 1, Clock.systemUTC());
-      Supplier<Health> health = () -> Health.of(board.send(1, 1, Request.get("/health")).join());
-      TestBoard.eventually(
-          "it says so",
-          () -> health.get().faults().stream().anyMatch(f -> f.kind() == Fault.Kind.CANNOT_CALL));
-      board.stop(2);
-      board.cast(List.of(board.ballot(0)), 1, 3);
-      board.stop(3);
-      TestBoard.eventually(
-          "its replica is out", () -> health.get().cause().startsWith("it reaches"));
-    }
-  }
-
-  @Test
-  @KnownBug(id = "B285", failsWith = "a ballot was ordered through it")
-  void soDoesOneThatOnlyCannotCallItsOwnSequencer() throws Exception {
-    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      String own = board.manifest.definition().replica(1).sequencer();
-      board.wrapper =
-          wire -> new WatchedNetwork(wire, to -> to.address().equals(own), new AtomicLong());
-      board.stop(1, 1);
-      board.start(1, 1, Clock.systemUTC());
-      Supplier<Health> health = () -> Health.of(board.send(1, 1, Request.get("/health")).join());
-      TestBoard.eventually("it names its sequencer", () -> health.get().cause().contains(own));
-      board.stop(2);
-      board.cast(List.of(board.ballot(0)), 1, 3);
-      assertTrue(
-          health.get().faults().stream().anyMatch(f -> f.kind() == Fault.Kind.CANNOT_CALL),
-          "a ballot was ordered through it");
-    }
-  }
-
-  @Test
   void aWorkerWhoseSequencerIsDownNamesIt() throws Exception {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       String address = board.manifest.definition().replica(1).sequencer();

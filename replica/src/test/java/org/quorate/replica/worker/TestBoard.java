@@ -76,6 +76,9 @@ final class TestBoard implements AutoCloseable {
   /** Replicas whose processes cannot call their own addresses, as behind some routers. */
   final Set<Integer> noLoopBack = ConcurrentHashMap.newKeySet();
 
+  /** The data folders of processes whose calls to other replicas fail. */
+  final Set<Path> cannotDialOut = ConcurrentHashMap.newKeySet();
+
   /** Requests between processes that fail. */
   volatile Predicate<Request> lost = _ -> false;
 
@@ -225,7 +228,7 @@ final class TestBoard implements AutoCloseable {
     WatchedNetwork network =
         new WatchedNetwork(
             wrapper.apply(hasStandIns ? new StandInAuthorities(wire, manifest.definition()) : wire),
-            to -> isCut(replica, to) || (noLoopBack.contains(replica) && isAt(replica, part, to)),
+            to -> isCut(replica, to) || (cannotDialOut.contains(data(replica, part)) && !to.pin().equals(keys.tls().pin())) || (noLoopBack.contains(replica) && isAt(replica, part, to)),
             entriesSpread);
     network.lost = request -> lost.test(request);
     var config =

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import java.util.Set;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -43,7 +44,7 @@ final class WatchedNetwork implements Network {
     if (unreachable.test(to) || lost.test(request)) {
       return CompletableFuture.failedFuture(new Unreachable("cut off", true));
     }
-    if (request.path().startsWith("/peer/1/spread")) {
+    if (Set.of(PeerProtocol.VERIFY, PeerProtocol.STORE).contains(request.path())) {
       entriesSpread.addAndGet(
           PeerProtocol.split(ByteBuffer.wrap(request.body()).position(5), Batch.MAX_ENTRIES)
               .size());

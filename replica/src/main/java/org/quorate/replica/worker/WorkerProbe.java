@@ -1,0 +1,166 @@
+package org.quorate.replica.worker;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import org.quorate.net.Endpoint;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.quorate.base.Batcher;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.DiskWatch;
+import org.quorate.base.Futures;
+import org.quorate.client.health.Probe;
+import org.quorate.client.health.Probe.Signed;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.tlog.Hash;
+
+/**
+ * A worker's part in a {@link Probe}: it runs one for the public, and acknowledges its peers'. A
+ * probe enters no batch and no block, so it writes nothing, and consensus never knows of it.
+ */
+final class WorkerProbe implements AutoCloseable {
+  /** Callers share probes that start this far apart, however many they are. */
+  private static final Duration BETWEEN = Duration.ofMillis(250);
+
+  /** A replica's next worker is asked as well if the last has not signed after this. */
+  private static final Duration NEXT_WORKER = Duration.ofMillis(200);
+
+  /** A worker may follow the log this much later than the asker does. */
+  private static final Duration LAG = Duration.ofSeconds(1);
+
+  /**
+   * What a worker is asked to acknowledge.
+   *
+   * @param position of the asker's latest entry that changes what the log admits. A worker that
+   *     lacks it refuses what rests on it: a new code's ballot, a late ballot, or an opening
+   * @param ballots whether the asker still takes ballots by the clock
+   */
+  private record Ask(Hash challenge, long position, boolean ballots) {
+    byte[] encode() {
+      return new ByteWriter().raw(challenge.bytes()).u64(position).flag(ballots).bytes();
+    }
+
+    static Ask decode(byte[] bytes) {
+      return ByteReader.whole(bytes, in -> new Ask(Hash.of(in.bytes32()), in.u64(), in.flag()));
+    }
+  }
+
+  private record Begun(CompletableFuture<Response> answer) {}
+
+  private final PeerPorts peers;
+  private final int worker;
+  private final int quorum;
+  private final LogIndex log;
+  private final Waiters waiters;
+  private final DiskWatch disk;
+  private final Deadline deadline;
+  private final Ordering ordering;
+  private final ProbeQuorum acks;
+  private final Batcher<Hash, Begun> callers;
+
+  /** {@code worker} counts from 0. */
+  WorkerProbe(
+      Replica replica,
+      int worker,
+      LogIndex log,
+      Waiters waiters,
+      DiskWatch disk,
+      Deadline deadline,
+      Ordering ordering) {
+    this.peers = replica.peers();
+    this.worker = worker;
+    this.quorum = replica.committee().quorum();
+    this.log = log;
+    this.waiters = waiters;
+    this.disk = disk;
+    this.deadline = deadline;
+    this.ordering = ordering;
+    acks = new ProbeQuorum(replica, Probe.Role.WORKER);
+    callers =
+        new Batcher<>(
+            "probe",
+            1,
+            Probe.MAX_NONCES + 1,
+            Probe.MAX_NONCES,
+            BETWEEN,
+            nonces -> Collections.nCopies(nonces.size(), new Begun(run(nonces))));
+  }
+
+  /** Answers {@link Probe#PATH}. */
+  CompletableFuture<Response> answer(Request request) {
+    return callers.submit(Probe.nonceOf(request.path())).thenCompose(Begun::answer);
+  }
+
+  /** Answers {@link PeerProtocol#PROBE_ACK}. */
+  CompletableFuture<Response> acknowledge(Request request) {
+    return acknowledge(Ask.decode(request.body()));
+  }
+
+  private CompletableFuture<Response> acknowledge(Ask ask) {
+    if (disk.hangs() || (ask.ballots && !deadline.admitsBallots())) {
+      return Response.busy(BETWEEN).now();
+    }
+    if (ask.position < log.tree().size()) {
+      return acks.sign(ask.challenge).now();
+    }
+    return waiters
+        .awaitAtMost(LAG, ask::position)
+        .thenApply(
+            found -> found == LogIndex.UNDECIDED ? Response.busy(LAG) : acks.sign(ask.challenge));
+  }
+
+  private CompletableFuture<Response> run(List<Hash> nonces) {
+    Hash challenge = Probe.challenge(nonces);
+    boolean ballots = log.closePosition() == LogIndex.UNDECIDED && deadline.admitsBallots();
+    Ask ask = new Ask(challenge, log.latestRuling(), ballots);
+    return acks.gather(challenge, r -> r == peers.self() ? acknowledge(ask) : askWorkers(r, ask))
+        .thenCombine(
+            ordering.probe(challenge).exceptionally(_ -> List.of()),
+            (workers, sequencers) -> verdict(nonces, workers, sequencers));
+  }
+
+  private Response verdict(List<Hash> nonces, List<Signed> workers, List<Signed> sequencers) {
+    return workers.size() == quorum && sequencers.size() == quorum
+        ? Response.ok(new Probe.Proof(nonces, workers, sequencers).encode())
+        : Response.busy(
+            BETWEEN,
+            "the workers of %d replicas and the sequencers of %d answered, and a quorum is %d"
+                .formatted(workers.size(), sequencers.size(), quorum));
+  }
+
+  /** Any worker of a replica may acknowledge for it, as with a batch. */
+  private CompletableFuture<Response> askWorkers(int replica, Ask ask) {
+    CompletableFuture<Response> signed = new CompletableFuture<>();
+    Request request = Request.post(PeerProtocol.PROBE_ACK, ask.encode());
+    int workers = peers.workerCount(replica);
+    AtomicInteger left = new AtomicInteger(workers);
+    for (int skip = 0; skip < workers; skip++) {
+      Endpoint next = peers.worker(replica, worker, skip);
+      peers.after(NEXT_WORKER.multipliedBy(skip), () -> askUnlessSigned(next, request, signed, left));
+    }
+    return signed;
+  }
+
+  private void askUnlessSigned(Endpoint to, Request request, CompletableFuture<Response> signed, AtomicInteger left) {
+    if (signed.isDone()) {
+      return;
+    }
+    Futures.then(
+        peers.ask(to, request, ProbeQuorum.TIMEOUT),
+        (answer, _) -> {
+          if (answer != null && answer.status() == 200) {
+            signed.complete(answer);
+          } else if (left.decrementAndGet() == 0) {
+            signed.complete(Response.busy(BETWEEN));
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    callers.close();
+  }
+}
