@@ -48,7 +48,7 @@ public final class Audit {
   }
 
   /** It is shown the entries that have passed, in order. */
-  Audit showing(Consumer<Entries> to) {
+  public Audit showing(Consumer<Entries> to) {
     listener = to;
     return this;
   }
@@ -59,7 +59,7 @@ public final class Audit {
   }
 
   /**
-   * Runs the audit. A wrong or incomplete record gives a report with its first problem.
+   * Runs the audit. A wrong record, or an incomplete folder, gives a report with its first problem.
    *
    * @throws IOException if the record cannot be reached, which says nothing about it
    */
@@ -81,11 +81,14 @@ public final class Audit {
       }
       return failure(new Problem(e.entry(), e.problem()), manifest, head);
     } catch (NoSuchFileException e) {
+      if (record.localFolder().isEmpty()) {
+        throw new IOException("cannot read the record, since its host says that " + e.getFile() + " is missing", e);
+      }
       return failure(new Problem(null, e.getFile() + " is missing"), manifest, head);
     }
   }
 
-  /** A host's word that a file is missing counts only if it still serves the election. */
+  /** A host's wrong answer counts only if it still serves the election. */
   private AuditReport failure(
       Problem problem, @Nullable Manifest manifest, @Nullable SignedHead head) throws IOException {
     if (manifest != null && record.localFolder().isEmpty() && record.sources().size() == 1) {

@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -55,11 +56,30 @@ class NoVerdictTest {
   }
 
   @Test
-  void aFileThatEveryReplicaLacksIsAVerdict() throws IOException {
+  void everyReplicaSaysThatItLacksAFile() {
     RecordSource one = failing("tile/entries", new NoSuchFileException("it"));
     RecordSource other = failing("tile/entries", new NoSuchFileException("it"));
-    try (PublicRecord record = PublicRecord.of(List.of(one, other))) {
-      assertFalse(new Audit(record).run().ok());
+    assertNoVerdict(PublicRecord.of(List.of(one, other)));
+  }
+
+  /** As one stale server behind a load balancer does. */
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "checkpoint", "policy", "roll", "tile/0", "tile/entries"})
+  void theHostAnswers404Once(String files) throws IOException {
+    try (Host host = new Host(valid)) {
+      AtomicBoolean strayed = new AtomicBoolean();
+      host.quirk =
+          (asked, file) ->
+              valid.relativize(file).toString().startsWith(files)
+                  && !strayed.getAndSet(true)
+                  && Host.send(asked, 404, new byte[1]);
+      try (PublicRecord record = PublicRecord.at(host.address().toString())) {
+        // It asks for some files twice.
+        assertTrue(new Audit(record).run().ok());
+      } catch (IOException noVerdict) {
+        assertTrue(String.valueOf(noVerdict.getMessage()).contains(files), noVerdict::toString);
+      }
+      assertTrue(strayed.get());
     }
   }
 

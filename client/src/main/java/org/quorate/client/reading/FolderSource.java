@@ -23,6 +23,11 @@ record FolderSource(Path folder) implements RecordSource {
   }
 
   @Override
+  public IOException lacking(BadRecordException fault) {
+ return fault;
+ }
+
+  @Override
   public String toString() {
     return folder.toString();
   }

@@ -248,7 +248,7 @@ public final class HeadTracker {
     } catch (NoSuchFileException e) {
       String advice =
           source.servesEntries() ? "" : "; for an election's own folder, add --replicas";
-      throw new BadRecordException("there is no checkpoint in " + source + advice);
+      throw source.lacking(new BadRecordException("there is no checkpoint in " + source + advice));
     }
     // Kept from the start, so that a comparison that hangs is not taken for one that passed.
     if (head.certified() && unsettled.add(head) && unsettled.size() > MAX_UNSETTLED) {

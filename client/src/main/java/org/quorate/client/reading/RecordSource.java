@@ -24,6 +24,14 @@ public interface RecordSource {
    */
   InputStream open(String path, long offset) throws IOException;
 
+  /**
+   * What it means that this source lacks a file. A host's word is no proof: one stale server, or an
+   * upload under way, says the same. Only in a local folder is it that fault of the record.
+   */
+  default IOException lacking(BadRecordException fault) {
+    return new IOException(fault.problem());
+  }
+
   /** The whole file, which is refused if it is longer than {@code maxBytes}. */
   default byte[] read(String path, int maxBytes) throws IOException {
     try (InputStream in = open(path, 0)) {

@@ -210,6 +210,6 @@ final class TiledTree implements Tree {
     if (denied != null) {
       throw new IOException(denied.getMessage(), denied);
     }
-    throw new BadRecordException(tile.start(), tile.path() + " is missing from " + source);
+    throw source.lacking(new BadRecordException(tile.start(), tile.path() + " is missing from " + source));
   }
 }
