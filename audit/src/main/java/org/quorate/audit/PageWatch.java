@@ -43,6 +43,11 @@ public final class PageWatch implements AutoCloseable {
     DIFFERENT
   }
 
+  /** Each file of the site by its name, given the first page that the host has just served. */
+  public interface Expectation {
+    Map<String, byte[]> filesLike(byte[] firstPage) throws IOException;
+  }
+
   /** A host that changes a file at every request must not fill the auditor's disk. */
   private static final int MAX_KEPT = 64;
 
@@ -52,8 +57,8 @@ public final class PageWatch implements AutoCloseable {
 
   private final BrowserFetch browser = new BrowserFetch();
   private final URI site;
-  private final Map<String, byte[]> expected;
-  private final String edition;
+  private final Expectation expectation;
+
   private final HostedCount count;
 
   /** What members' links add to a page's address. */
@@ -62,6 +67,7 @@ public final class PageWatch implements AutoCloseable {
   private final Path folder;
   private final Consumer<String> log;
   private final Set<Path> kept = new LinkedHashSet<>();
+  private Map<String, byte[]> expected;
   private List<String> reported = List.of();
 
   /**
@@ -70,19 +76,20 @@ public final class PageWatch implements AutoCloseable {
    * @param expected each file of the site, by its name
    * @param folder where a file that differs is kept
    */
-  public PageWatch(URI site, Map<String, byte[]> expected, Path folder, Consumer<String> log) {
+  public PageWatch(URI site, Map<String, byte[]> expected, Path folder, Consumer<String> log) throws IOException {
+    this(site, _ -> expected, folder, log);
+  }
+
+  /** The same, for a site of which the caller does not have every part. */
+  public PageWatch(URI site, Expectation expectation, Path folder, Consumer<String> log) throws IOException {
     if (!String.valueOf(site.getScheme()).matches("https?") || site.getHost() == null) {
       throw new IllegalArgumentException(
           site + " is not a page's address; give one like https://vote.example.org/");
     }
-    String page = new String(expected.getOrDefault(FIRST_PAGE, new byte[0]), UTF_8);
-    Matcher named = EDITION.matcher(page);
-    if (!named.find()) {
-      throw new IllegalArgumentException("the site's files have no edition");
-    }
     this.site = site.getRawPath().isEmpty() ? site.resolve("/") : site;
-    this.expected = new TreeMap<>(expected);
-    this.edition = named.group(1);
+    this.expectation = expectation;
+    expected = new TreeMap<>(expectation.filesLike(new byte[0]));
+    String page = firstPage();
     Manifest manifest = Manifest.decode(Objects.requireNonNull(expected.get("manifest")));
     count = new HostedCount(manifest, browser);
     Stream.concat(
@@ -119,7 +126,7 @@ public final class PageWatch implements AutoCloseable {
     for (URI place : places) {
       for (String name : expected.keySet()) {
         if (!isPage(name)) {
-          var _ = round.check(name, place.resolve(name + "?" + edition));
+          var _ = round.check(name, place.resolve(name + "?" + edition()));
         }
       }
       round.checkMirrorsFiles(place.resolve("record/"));
@@ -134,7 +141,20 @@ public final class PageWatch implements AutoCloseable {
     return round.verdict;
   }
 
+  private String firstPage() {
+    return new String(expected.getOrDefault(FIRST_PAGE, new byte[0]), UTF_8);
+  }
+
+  private String edition() {
+    Matcher named = EDITION.matcher(firstPage());
+    if (!named.find()) {
+      throw new IllegalArgumentException("the site's files have no edition");
+    }
+    return named.group(1);
+  }
+
   private final class Round {
+    private boolean hasFirstPage;
     final List<String> lines = new ArrayList<>();
     Verdict verdict = Verdict.SAME;
 
@@ -150,6 +170,10 @@ public final class PageWatch implements AutoCloseable {
         Fetched got;
         try {
           got = browser.get(name, address, encodings);
+          if (!hasFirstPage) {
+            hasFirstPage = true;
+            expected = new TreeMap<>(expectation.filesLike(got.body()));
+          }
           got.requireNotCutFrom(Objects.requireNonNull(expected.get(name)));
         } catch (IOException e) {
           found(Verdict.UNREACHABLE, "cannot check " + address + ": " + e.getMessage());

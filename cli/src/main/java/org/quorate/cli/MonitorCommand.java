@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.quorate.client.site.Site;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -70,7 +71,7 @@ final class MonitorCommand implements Callable<Integer> {
   @Option(
       names = "--page",
       paramLabel = "URL",
-      description = "The voting page's address. Add the options that `quorate site` was given.")
+      description = "The voting page's address. Add any --language or --texts that `quorate site` was given.")
   private @Nullable URI page;
 
   @Mixin private SiteOptions site;
@@ -91,15 +92,11 @@ final class MonitorCommand implements Callable<Integer> {
     Consumer<String> log = System.out::println;
     if (page != null && !site.hasElectionFile()) {
       log.accept(
-          "note: you gave no --election-file. If the site was written with one that has"
-              + " descriptions, links or a contact, every page will differ.");
+          "note: without --election-file, the site's descriptions, links and contact are not checked.");
     }
     try (Network network = RecordOptions.network(place, manifest, 1);
         Monitor monitor = new Monitor(manifest, network, out, log);
-        PageWatch pages =
-            page == null
-                ? null
-                : new PageWatch(page, site.site(manifest).files(), out.resolve("page"), log)) {
+        PageWatch pages = page == null ? null : watch(page, manifest, log)) {
       for (Path head : heads) {
         monitor.offer(head);
       }
@@ -121,6 +118,13 @@ final class MonitorCommand implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private PageWatch watch(URI address, Manifest manifest, Consumer<String> log) throws IOException {
+    Site own = site.site(manifest);
+    return site.hasElectionFile()
+        ? new PageWatch(address, own.files(), out.resolve("page"), log)
+        : new PageWatch(address, own::filesLike, out.resolve("page"), log);
   }
 
   /** The rest is random, so that the host cannot know the monitor by its rhythm. */

@@ -37,10 +37,12 @@ class PageMonitorTest {
       new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
   private static SmallElection small;
   private static Path site;
+  private static Path electionFile;
 
   @TempDir Path dir;
   private final List<HttpServer> hosts = new ArrayList<>();
   private volatile Predicate<HttpExchange> altered = _ -> false;
+  private volatile Path served = site;
   private volatile int alteredStatus = 200;
   private volatile boolean refreshes;
 
@@ -51,6 +53,7 @@ class PageMonitorTest {
     small.signAndStart();
     small.startLate();
     small.awaitStatus("Open until");
+    electionFile = shared.resolve("election.toml");
     site = shared.resolve("site");
     small.command(0, "site", "--out", site);
   }
@@ -82,7 +85,7 @@ class PageMonitorTest {
 
   private void serve(HttpExchange exchange) throws IOException {
     String name = exchange.getRequestURI().getPath().substring("/vote/".length());
-    if (!Files.exists(site.resolve(name))) {
+    if (!Files.exists(served.resolve(name))) {
       exchange.sendResponseHeaders(404, -1);
       exchange.close();
       return;
@@ -94,7 +97,7 @@ class PageMonitorTest {
     }
     exchange.sendResponseHeaders(alter ? alteredStatus : 200, 0);
     try (OutputStream out = new GZIPOutputStream(exchange.getResponseBody())) {
-      out.write(Files.readAllBytes(site.resolve(name.isEmpty() ? "index.html" : name)));
+      out.write(Files.readAllBytes(served.resolve(name.isEmpty() ? "index.html" : name)));
       out.write((alter ? "/* altered */" : "").getBytes(UTF_8));
     }
   }
@@ -139,8 +142,28 @@ class PageMonitorTest {
   }
 
   @Test
-  void itSaysThatASiteMadeWithAnElectionFileWillDiffer() {
-    assertHolds("every page will differ", Cli.run(1, monitor("http://127.0.0.1:1/")));
+  void withoutTheElectionFileItChecksAllButTheDescriptions() throws IOException {
+    Path described = dir.resolve("described.toml");
+    Files.writeString(described, "description = \"Why we vote\"\n" + Files.readString(electionFile));
+    served = dir.resolve("site");
+    small.command(0, "site", "--election-file", described, "--out", served);
+    Object[] monitor = monitor("http://127.0.0.1:" + host(HttpServer.create(ANY_PORT, 0)));
+    String said = Cli.run(0, monitor);
+    assertHolds("are as they should be", said);
+    assertHolds("descriptions, links and contact are not checked", said);
+    for (String name : List.of("index.html", "status.html", "page.js", "texts.json")) {
+      altered = asked -> asked.getRequestURI().getPath().endsWith("/" + name);
+      assertHolds("DIFFERS from this release's " + name, Cli.run(3, monitor));
+    }
+
+    // The script is fetched under the edition that the host's own page names.
+    String edition = Files.readString(served.resolve("index.html")).split("data-edition=\"", -1)[1].split("\"", -1)[0];
+    altered = asked -> asked.getRequestURI().toString().endsWith("page.js?" + edition);
+    assertHolds("DIFFERS from this release's page.js", Cli.run(3, monitor));
+
+    altered = asked -> asked.getRequestURI().getPath().endsWith("/explanations.json");
+    Object[] withFile = Stream.concat(Stream.of(monitor), Stream.of("--election-file", described)).toArray();
+    assertHolds("DIFFERS from this release's explanations.json", Cli.run(3, withFile));
   }
 
   @Test

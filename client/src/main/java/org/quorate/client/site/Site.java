@@ -40,7 +40,16 @@ public final class Site {
   /** What may stand in a policy and in an HTML attribute without quoting. */
   private static final Pattern PLAIN_ADDRESS = Pattern.compile("[A-Za-z0-9.-]+:[0-9]+");
 
+  /** The slots that explanations change, and the only values that they can have in a page. */
+  private static final Map<String, Pattern> BY_EXPLANATIONS =
+      Map.of(
+          "edition", Pattern.compile("data-edition=\"([0-9a-f]{1,8})\""),
+          "explained", Pattern.compile("data-explained=\"(true|false)\""));
+
   private final Map<String, byte[]> files = new LinkedHashMap<>();
+
+  /** What fills the pages' template. */
+  private final Map<String, String> slots = new HashMap<>();
 
   private Site(Manifest manifest, List<SiteLanguage> languages, String relay, String origins)
       throws IOException {
@@ -60,7 +69,6 @@ public final class Site {
     // Each file's address names the whole set, so that a browser mixes in nothing that it cached.
     CRC32C edition = new CRC32C();
     files.values().forEach(edition::update);
-    Map<String, String> slots = new HashMap<>();
     languages.getFirst().texts().forEach((key, text) -> slots.put(key, SafeText.html(text)));
     String preload = text("preload.js");
     slots.putAll(
@@ -73,10 +81,17 @@ public final class Site {
             "explained", Boolean.toString(languages.getFirst().explanations().isPresent()),
             "script", preload,
             "scriptHash", policyHash(preload)));
+    files.putAll(pages(slots));
+  }
+
+  private static Map<String, byte[]> pages(Map<String, String> slots) throws IOException {
+    Map<String, byte[]> pages = new HashMap<>();
+    Map<String, String> own = new HashMap<>(slots);
     for (var page : PAGES.entrySet()) {
-      slots.put("page", page.getValue());
-      files.put(page.getKey(), HtmlTemplate.fill(text("page.html"), slots).getBytes(UTF_8));
+      own.put("page", page.getValue());
+      pages.put(page.getKey(), HtmlTemplate.fill(text("page.html"), own).getBytes(UTF_8));
     }
+    return pages;
   }
 
   /**
@@ -128,6 +143,21 @@ public final class Site {
 
   public Map<String, byte[]> files() {
     return Map.copyOf(files);
+  }
+
+  /**
+   * The files as they would be beside explanations that the caller does not have. Those change only
+   * two attributes of the pages, which are taken from this hosted one.
+   */
+  public Map<String, byte[]> filesLike(byte[] hostedPage) throws IOException {
+    Map<String, String> hosted = new HashMap<>(slots);
+    BY_EXPLANATIONS.forEach(
+        (slot, attribute) ->
+            attribute.matcher(new String(hostedPage, UTF_8)).results().findFirst()
+                .ifPresent(found -> hosted.put(slot, found.group(1))));
+    Map<String, byte[]> like = new HashMap<>(files);
+    like.putAll(pages(hosted));
+    return like;
   }
 
   /** Every server that a page may call. */
