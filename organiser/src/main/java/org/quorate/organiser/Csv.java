@@ -18,17 +18,24 @@ public final class Csv {
   private static final CSVFormat FORMAT =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
 
-  private final CSVPrinter printer;
-
-  /** There are at least two headings, and the first needs no quotes. */
-  public Csv(OutputStream out, String... headings) throws IOException {
-    this(out, true, headings);
+  /** Who opens the file. */
+  public enum Reader {
+    /** It needs a byte-order mark, and an apostrophe before a text such as 007 or 10/12. */
+    SPREADSHEET,
+    /** It needs the mark too, but would print that apostrophe. */
+    MAILER,
+    /** It would take the mark for part of a heading. */
+    PROGRAM
   }
 
-  /** A spreadsheet needs the byte-order mark, which other programs take for part of a heading. */
-  public Csv(OutputStream out, boolean marked, String... headings) throws IOException {
+  private final CSVPrinter printer;
+  private final Reader reader;
+
+  /** There are at least two headings, and the first needs no quotes. */
+  public Csv(OutputStream out, Reader reader, String... headings) throws IOException {
+    this.reader = reader;
     Writer text = new BufferedWriter(new OutputStreamWriter(out, UTF_8));
-    if (marked) {
+    if (reader != Reader.PROGRAM) {
       text.write('\uFEFF');
     }
     // A reader that does not know the mark would take a quote after it for a stray one.
@@ -37,9 +44,15 @@ public final class Csv {
     row(Arrays.stream(headings).skip(1).toArray());
   }
 
+  /** A string is kept as text. Any other cell is a value, such as a count or a time. */
   public void row(Object... cells) throws IOException {
-    printer.printRecord(
-        Arrays.stream(cells).map(cell -> DisplayText.cell(cell.toString())).toList());
+    printer.printRecord(Arrays.stream(cells).map(this::guarded).toList());
+  }
+
+  private String guarded(Object cell) {
+    return reader == Reader.SPREADSHEET && cell instanceof String text
+        ? DisplayText.textCell(text)
+        : DisplayText.cell(cell.toString());
   }
 
   public void flush() throws IOException {

@@ -35,14 +35,26 @@ public final class DisplayText {
 
   /** For a CSV cell: an apostrophe goes before text that a spreadsheet would run. */
   public static String cell(String text) {
-    return FORMULA.matcher(text).lookingAt() && !INERT_ADDRESS.matcher(text).matches()
-        ? "'" + text
-        : text;
+    return text.startsWith("'") ? textCell(text) : runs(text) ? "'" + text : text;
   }
 
-  /** The reverse of {@link #cell}. */
+  /** For a file that is meant for a spreadsheet: also before text that it would make a value of. */
+  public static String textCell(String text) {
+    return runs(text) || isValue(text) ? "'" + text : text;
+  }
+
+  /** The reverse of {@link #cell} and {@link #textCell}. */
   public static String fromCell(String cell) {
-    return cell.startsWith("'") && FORMULA.matcher(cell).lookingAt() ? cell.substring(1) : cell;
+    return cell.startsWith("'") && (FORMULA.matcher(cell).lookingAt() || isValue(cell)) ? cell.substring(1) : cell;
+  }
+
+  private static boolean runs(String text) {
+    return FORMULA.matcher(text).lookingAt() && !INERT_ADDRESS.matcher(text).matches();
+  }
+
+  /** Also after apostrophes, so that a text's own are told from the one that is added. */
+  private static boolean isValue(String text) {
+    return CellValues.wouldChange(text.startsWith("'") ? text.replaceFirst("^'+", "") : text);
   }
 
   /** For a message: in quotes, cut short, and with its invisible characters spelled out. */

@@ -78,7 +78,7 @@ final class FailureList {
       return 0;
     }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Csv csv = new Csv(bytes, "member_id", "name", "email", "reason");
+    Csv csv = new Csv(bytes, Csv.Reader.SPREADSHEET, "member_id", "name", "email", "reason");
     for (Row row : rows) {
       csv.row(row.id, row.name, row.email, row.reason);
     }

@@ -32,7 +32,7 @@ final class CodesFile {
       headings.add("registrar");
     }
     headings.addAll(others);
-    out = new Csv(stream, headings.toArray(String[]::new));
+    out = new Csv(stream, Csv.Reader.MAILER, headings.toArray(String[]::new));
   }
 
   /** Whether this file starts as a file of codes does. */

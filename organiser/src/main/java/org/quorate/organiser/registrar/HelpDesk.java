@@ -62,23 +62,23 @@ public record HelpDesk(
 
   /** Prints the current members who have not voted as CSV, and returns how many they are. */
   public int printWaiting(OutputStream out) throws IOException {
-    return writeWaiting(out, false);
+    return writeWaiting(out, Csv.Reader.PROGRAM);
   }
 
   /** The same, in a new private file that a spreadsheet can open. */
   public int saveWaiting(Path out) throws IOException {
     ElectionFolder.requireOutside(election, out);
     try (SecretDraft file = SecretDraft.open(out)) {
-      int count = writeWaiting(file.stream(), true);
+      int count = writeWaiting(file.stream(), Csv.Reader.SPREADSHEET);
       file.commitNew();
       return count;
     }
   }
 
-  private int writeWaiting(OutputStream out, boolean marked) throws IOException {
+  private int writeWaiting(OutputStream out, Csv.Reader reader) throws IOException {
     try (Register register = open(_ -> false)) {
       CredentialStates states = catchUp(register);
-      Csv csv = new Csv(out, marked, "member_id", "name", "email", "language");
+      Csv csv = new Csv(out, reader, "member_id", "name", "email", "language");
       MailedAddresses mailed = register.mailed();
       Problems outdated = new Problems();
       int[] count = {0};

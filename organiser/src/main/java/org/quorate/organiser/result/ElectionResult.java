@@ -1,5 +1,7 @@
 package org.quorate.organiser.result;
 
+import org.quorate.protocol.tally.Opening;
+import org.quorate.protocol.encoding.Entry;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -66,26 +68,30 @@ public record ElectionResult(
   /**
    * An authority's part in the count.
    *
+   * @param opened whether the record holds an opening that it signed, right or wrong
    * @param used whether the result was computed from its opening
    * @param excluded whether it signed a wrong opening
    * @param evidence the log positions of those wrong openings
    */
   public record Authority(
-      int number, String name, boolean used, boolean excluded, List<Long> evidence) {}
+      int number, String name, boolean opened, boolean used, boolean excluded, List<Long> evidence) {}
 
   /** Audits the whole record. It throws unless the record is valid and its result is final. */
   public static ElectionResult audit(PublicRecord record, Optional<String> id, Progress progress)
       throws IOException {
     Audit audit = new Audit(record).progress(progress);
+    List<byte[]> openings = new ArrayList<>();
+    audit.showing(bundle -> bundle.entries().stream().filter(entry -> Entry.kind(entry) == Entry.Kind.OPENING).forEach(openings::add));
     id.ifPresent(audit::election);
     AuditReport report = audit.run();
     if (!report.ok()) {
       throw new IllegalArgumentException("the record fails its audit: " + report.problem());
     }
-    return of(Objects.requireNonNull(report.manifest()), report.outcome());
+    Manifest manifest = Objects.requireNonNull(report.manifest());
+    return of(manifest, report.outcome(), openings.stream().map(entry -> Opening.decode(manifest, entry).authority()).toList());
   }
 
-  static ElectionResult of(Manifest manifest, Outcome outcome) {
+  static ElectionResult of(Manifest manifest, Outcome outcome, List<Integer> opened) {
     Definition d = manifest.definition();
     List<Long> yes = outcome.yes();
     if (yes == null) {
@@ -122,20 +128,20 @@ public record ElectionResult(
             .toList(),
         d.threshold(),
         IntStream.rangeClosed(1, d.authorities().size())
-            .mapToObj(j -> authority(d, outcome, j))
+            .mapToObj(j -> authority(d, outcome, j, opened.contains(j)))
             .toList(),
         Objects.requireNonNull(outcome.closeSize()),
         Objects.requireNonNull(outcome.closeRoot()));
   }
 
-  private static Authority authority(Definition d, Outcome outcome, int j) {
+  private static Authority authority(Definition d, Outcome outcome, int j, boolean opened) {
     List<Long> evidence =
         outcome.excluded().stream()
             .filter(exclusion -> exclusion.authority() == j)
             .flatMap(exclusion -> exclusion.positions().stream())
             .toList();
     return new Authority(
-        j, d.authority(j).name(), outcome.used().contains(j), !evidence.isEmpty(), evidence);
+        j, d.authority(j).name(), opened, outcome.used().contains(j), !evidence.isEmpty(), evidence);
   }
 
   private static String awaited(Definition d, Outcome outcome) {

@@ -91,7 +91,7 @@ public final class ResultFiles {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Csv csv =
         new Csv(
-            bytes,
+            bytes, Csv.Reader.SPREADSHEET,
             "number",
             "question",
             "yes",
@@ -120,7 +120,7 @@ public final class ResultFiles {
             q.majority(),
             motion ? "" : count.rule().options().get(row),
             result.endedBy().name().toLowerCase(Locale.ROOT),
-            Objects.toString(result.endedAt(), ""));
+            Objects.<Object>requireNonNullElse(result.endedAt(), ""));
       }
     }
     csv.flush();

@@ -53,6 +53,19 @@ class ResultFilesTest {
             .manifest();
   }
 
+  private static ElectionResult resultOf(Manifest manifest, Outcome outcome) {
+    return ElectionResult.of(manifest, outcome, List.of(1, 2, 3));
+  }
+
+  @Test
+  void anAuthorityThatNeverOpenedIsToldFromOneThatWasNotNeeded() throws IOException {
+    Outcome outcome = new Outcome(Outcome.State.FINAL, 8, List.of(6L, 4L), List.of(1, 3), List.of(), List.of(), 10L, ROOT, ENDED);
+    String all = new ResultPage(resultOf(manifest, outcome), "en").text();
+    assertTrue(all.contains("Opened, and not needed") && !all.contains("No opening"), all);
+    String two = new ResultPage(ElectionResult.of(manifest, outcome, List.of(1, 3)), "en").text();
+    assertTrue(two.contains("No opening in this record") && !two.contains("not needed"), two);
+  }
+
   @Test
   void allThreeFilesHoldTheCountsAndKeepTextAsText() throws IOException {
     Outcome outcome =
@@ -66,7 +79,7 @@ class ResultFilesTest {
             10L,
             ROOT,
             ENDED);
-    ElectionResult result = ElectionResult.of(manifest, outcome);
+    ElectionResult result = resultOf(manifest, outcome);
 
     ResultFiles.write(result, dir);
 
@@ -94,6 +107,18 @@ class ResultFilesTest {
   }
 
   @Test
+  void optionsThatLookLikeDatesOrNumbersStayTextInASpreadsheet(@TempDir Path other) throws IOException {
+    List<String> options = List.of("10/12", "007", "2027", "Plan 9");
+    Manifest dated =
+        LocalElection.offline(3, 4).members(10).questions(List.of("Which?"))
+            .rules(List.of(QuestionRule.among(options, 1, Majority.PLURALITY))).create(other).folder().manifest();
+    ResultFiles.write(resultOf(dated, counted(4, List.of(1L, 1L, 1L, 1L), ENDED)), other);
+    assertEquals(
+        List.of("\"'10/12\"", "\"'007\"", "\"2027\"", "\"Plan 9\""),
+        Files.readAllLines(other.resolve("result.csv")).stream().skip(1).map(row -> row.split(",", -1)[9]).toList());
+  }
+
+  @Test
   void aTwoThirdsMotionAndOptionsAreDecidedInEveryFile(@TempDir Path other) throws IOException {
     List<QuestionRule> rules =
         List.of(
@@ -108,7 +133,7 @@ class ResultFilesTest {
             .folder()
             .manifest();
     ElectionResult result =
-        ElectionResult.of(
+        resultOf(
             mixed,
             new Outcome(
                 Outcome.State.FINAL,
@@ -169,7 +194,7 @@ class ResultFilesTest {
     Instant midnight = Instant.parse("2090-05-15T00:00:00Z");
     Proceedings extended =
         new Proceedings(midnight, Amendment.Counts.NONE, Proceedings.EndedBy.DEADLINE, midnight);
-    ElectionResult result = ElectionResult.of(board, counted(8, List.of(2L, 1L, 5L), extended));
+    ElectionResult result = resultOf(board, counted(8, List.of(2L, 1L, 5L), extended));
 
     ResultFiles.write(result, other);
 
@@ -191,7 +216,7 @@ class ResultFilesTest {
 
   @Test
   void noBallotsIsNoTie(@TempDir Path other) throws IOException {
-    ResultFiles.write(ElectionResult.of(manifest, counted(0, List.of(0L, 0L), ENDED)), other);
+    ResultFiles.write(resultOf(manifest, counted(0, List.of(0L, 0L), ENDED)), other);
     for (String name : List.of("result.html", "result.csv", "result.json")) {
       String text = Files.readString(other.resolve(name)).toLowerCase(Locale.ROOT);
       assertTrue(text.contains("no votes") && !text.contains("tied"), text);
@@ -214,9 +239,9 @@ class ResultFilesTest {
         new Outcome(
             Outcome.State.WAITING, 8, null, List.of(), List.of(), List.of(2, 3), 10L, ROOT, ENDED);
     String message =
-        assertThrows(IllegalStateException.class, () -> ElectionResult.of(manifest, waiting))
+        assertThrows(IllegalStateException.class, () -> resultOf(manifest, waiting))
             .getMessage();
     assertTrue(message.contains("waiting for authority 2 (Authority 2), authority 3"), message);
-    assertThrows(IllegalStateException.class, () -> ElectionResult.of(manifest, Outcome.open(8)));
+    assertThrows(IllegalStateException.class, () -> resultOf(manifest, Outcome.open(8)));
   }
 }
