@@ -89,6 +89,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [resting-loops](resting-loops.md) | Where a warm server's CPU goes, and why its loops do not sleep between turns |
 | [congested-connections](congested-connections.md) | Four faults that showed only when a connection was full |
 | [honest-health](honest-health.md) | How a node learns that it is cut off, halted or on the wrong election |
+| [measured-health](measured-health.md) | Typed faults, and a probe that measures whether members can vote |
 | [address-notices](address-notices.md) | Adding and moving machines by a signed notice |
 | [jvm-options](jvm-options.md) | Why the launcher chooses the JVM's options |
 | [package-and-proxies](package-and-proxies.md) | The Debian package, proxies and private metrics |

@@ -266,7 +266,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B282](B282.md) | `status` says that voting is open after the count | fixed |
 | [B283](B283.md) | Authorities say `cut_off` while members vote | fixed |
 | [B284](B284.md) | `vote` tells a member who holds a receipt that her code is unused | fixed |
-| [B285](B285.md) | `status` exits with 1 while members vote past workers that are cut off | partly fixed |
+| [B285](B285.md) | `status` exits with 1 while members vote past workers that are cut off | fixed |
 | [B300](B300.md) | A test of the terminal fails now and then, on a failure that no network gives | fixed |
 | [B301](B301.md) | One replica that trickles holds `mirror --saved` for two minutes | fixed |
 | [B302](B302.md) | A mirror cannot go on if the board has lost entries that the mirror holds | fixed |
@@ -298,7 +298,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B400](B400.md) | A saved head that cannot be synced stops a start | fixed |
 | [B401](B401.md) | A restart drops blocks whose stretches are not sealed yet | fixed |
 | [B402](B402.md) | On a long link a sequencer asks for the least chunk for good, and falls ever further behind | fixed |
-| [B403](B403.md) | Authorities say `cut_off` while members vote past a worker that cannot call its sequencer | open |
+| [B403](B403.md) | Authorities say `cut_off` while members vote past a worker that cannot call its sequencer | fixed |
 | [B404](B404.md) | `status` believes workers that have not read their log | fixed |
 | [B405](B405.md) | `status` says that nobody has opened, on the word of a replica that missed the close | fixed |
 | [B406](B406.md) | The close is signed and never logged if the authorities have no worker in common | fixed |
@@ -319,6 +319,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B432](B432.md) | One failed answer of a web host condemns a valid record | fixed |
 | [B433](B433.md) | A mirror forgets a bundle that a failed update has filled | fixed |
 | [B434](B434.md) | A damaged manifest or checkpoint in its own copy stops `mirror --follow` | fixed |
+| [B503](B503.md) | One stray 404 gives "The record is NOT valid" | fixed |
+| [B504](B504.md) | `monitor --page` says DIFFERS of an untouched site | fixed |
 | [B505](B505.md) | A code among right-to-left words shows its groups in another order | fixed |
 | [B506](B506.md) | A template for `fil` or `es-419` is taken as English | fixed |
 | [B507](B507.md) | A tab goes on showing her answers after she has cast in another | fixed |
@@ -326,6 +328,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B509](B509.md) | A first arrival in the grace period gets a whole ballot | fixed |
 | [B510](B510.md) | A damaged result in the site's copy is shown, and stored | fixed |
 | [B511](B511.md) | A changed receipt is called a lost ballot, or blamed on its signatures | fixed |
+| [B512](B512.md) | The result calls an authority that was dead "Not used" | fixed |
+| [B513](B513.md) | A spreadsheet turns the options `10/12` and `007` into a date and 7 | fixed |
 | [B555](B555.md) | A press of Cast just after Review is ignored with nothing shown | fixed |
 | [B556](B556.md) | The terminal does not say that a closed board has lost her receipted ballot | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
