@@ -306,10 +306,11 @@ class CounterTest extends CounterHarness {
 
   @Test
   void anAuthorityWhoseBoardServesAnotherElectionSaysSo() throws IOException {
+    board.passesProbes = false;
     for (int replica = 1; replica <= 2; replica++) {
       network.handlers.put(
           workerAddress(replica),
-          new Routes().observed(new Metrics(), "other", () -> Health.READY));
+          _ -> Response.text(503, "").withHeader(Routes.ELECTION_HEADER, "other").now());
     }
     start(1);
     eventually("a complaint", () -> get(1, "/health").text().startsWith("wrong_election"));

@@ -2,7 +2,7 @@ package org.quorate.authority;
 
 import org.quorate.net.Request;
 import java.util.concurrent.atomic.AtomicReference;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
@@ -107,7 +107,7 @@ class CutOffTest extends CounterHarness {
           workerAddress(replica),
           request ->
               board.handle(
-                  request.path().startsWith(Probe.PATH)
+                  request.path().startsWith(BoardProbe.PATH)
                       ? first.updateAndGet(old -> old == null ? request : old)
                       : request));
     }

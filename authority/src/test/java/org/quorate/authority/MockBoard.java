@@ -1,7 +1,7 @@
 package org.quorate.authority;
 
 import java.util.function.Function;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -110,8 +110,8 @@ public final class MockBoard implements Handler {
               health
                   .response()
                   .withHeader(Routes.ELECTION_HEADER, election.folder().manifest().idHex());
-          case String path when path.startsWith(Probe.PATH) ->
-              (passesProbes ? proof(List.of(Probe.nonceOf(path))) : Response.text(503, "no quorum"))
+          case String path when path.startsWith(BoardProbe.PATH) ->
+              (passesProbes ? proof(List.of(BoardProbe.nonceOf(path))) : Response.text(503, "no quorum"))
                   .withHeader(Routes.ELECTION_HEADER, election.folder().manifest().idHex());
           case "/status" -> Response.json(status());
           case "/close" -> latest(Entry.Kind.CLOSE);
@@ -139,13 +139,13 @@ public final class MockBoard implements Handler {
   }
 
   private Response proof(List<Hash> nonces) {
-    Hash challenge = Probe.challenge(nonces);
-    Probe probe = new Probe(election.folder().manifest());
-    Function<Probe.Role, List<Probe.Signed>> signed =
+    Hash challenge = BoardProbe.challenge(nonces);
+    BoardProbe probe = new BoardProbe(election.folder().manifest());
+    Function<BoardProbe.Role, List<BoardProbe.Signed>> signed =
         role -> IntStream.rangeClosed(1, policy.quorum())
-            .mapToObj(r -> new Probe.Signed(r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
+            .mapToObj(r -> new BoardProbe.Signed(r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
             .toList();
-    return Response.ok(new Probe.Proof(nonces, signed.apply(Probe.Role.WORKER), signed.apply(Probe.Role.SEQUENCER)).encode());
+    return Response.ok(new BoardProbe.Proof(nonces, signed.apply(BoardProbe.Role.WORKER), signed.apply(BoardProbe.Role.SEQUENCER)).encode());
   }
 
   private ReplicaStatus status() {

@@ -18,7 +18,7 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
 /**
- * Sends a {@link Probe} through the board every second, for an authority, which can neither post a
+ * Sends a {@link BoardProbe} through the board every second, for an authority, which can neither post a
  * ballot nor sign the close without it. It keeps to one worker while that works, and otherwise asks
  * one of every replica.
  */
@@ -34,7 +34,7 @@ public final class ProbeWatch implements Supplier<Health>, AutoCloseable {
   private final Network network;
   private final Definition definition;
   private final Supplier<AddressBook> books;
-  private final Probe probe;
+  private final BoardProbe probe;
   private final BoardHealth board;
 
   /** The first worker to give a proof since the last turn. */
@@ -50,7 +50,7 @@ public final class ProbeWatch implements Supplier<Health>, AutoCloseable {
     this.network = network;
     definition = manifest.definition();
     books = Directory.books(network, definition);
-    probe = new Probe(manifest);
+    probe = new BoardProbe(manifest);
     board = new BoardHealth(manifest);
     network.after(Duration.ZERO, () -> turn(0));
   }

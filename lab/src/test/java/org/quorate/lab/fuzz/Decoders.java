@@ -1,6 +1,6 @@
 package org.quorate.lab.fuzz;
 
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -134,12 +134,12 @@ final class Decoders extends Samples {
         due.getFirst(),
         CloseSignature::encode,
         input -> CloseSignature.decode(manifest, input));
-    List<Probe.Signed> signed = List.of(new Probe.Signed(1, new byte[64]));
+    List<BoardProbe.Signed> signed = List.of(new BoardProbe.Signed(1, new byte[64]));
     canonical(
         "probe-proof",
-        new Probe.Proof(List.of(Probe.challenge(List.of())), signed, signed),
-        Probe.Proof::encode,
-        Probe.Proof::decode);
+        new BoardProbe.Proof(List.of(BoardProbe.challenge(List.of())), signed, signed),
+        BoardProbe.Proof::encode,
+        BoardProbe.Proof::decode);
     canonical(
         "credential-states",
         new CredentialStates(true, BitSet.valueOf(new byte[] {5}), new BitSet(), new BitSet()),

@@ -1,6 +1,6 @@
 package org.quorate.organiser.operators;
 
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -168,7 +168,7 @@ public final class StatusProbe {
 
   /** A ballot needs only one worker that can get it ordered. */
   private CompletableFuture<Boolean> probeBoard() {
-    Probe probe = new Probe(manifest);
+    BoardProbe probe = new BoardProbe(manifest);
     CompletableFuture<Boolean> proven = new CompletableFuture<>();
     var tries =
         allWorkers()

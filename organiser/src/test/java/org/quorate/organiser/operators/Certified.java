@@ -2,7 +2,7 @@ package org.quorate.organiser.operators;
 
 import org.quorate.net.Response;
 import java.util.function.Function;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.client.reading.Proven;
@@ -43,14 +43,14 @@ final class Certified {
 
   /** A worker's answer to the probe at this path. */
   static Response probe(LocalElection election, String path, int signers) {
-    List<Hash> nonces = List.of(Probe.nonceOf(path));
-    Hash challenge = Probe.challenge(nonces);
-    Probe probe = new Probe(election.folder().manifest());
-    Function<Probe.Role, List<Probe.Signed>> signed =
+    List<Hash> nonces = List.of(BoardProbe.nonceOf(path));
+    Hash challenge = BoardProbe.challenge(nonces);
+    BoardProbe probe = new BoardProbe(election.folder().manifest());
+    Function<BoardProbe.Role, List<BoardProbe.Signed>> signed =
         role -> IntStream.rangeClosed(1, signers)
-            .mapToObj(r -> new Probe.Signed(r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
+            .mapToObj(r -> new BoardProbe.Signed(r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
             .toList();
-    return Response.ok(new Probe.Proof(nonces, signed.apply(Probe.Role.WORKER), signed.apply(Probe.Role.SEQUENCER)).encode());
+    return Response.ok(new BoardProbe.Proof(nonces, signed.apply(BoardProbe.Role.WORKER), signed.apply(BoardProbe.Role.SEQUENCER)).encode());
   }
 
   /** The entry with such a receipt, as nodes serve it. */

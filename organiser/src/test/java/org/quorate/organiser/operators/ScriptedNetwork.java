@@ -1,6 +1,6 @@
 package org.quorate.organiser.operators;
 
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -36,7 +36,7 @@ final class ScriptedNetwork implements Network {
     Response reply = script.apply(request).orElse(replies.get(to.address()));
     return reply == null
         ? CompletableFuture.failedFuture(new Unreachable(failure, false))
-        : (request.path().startsWith(Probe.PATH) ? probes.apply(request.path()) : reply).now();
+        : (request.path().startsWith(BoardProbe.PATH) ? probes.apply(request.path()) : reply).now();
   }
 
   @Override

@@ -4,7 +4,7 @@ import org.junit.jupiter.api.BeforeEach;
 import java.util.function.UnaryOperator;
 import java.util.Collections;
 import java.util.HashSet;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -414,18 +414,18 @@ class StatusProbeTest {
   @Test
   void aProofMustBeOfThisProbeAndOfAWholeQuorumInBothRoles() {
     askAll();
-    List<UnaryOperator<Probe.Proof>> lies =
+    List<UnaryOperator<BoardProbe.Proof>> lies =
         List.of(
-            p -> new Probe.Proof(p.nonces(), p.workers(), p.workers()),
-            p -> new Probe.Proof(p.nonces(), p.sequencers(), p.sequencers()),
-            p -> new Probe.Proof(p.nonces(), Collections.nCopies(3, p.workers().getFirst()), p.sequencers()),
-            p -> new Probe.Proof(Collections.nCopies(2, p.nonces().getFirst()), p.workers(), p.sequencers()));
+            p -> new BoardProbe.Proof(p.nonces(), p.workers(), p.workers()),
+            p -> new BoardProbe.Proof(p.nonces(), p.sequencers(), p.sequencers()),
+            p -> new BoardProbe.Proof(p.nonces(), Collections.nCopies(3, p.workers().getFirst()), p.sequencers()),
+            p -> new BoardProbe.Proof(Collections.nCopies(2, p.nonces().getFirst()), p.workers(), p.sequencers()));
     for (var lie : lies) {
       network.probes =
-          path -> Response.ok(lie.apply(Probe.Proof.decode(Certified.probe(local, path, 3).body())).encode());
+          path -> Response.ok(lie.apply(BoardProbe.Proof.decode(Certified.probe(local, path, 3).body())).encode());
       assertEquals(1, ask().problems().size());
     }
-    network.probes = _ -> Certified.probe(local, Probe.PATH + "00".repeat(32), 3);
+    network.probes = _ -> Certified.probe(local, BoardProbe.PATH + "00".repeat(32), 3);
     assertEquals(1, ask().problems().size());
   }
 

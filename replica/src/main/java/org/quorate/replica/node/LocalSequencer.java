@@ -2,7 +2,7 @@ package org.quorate.replica.node;
 
 import org.quorate.base.ByteWriter;
 import org.quorate.tlog.Hash;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -171,7 +171,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     // A probe's signatures are bound to the election.
     routes.post(PeerProtocol.PROBE_VOTE, probe::answer);
     routes.post(PeerProtocol.PROBE, own(request -> probe(Hash.of(request.body()))
-        .thenApply(signed -> Response.ok(Probe.Signed.writeAll(new ByteWriter(), signed).bytes()))));
+        .thenApply(signed -> Response.ok(BoardProbe.Signed.writeAll(new ByteWriter(), signed).bytes()))));
     // A certificate's acks are bound to the election.
     routes.post(
         PeerProtocol.SUBMIT,
@@ -283,7 +283,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<List<Probe.Signed>> probe(Hash challenge) {
+  public CompletableFuture<List<BoardProbe.Signed>> probe(Hash challenge) {
     return probe.run(challenge);
   }
 

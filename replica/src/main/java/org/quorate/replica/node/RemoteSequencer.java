@@ -4,7 +4,7 @@ import org.quorate.replica.worker.ProbeQuorum;
 import org.quorate.base.ByteReader;
 import org.quorate.tlog.Hash;
 import java.util.List;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.Duration;
@@ -73,10 +73,10 @@ final class RemoteSequencer implements Ordering {
   }
 
   @Override
-  public CompletableFuture<List<Probe.Signed>> probe(Hash challenge) {
+  public CompletableFuture<List<BoardProbe.Signed>> probe(Hash challenge) {
     return peers
         .ask(sequencer, Request.post(PeerProtocol.PROBE, challenge.bytes()), ProbeQuorum.TIMEOUT.plus(TIMEOUT))
-        .thenApply(answer -> ByteReader.whole(body(answer), Probe.Signed::readAll));
+        .thenApply(answer -> ByteReader.whole(body(answer), BoardProbe.Signed::readAll));
   }
 
   @Override

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
@@ -14,7 +14,7 @@ import org.quorate.replica.worker.ProbeQuorum;
 import org.quorate.replica.worker.Replica;
 import org.quorate.tlog.Hash;
 
-/** A sequencer's part in a {@link Probe}: it gathers a quorum's signatures, and gives its own. */
+/** A sequencer's part in a {@link BoardProbe}: it gathers a quorum's signatures, and gives its own. */
 final class SequencerProbe {
   private final PeerPorts peers;
   private final BooleanSupplier votes;
@@ -24,10 +24,10 @@ final class SequencerProbe {
   SequencerProbe(Replica replica, BooleanSupplier votes) {
     this.peers = replica.peers();
     this.votes = votes;
-    signatures = new ProbeQuorum(replica, Probe.Role.SEQUENCER);
+    signatures = new ProbeQuorum(replica, BoardProbe.Role.SEQUENCER);
   }
 
-  CompletableFuture<List<Probe.Signed>> run(Hash challenge) {
+  CompletableFuture<List<BoardProbe.Signed>> run(Hash challenge) {
     Request request = Request.post(PeerProtocol.PROBE_VOTE, challenge.bytes());
     return signatures.gather(
         challenge,

@@ -2,7 +2,7 @@ package org.quorate.replica.worker;
 
 import org.quorate.tlog.Hash;
 import java.util.List;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.replica.sequencer.Certificate;
@@ -26,7 +26,7 @@ public interface Ordering {
   CompletableFuture<Long> confirmedSize();
 
   /** The sequencers' signatures on a probe: a quorum's, or as many as came. */
-  CompletableFuture<List<Probe.Signed>> probe(Hash challenge);
+  CompletableFuture<List<BoardProbe.Signed>> probe(Hash challenge);
 
   /** See {@link WillingCalls}. */
   CompletableFuture<WillingSpans> willing(int authority, long deadline, WillingSpans.Span span);

@@ -8,8 +8,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
 import org.quorate.base.Require;
-import org.quorate.client.health.Probe;
-import org.quorate.client.health.Probe.Signed;
+import org.quorate.client.health.BoardProbe;
+import org.quorate.client.health.BoardProbe.Signed;
 import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
 
@@ -19,12 +19,12 @@ public final class ProbeQuorum {
   public static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   private final Replica replica;
-  private final Probe probe;
-  private final Probe.Role role;
+  private final BoardProbe probe;
+  private final BoardProbe.Role role;
 
-  public ProbeQuorum(Replica replica, Probe.Role role) {
+  public ProbeQuorum(Replica replica, BoardProbe.Role role) {
     this.replica = replica;
-    this.probe = new Probe(replica.manifest());
+    this.probe = new BoardProbe(replica.manifest());
     this.role = role;
   }
 

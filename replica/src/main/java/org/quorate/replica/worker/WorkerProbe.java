@@ -11,14 +11,14 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.DiskWatch;
 import org.quorate.base.Futures;
-import org.quorate.client.health.Probe;
-import org.quorate.client.health.Probe.Signed;
+import org.quorate.client.health.BoardProbe;
+import org.quorate.client.health.BoardProbe.Signed;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
 
 /**
- * A worker's part in a {@link Probe}: it runs one for the public, and acknowledges its peers'. A
+ * A worker's part in a {@link BoardProbe}: it runs one for the public, and acknowledges its peers'. A
  * probe enters no batch and no block, so it writes nothing, and consensus never knows of it.
  */
 final class WorkerProbe implements AutoCloseable {
@@ -78,20 +78,20 @@ final class WorkerProbe implements AutoCloseable {
     this.disk = disk;
     this.deadline = deadline;
     this.ordering = ordering;
-    acks = new ProbeQuorum(replica, Probe.Role.WORKER);
+    acks = new ProbeQuorum(replica, BoardProbe.Role.WORKER);
     callers =
         new Batcher<>(
             "probe",
             1,
-            Probe.MAX_NONCES + 1,
-            Probe.MAX_NONCES,
+            BoardProbe.MAX_NONCES + 1,
+            BoardProbe.MAX_NONCES,
             BETWEEN,
             nonces -> Collections.nCopies(nonces.size(), new Begun(run(nonces))));
   }
 
-  /** Answers {@link Probe#PATH}. */
+  /** Answers {@link BoardProbe#PATH}. */
   CompletableFuture<Response> answer(Request request) {
-    return callers.submit(Probe.nonceOf(request.path())).thenCompose(Begun::answer);
+    return callers.submit(BoardProbe.nonceOf(request.path())).thenCompose(Begun::answer);
   }
 
   /** Answers {@link PeerProtocol#PROBE_ACK}. */
@@ -113,7 +113,7 @@ final class WorkerProbe implements AutoCloseable {
   }
 
   private CompletableFuture<Response> run(List<Hash> nonces) {
-    Hash challenge = Probe.challenge(nonces);
+    Hash challenge = BoardProbe.challenge(nonces);
     boolean ballots = log.closePosition() == LogIndex.UNDECIDED && deadline.admitsBallots();
     Ask ask = new Ask(challenge, log.latestRuling(), ballots);
     return acks.gather(challenge, r -> r == peers.self() ? acknowledge(ask) : askWorkers(r, ask))
@@ -124,7 +124,7 @@ final class WorkerProbe implements AutoCloseable {
 
   private Response verdict(List<Hash> nonces, List<Signed> workers, List<Signed> sequencers) {
     return workers.size() == quorum && sequencers.size() == quorum
-        ? Response.ok(new Probe.Proof(nonces, workers, sequencers).encode())
+        ? Response.ok(new BoardProbe.Proof(nonces, workers, sequencers).encode())
         : Response.busy(
             BETWEEN,
             "the workers of %d replicas and the sequencers of %d answered, and a quorum is %d"

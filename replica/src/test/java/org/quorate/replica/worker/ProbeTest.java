@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
-import org.quorate.client.health.Probe;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Pin;
@@ -32,7 +32,7 @@ class ProbeTest {
   @TempDir Path folder;
 
   private static CompletableFuture<Boolean> probe(TestBoard board, int replica) {
-    return new Probe(board.manifest)
+    return new BoardProbe(board.manifest)
         .through(path -> board.send(replica, 1, Request.get(path)))
         .handle((_, failure) -> failure == null);
   }
@@ -127,7 +127,7 @@ class ProbeTest {
       assertTrue(probes.stream().allMatch(CompletableFuture::join));
       assertTrue(asked.get() < 100, asked + " acks were asked for");
       assertEquals(round, status(board, 1).round());
-      assertEquals(400, board.send(1, 1, Request.get(Probe.PATH + "abcd")).join().status());
+      assertEquals(400, board.send(1, 1, Request.get(BoardProbe.PATH + "abcd")).join().status());
     }
   }
 }

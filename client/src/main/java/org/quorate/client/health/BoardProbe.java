@@ -20,7 +20,7 @@ import org.quorate.tlog.Merkle;
  * that a ballot takes, and returns the signatures of a quorum of workers and a quorum of
  * sequencers. So one worker's answer is enough, and no lying worker can give it alone or again.
  */
-public final class Probe {
+public final class BoardProbe {
   /** A nonce in hexadecimal follows it. */
   public static final String PATH = "/probe/";
 
@@ -81,7 +81,7 @@ public final class Probe {
   private final List<VerifyingKey> keys;
   private final int quorum;
 
-  public Probe(Manifest manifest) {
+  public BoardProbe(Manifest manifest) {
     election = manifest.id();
     keys =
         manifest.definition().replicas().stream()
