@@ -43,7 +43,8 @@ function healthOf(manifest: Manifest, status: Json | undefined): Health {
 const serves = (health: Health) => health === "up" || health === "opened" || health === "partly";
 
 function together(parts: Health[]): Health {
-  if (parts.every((part) => part === "up" || part === "opened")) return parts.includes("opened") ? "opened" : "up";
+  if (parts.every((part) => part === "up" || part === "opened"))
+    return parts.includes("opened") ? "opened" : "up";
   return parts.some(serves) ? "partly" : (parts.find((part) => part !== "down") ?? "down");
 }
 

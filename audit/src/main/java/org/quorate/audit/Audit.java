@@ -82,7 +82,8 @@ public final class Audit {
       return failure(new Problem(e.entry(), e.problem()), manifest, head);
     } catch (NoSuchFileException e) {
       if (record.localFolder().isEmpty()) {
-        throw new IOException("cannot read the record, since its host says that " + e.getFile() + " is missing", e);
+        throw new IOException(
+            "cannot read the record, since its host says that " + e.getFile() + " is missing", e);
       }
       return failure(new Problem(null, e.getFile() + " is missing"), manifest, head);
     }

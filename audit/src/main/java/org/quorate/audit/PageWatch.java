@@ -76,12 +76,14 @@ public final class PageWatch implements AutoCloseable {
    * @param expected each file of the site, by its name
    * @param folder where a file that differs is kept
    */
-  public PageWatch(URI site, Map<String, byte[]> expected, Path folder, Consumer<String> log) throws IOException {
+  public PageWatch(URI site, Map<String, byte[]> expected, Path folder, Consumer<String> log)
+      throws IOException {
     this(site, _ -> expected, folder, log);
   }
 
   /** The same, for a site of which the caller does not have every part. */
-  public PageWatch(URI site, Expectation expectation, Path folder, Consumer<String> log) throws IOException {
+  public PageWatch(URI site, Expectation expectation, Path folder, Consumer<String> log)
+      throws IOException {
     if (!String.valueOf(site.getScheme()).matches("https?") || site.getHost() == null) {
       throw new IllegalArgumentException(
           site + " is not a page's address; give one like https://vote.example.org/");

@@ -31,8 +31,8 @@ import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
-import org.quorate.client.health.ProbeWatch;
 import org.quorate.client.health.HealthChecks;
+import org.quorate.client.health.ProbeWatch;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.reading.ElectionRepair;
 import org.quorate.client.reading.HeadTracker;
@@ -236,7 +236,7 @@ public final class AuthorityNode implements AutoCloseable {
     CounterFiles counterFiles = new CounterFiles(self, data, besideKeys(), onFatal);
     own(RepeatedTask.scrubWhole("scrub-data", data::scrub, onFatal));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
-        Group.warmUpInBackground();
+    Group.warmUpInBackground();
     if (config.part() instanceof AuthorityPart.Shard(String address)) {
       serveShard(address);
     } else {

@@ -31,7 +31,6 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.memory.WrongOpenings;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
-import org.quorate.net.Metrics;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;

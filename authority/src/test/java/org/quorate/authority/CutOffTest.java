@@ -1,8 +1,5 @@
 package org.quorate.authority;
 
-import org.quorate.net.Request;
-import java.util.concurrent.atomic.AtomicReference;
-import org.quorate.client.health.BoardProbe;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
@@ -12,16 +9,13 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.List;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.DiskWatch;
-import org.quorate.net.Fault;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
-import org.quorate.net.Response;
-import org.quorate.net.Routes;
+import org.quorate.net.Request;
 
 /** What an authority says of itself while it cannot do its job. */
 class CutOffTest extends CounterHarness {

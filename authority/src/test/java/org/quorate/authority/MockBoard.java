@@ -1,7 +1,5 @@
 package org.quorate.authority;
 
-import java.util.function.Function;
-import org.quorate.client.health.BoardProbe;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,8 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.quorate.client.health.BoardClocks;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.client.orders.Willingness;
@@ -111,7 +111,9 @@ public final class MockBoard implements Handler {
                   .response()
                   .withHeader(Routes.ELECTION_HEADER, election.folder().manifest().idHex());
           case String path when path.startsWith(BoardProbe.PATH) ->
-              (passesProbes ? proof(List.of(BoardProbe.nonceOf(path))) : Response.text(503, "no quorum"))
+              (passesProbes
+                      ? proof(List.of(BoardProbe.nonceOf(path)))
+                      : Response.text(503, "no quorum"))
                   .withHeader(Routes.ELECTION_HEADER, election.folder().manifest().idHex());
           case "/status" -> Response.json(status());
           case "/close" -> latest(Entry.Kind.CLOSE);
@@ -142,10 +144,19 @@ public final class MockBoard implements Handler {
     Hash challenge = BoardProbe.challenge(nonces);
     BoardProbe probe = new BoardProbe(election.folder().manifest());
     Function<BoardProbe.Role, List<BoardProbe.Signed>> signed =
-        role -> IntStream.rangeClosed(1, policy.quorum())
-            .mapToObj(r -> new BoardProbe.Signed(r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
-            .toList();
-    return Response.ok(new BoardProbe.Proof(nonces, signed.apply(BoardProbe.Role.WORKER), signed.apply(BoardProbe.Role.SEQUENCER)).encode());
+        role ->
+            IntStream.rangeClosed(1, policy.quorum())
+                .mapToObj(
+                    r ->
+                        new BoardProbe.Signed(
+                            r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
+                .toList();
+    return Response.ok(
+        new BoardProbe.Proof(
+                nonces,
+                signed.apply(BoardProbe.Role.WORKER),
+                signed.apply(BoardProbe.Role.SEQUENCER))
+            .encode());
   }
 
   private ReplicaStatus status() {

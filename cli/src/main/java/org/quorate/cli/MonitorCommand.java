@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.client.site.Site;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import org.quorate.audit.PageWatch.Verdict;
 import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.site.Site;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Command;
@@ -71,7 +71,8 @@ final class MonitorCommand implements Callable<Integer> {
   @Option(
       names = "--page",
       paramLabel = "URL",
-      description = "The voting page's address. Add any --language or --texts that `quorate site` was given.")
+      description =
+          "The voting page's address. Add any --language or --texts that `quorate site` was given.")
   private @Nullable URI page;
 
   @Mixin private SiteOptions site;

@@ -144,7 +144,8 @@ class PageMonitorTest {
   @Test
   void withoutTheElectionFileItChecksAllButTheDescriptions() throws IOException {
     Path described = dir.resolve("described.toml");
-    Files.writeString(described, "description = \"Why we vote\"\n" + Files.readString(electionFile));
+    Files.writeString(
+        described, "description = \"Why we vote\"\n" + Files.readString(electionFile));
     served = dir.resolve("site");
     small.command(0, "site", "--election-file", described, "--out", served);
     Object[] monitor = monitor("http://127.0.0.1:" + host(HttpServer.create(ANY_PORT, 0)));
@@ -157,12 +158,16 @@ class PageMonitorTest {
     }
 
     // The script is fetched under the edition that the host's own page names.
-    String edition = Files.readString(served.resolve("index.html")).split("data-edition=\"", -1)[1].split("\"", -1)[0];
+    String edition =
+        Files.readString(served.resolve("index.html"))
+            .split("data-edition=\"", -1)[1]
+            .split("\"", -1)[0];
     altered = asked -> asked.getRequestURI().toString().endsWith("page.js?" + edition);
     assertHolds("DIFFERS from this release's page.js", Cli.run(3, monitor));
 
     altered = asked -> asked.getRequestURI().getPath().endsWith("/explanations.json");
-    Object[] withFile = Stream.concat(Stream.of(monitor), Stream.of("--election-file", described)).toArray();
+    Object[] withFile =
+        Stream.concat(Stream.of(monitor), Stream.of("--election-file", described)).toArray();
     assertHolds("DIFFERS from this release's explanations.json", Cli.run(3, withFile));
   }
 

@@ -41,6 +41,9 @@ final class CellValues {
     return TRUTHS.contains(lower)
         || (DisplayText.has(text, Character::isDigit)
             && !KEPT.matcher(text).matches()
-            && WORD.matcher(lower).results().map(MatchResult::group).allMatch(DATE_WORDS::contains));
+            && WORD.matcher(lower)
+                .results()
+                .map(MatchResult::group)
+                .allMatch(DATE_WORDS::contains));
   }
 }

@@ -45,7 +45,9 @@ public final class DisplayText {
 
   /** The reverse of {@link #cell} and {@link #textCell}. */
   public static String fromCell(String cell) {
-    return cell.startsWith("'") && (FORMULA.matcher(cell).lookingAt() || isValue(cell)) ? cell.substring(1) : cell;
+    return cell.startsWith("'") && (FORMULA.matcher(cell).lookingAt() || isValue(cell))
+        ? cell.substring(1)
+        : cell;
   }
 
   private static boolean runs(String text) {

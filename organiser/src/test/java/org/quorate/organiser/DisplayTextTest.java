@@ -28,21 +28,41 @@ class DisplayTextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"=1+1", "'=1", "'t Hart", "-", "+tag@example.org", "", "007", "'007", "'7"})
+  @ValueSource(
+      strings = {"=1+1", "'=1", "'t Hart", "-", "+tag@example.org", "", "007", "'007", "'7"})
   void aCellReadsBackAsItWas(String text) {
     assertEquals(text, DisplayText.fromCell(DisplayText.cell(text)));
     assertEquals(text, DisplayText.fromCell(DisplayText.textCell(text)));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"007", "10/12", "1.50", "1,000", "5%", "$5", "(5)", "1E5", "10:30", "9 am", "May 5", "3. März", "SEPT2", "2030-05-14T19:00", "123456789012", "TRUE"})
+  @ValueSource(
+      strings = {
+        "007",
+        "10/12",
+        "1.50",
+        "1,000",
+        "5%",
+        "$5",
+        "(5)",
+        "1E5",
+        "10:30",
+        "9 am",
+        "May 5",
+        "3. März",
+        "SEPT2",
+        "2030-05-14T19:00",
+        "123456789012",
+        "TRUE"
+      })
   void aTextThatASpreadsheetWouldConvertIsGuardedOnlyInItsFiles(String text) {
     assertEquals("'" + text, DisplayText.textCell(text));
     assertEquals(text, DisplayText.cell(text));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"7", "2027", "K0000012", "E12", "May", "Motion 1", "at least 2/3", "1@a.org"})
+  @ValueSource(
+      strings = {"7", "2027", "K0000012", "E12", "May", "Motion 1", "at least 2/3", "1@a.org"})
   void anyOtherTextIsLeftAlone(String text) {
     assertEquals(text, DisplayText.textCell(text));
   }

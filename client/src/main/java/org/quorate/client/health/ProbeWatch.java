@@ -18,9 +18,9 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
 /**
- * Sends a {@link BoardProbe} through the board every second, for an authority, which can neither post a
- * ballot nor sign the close without it. It keeps to one worker while that works, and otherwise asks
- * one of every replica.
+ * Sends a {@link BoardProbe} through the board every second, for an authority, which can neither
+ * post a ballot nor sign the close without it. It keeps to one worker while that works, and
+ * otherwise asks one of every replica.
  */
 public final class ProbeWatch implements Supplier<Health>, AutoCloseable {
   private static final Duration EVERY = Duration.ofSeconds(1);

@@ -24,8 +24,8 @@ record FolderSource(Path folder) implements RecordSource {
 
   @Override
   public IOException lacking(BadRecordException fault) {
- return fault;
- }
+    return fault;
+  }
 
   @Override
   public String toString() {

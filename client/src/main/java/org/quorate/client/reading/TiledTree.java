@@ -210,6 +210,7 @@ final class TiledTree implements Tree {
     if (denied != null) {
       throw new IOException(denied.getMessage(), denied);
     }
-    throw source.lacking(new BadRecordException(tile.start(), tile.path() + " is missing from " + source));
+    throw source.lacking(
+        new BadRecordException(tile.start(), tile.path() + " is missing from " + source));
   }
 }

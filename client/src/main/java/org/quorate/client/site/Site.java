@@ -153,7 +153,10 @@ public final class Site {
     Map<String, String> hosted = new HashMap<>(slots);
     BY_EXPLANATIONS.forEach(
         (slot, attribute) ->
-            attribute.matcher(new String(hostedPage, UTF_8)).results().findFirst()
+            attribute
+                .matcher(new String(hostedPage, UTF_8))
+                .results()
+                .findFirst()
                 .ifPresent(found -> hosted.put(slot, found.group(1))));
     Map<String, byte[]> like = new HashMap<>(files);
     like.putAll(pages(hosted));

@@ -1,6 +1,5 @@
 package org.quorate.lab.fuzz;
 
-import org.quorate.client.health.BoardProbe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.orders.SignatureList;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.site.Translation;

@@ -117,7 +117,10 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   private String whyNoOrder() {
     long ready = replicas.stream().filter(Shortfalls::takesBallots).count();
     return ready < definition.quorum()
-        ? tooFew(replicas, "replica", "worker",
+        ? tooFew(
+            replicas,
+            "replica",
+            "worker",
             "The board needs %d replicas and has %d ready.".formatted(definition.quorum(), ready))
         : "No probe got through the board, though %d replicas say that they are ready. Check the links between their peer ports."
             .formatted(ready);

@@ -1,6 +1,5 @@
 package org.quorate.organiser.operators;
 
-import org.quorate.client.health.BoardProbe;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.quorate.base.Json;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.AuthorityStatus;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.LineStatus;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.BoardQuery;
@@ -140,7 +140,7 @@ public final class StatusProbe {
             phase,
             board.isEmpty() ? null : opened,
             closing.excluded(),
- Futures.join(orders, LONGEST),
+            Futures.join(orders, LONGEST),
             () -> anyReplicaServes(size));
     lines.problem(definition, phase, deadline, now).ifPresent(problems::add);
     problems.addAll(closing.problems(phase, now, deadline, opened, !board.isEmpty()));
@@ -172,7 +172,11 @@ public final class StatusProbe {
     CompletableFuture<Boolean> proven = new CompletableFuture<>();
     var tries =
         allWorkers()
-            .map(worker -> probe.through(path -> knocking.get(worker, path)).thenRun(() -> proven.complete(true)))
+            .map(
+                worker ->
+                    probe
+                        .through(path -> knocking.get(worker, path))
+                        .thenRun(() -> proven.complete(true)))
             .toArray(CompletableFuture<?>[]::new);
     Futures.then(CompletableFuture.allOf(tries), (_, _) -> proven.complete(false));
     return proven;

@@ -1,7 +1,5 @@
 package org.quorate.organiser.result;
 
-import org.quorate.protocol.tally.Opening;
-import org.quorate.protocol.encoding.Entry;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -24,7 +22,9 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.Wording;
+import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.scheme.TallyScheme;
 
 /**
  * A final result, with the names and texts that make it readable.
@@ -74,21 +74,35 @@ public record ElectionResult(
    * @param evidence the log positions of those wrong openings
    */
   public record Authority(
-      int number, String name, boolean opened, boolean used, boolean excluded, List<Long> evidence) {}
+      int number,
+      String name,
+      boolean opened,
+      boolean used,
+      boolean excluded,
+      List<Long> evidence) {}
 
   /** Audits the whole record. It throws unless the record is valid and its result is final. */
   public static ElectionResult audit(PublicRecord record, Optional<String> id, Progress progress)
       throws IOException {
     Audit audit = new Audit(record).progress(progress);
     List<byte[]> openings = new ArrayList<>();
-    audit.showing(bundle -> bundle.entries().stream().filter(entry -> Entry.kind(entry) == Entry.Kind.OPENING).forEach(openings::add));
+    audit.showing(
+        bundle ->
+            bundle.entries().stream()
+                .filter(entry -> Entry.kind(entry) == Entry.Kind.OPENING)
+                .forEach(openings::add));
     id.ifPresent(audit::election);
     AuditReport report = audit.run();
     if (!report.ok()) {
       throw new IllegalArgumentException("the record fails its audit: " + report.problem());
     }
     Manifest manifest = Objects.requireNonNull(report.manifest());
-    return of(manifest, report.outcome(), openings.stream().map(entry -> Opening.decode(manifest, entry).authority()).toList());
+    return of(
+        manifest,
+        report.outcome(),
+        openings.stream()
+            .map(entry -> TallyScheme.of(manifest).opening(entry).authority())
+            .toList());
   }
 
   static ElectionResult of(Manifest manifest, Outcome outcome, List<Integer> opened) {
@@ -141,7 +155,12 @@ public record ElectionResult(
             .flatMap(exclusion -> exclusion.positions().stream())
             .toList();
     return new Authority(
-        j, d.authority(j).name(), opened, outcome.used().contains(j), !evidence.isEmpty(), evidence);
+        j,
+        d.authority(j).name(),
+        opened,
+        outcome.used().contains(j),
+        !evidence.isEmpty(),
+        evidence);
   }
 
   private static String awaited(Definition d, Outcome outcome) {

@@ -91,7 +91,8 @@ public final class ResultFiles {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Csv csv =
         new Csv(
-            bytes, Csv.Reader.SPREADSHEET,
+            bytes,
+            Csv.Reader.SPREADSHEET,
             "number",
             "question",
             "yes",

@@ -168,7 +168,8 @@ final class ResultPage {
   }
 
   private String authority(Authority a) {
-    String part = words.text(a.used() ? "report.used" : a.opened() ? "report.unused" : "report.unopened");
+    String part =
+        words.text(a.used() ? "report.used" : a.opened() ? "report.unused" : "report.unopened");
     if (a.excluded()) {
       String positions = a.evidence().stream().map(Object::toString).collect(joining(", "));
       part =

@@ -1,13 +1,13 @@
 package org.quorate.organiser.operators;
 
-import org.quorate.net.Response;
-import java.util.function.Function;
-import org.quorate.client.health.BoardProbe;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.reading.Proven;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;
@@ -47,10 +47,19 @@ final class Certified {
     Hash challenge = BoardProbe.challenge(nonces);
     BoardProbe probe = new BoardProbe(election.folder().manifest());
     Function<BoardProbe.Role, List<BoardProbe.Signed>> signed =
-        role -> IntStream.rangeClosed(1, signers)
-            .mapToObj(r -> new BoardProbe.Signed(r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
-            .toList();
-    return Response.ok(new BoardProbe.Proof(nonces, signed.apply(BoardProbe.Role.WORKER), signed.apply(BoardProbe.Role.SEQUENCER)).encode());
+        role ->
+            IntStream.rangeClosed(1, signers)
+                .mapToObj(
+                    r ->
+                        new BoardProbe.Signed(
+                            r, probe.sign(role, election.replicaKeys(r).signing(), challenge)))
+                .toList();
+    return Response.ok(
+        new BoardProbe.Proof(
+                nonces,
+                signed.apply(BoardProbe.Role.WORKER),
+                signed.apply(BoardProbe.Role.SEQUENCER))
+            .encode());
   }
 
   /** The entry with such a receipt, as nodes serve it. */

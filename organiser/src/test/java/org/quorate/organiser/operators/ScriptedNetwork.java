@@ -1,6 +1,5 @@
 package org.quorate.organiser.operators;
 
-import org.quorate.client.health.BoardProbe;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;

@@ -1,10 +1,5 @@
 package org.quorate.organiser.operators;
 
-import org.junit.jupiter.api.BeforeEach;
-import java.util.function.UnaryOperator;
-import java.util.Collections;
-import java.util.HashSet;
-import org.quorate.client.health.BoardProbe;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,17 +9,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.health.AuthorityStatus;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.Outcome;
@@ -89,7 +89,9 @@ class StatusProbeTest {
                 0,
                 manifest.definition().closes(),
                 manifest.definition().members())));
- if (election.equals(manifest.idHex()) && health.readyBut(Fault.Kind.INCOMPLETE)) { signing.add(r); }
+    if (election.equals(manifest.idHex()) && health.readyBut(Fault.Kind.INCOMPLETE)) {
+      signing.add(r);
+    }
   }
 
   private void authority(int j, long size) {
@@ -152,7 +154,8 @@ class StatusProbeTest {
     List.of(1, 2).forEach(r -> replica(r, 10, false));
     health = Health.of(Fault.Kind.INCOMPLETE, "other words");
     List.of(3, 4).forEach(r -> replica(r, 10, false));
-    assertTrue(ask().problems().getFirst().startsWith("The board needs 3 replicas and has 2 ready"));
+    assertTrue(
+        ask().problems().getFirst().startsWith("The board needs 3 replicas and has 2 ready"));
   }
 
   @Test
@@ -418,11 +421,18 @@ class StatusProbeTest {
         List.of(
             p -> new BoardProbe.Proof(p.nonces(), p.workers(), p.workers()),
             p -> new BoardProbe.Proof(p.nonces(), p.sequencers(), p.sequencers()),
-            p -> new BoardProbe.Proof(p.nonces(), Collections.nCopies(3, p.workers().getFirst()), p.sequencers()),
-            p -> new BoardProbe.Proof(Collections.nCopies(2, p.nonces().getFirst()), p.workers(), p.sequencers()));
+            p ->
+                new BoardProbe.Proof(
+                    p.nonces(), Collections.nCopies(3, p.workers().getFirst()), p.sequencers()),
+            p ->
+                new BoardProbe.Proof(
+                    Collections.nCopies(2, p.nonces().getFirst()), p.workers(), p.sequencers()));
     for (var lie : lies) {
       network.probes =
-          path -> Response.ok(lie.apply(BoardProbe.Proof.decode(Certified.probe(local, path, 3).body())).encode());
+          path ->
+              Response.ok(
+                  lie.apply(BoardProbe.Proof.decode(Certified.probe(local, path, 3).body()))
+                      .encode());
       assertEquals(1, ask().problems().size());
     }
     network.probes = _ -> Certified.probe(local, BoardProbe.PATH + "00".repeat(32), 3);

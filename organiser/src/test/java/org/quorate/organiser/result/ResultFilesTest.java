@@ -59,7 +59,17 @@ class ResultFilesTest {
 
   @Test
   void anAuthorityThatNeverOpenedIsToldFromOneThatWasNotNeeded() throws IOException {
-    Outcome outcome = new Outcome(Outcome.State.FINAL, 8, List.of(6L, 4L), List.of(1, 3), List.of(), List.of(), 10L, ROOT, ENDED);
+    Outcome outcome =
+        new Outcome(
+            Outcome.State.FINAL,
+            8,
+            List.of(6L, 4L),
+            List.of(1, 3),
+            List.of(),
+            List.of(),
+            10L,
+            ROOT,
+            ENDED);
     String all = new ResultPage(resultOf(manifest, outcome), "en").text();
     assertTrue(all.contains("Opened, and not needed") && !all.contains("No opening"), all);
     String two = new ResultPage(ElectionResult.of(manifest, outcome, List.of(1, 3)), "en").text();
@@ -107,15 +117,24 @@ class ResultFilesTest {
   }
 
   @Test
-  void optionsThatLookLikeDatesOrNumbersStayTextInASpreadsheet(@TempDir Path other) throws IOException {
+  void optionsThatLookLikeDatesOrNumbersStayTextInASpreadsheet(@TempDir Path other)
+      throws IOException {
     List<String> options = List.of("10/12", "007", "2027", "Plan 9");
     Manifest dated =
-        LocalElection.offline(3, 4).members(10).questions(List.of("Which?"))
-            .rules(List.of(QuestionRule.among(options, 1, Majority.PLURALITY))).create(other).folder().manifest();
+        LocalElection.offline(3, 4)
+            .members(10)
+            .questions(List.of("Which?"))
+            .rules(List.of(QuestionRule.among(options, 1, Majority.PLURALITY)))
+            .create(other)
+            .folder()
+            .manifest();
     ResultFiles.write(resultOf(dated, counted(4, List.of(1L, 1L, 1L, 1L), ENDED)), other);
     assertEquals(
         List.of("\"'10/12\"", "\"'007\"", "\"2027\"", "\"Plan 9\""),
-        Files.readAllLines(other.resolve("result.csv")).stream().skip(1).map(row -> row.split(",", -1)[9]).toList());
+        Files.readAllLines(other.resolve("result.csv")).stream()
+            .skip(1)
+            .map(row -> row.split(",", -1)[9])
+            .toList());
   }
 
   @Test
@@ -239,8 +258,7 @@ class ResultFilesTest {
         new Outcome(
             Outcome.State.WAITING, 8, null, List.of(), List.of(), List.of(2, 3), 10L, ROOT, ENDED);
     String message =
-        assertThrows(IllegalStateException.class, () -> resultOf(manifest, waiting))
-            .getMessage();
+        assertThrows(IllegalStateException.class, () -> resultOf(manifest, waiting)).getMessage();
     assertTrue(message.contains("waiting for authority 2 (Authority 2), authority 3"), message);
     assertThrows(IllegalStateException.class, () -> resultOf(manifest, Outcome.open(8)));
   }

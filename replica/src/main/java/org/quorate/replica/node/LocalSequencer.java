@@ -1,8 +1,5 @@
 package org.quorate.replica.node;
 
-import org.quorate.base.ByteWriter;
-import org.quorate.tlog.Hash;
-import org.quorate.client.health.BoardProbe;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,10 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.DiskWatch;
 import org.quorate.base.Futures;
 import org.quorate.base.Overloaded;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Endpoint;
@@ -40,6 +39,7 @@ import org.quorate.replica.worker.PeerProtocol;
 import org.quorate.replica.worker.Replica;
 import org.quorate.replica.worker.SequencerPaths;
 import org.quorate.replica.worker.SharedCall;
+import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.slf4j.LoggerFactory;
 
@@ -170,8 +170,15 @@ final class LocalSequencer implements Ordering, AutoCloseable {
         });
     // A probe's signatures are bound to the election.
     routes.post(PeerProtocol.PROBE_VOTE, probe::answer);
-    routes.post(PeerProtocol.PROBE, own(request -> probe(Hash.of(request.body()))
-        .thenApply(signed -> Response.ok(BoardProbe.Signed.writeAll(new ByteWriter(), signed).bytes()))));
+    routes.post(
+        PeerProtocol.PROBE,
+        own(
+            request ->
+                probe(Hash.of(request.body()))
+                    .thenApply(
+                        signed ->
+                            Response.ok(
+                                BoardProbe.Signed.writeAll(new ByteWriter(), signed).bytes()))));
     // A certificate's acks are bound to the election.
     routes.post(
         PeerProtocol.SUBMIT,

@@ -1,15 +1,13 @@
 package org.quorate.replica.node;
 
-import org.quorate.replica.worker.ProbeQuorum;
-import org.quorate.base.ByteReader;
-import org.quorate.tlog.Hash;
-import java.util.List;
-import org.quorate.client.health.BoardProbe;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.quorate.base.ByteReader;
 import org.quorate.base.Json;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
@@ -21,8 +19,10 @@ import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.worker.Ordering;
 import org.quorate.replica.worker.PeerPorts;
 import org.quorate.replica.worker.PeerProtocol;
+import org.quorate.replica.worker.ProbeQuorum;
 import org.quorate.replica.worker.Replica;
 import org.quorate.replica.worker.SequencerPaths;
+import org.quorate.tlog.Hash;
 
 /** The replica's sequencer, when it runs in another process. */
 final class RemoteSequencer implements Ordering {
@@ -75,7 +75,10 @@ final class RemoteSequencer implements Ordering {
   @Override
   public CompletableFuture<List<BoardProbe.Signed>> probe(Hash challenge) {
     return peers
-        .ask(sequencer, Request.post(PeerProtocol.PROBE, challenge.bytes()), ProbeQuorum.TIMEOUT.plus(TIMEOUT))
+        .ask(
+            sequencer,
+            Request.post(PeerProtocol.PROBE, challenge.bytes()),
+            ProbeQuorum.TIMEOUT.plus(TIMEOUT))
         .thenApply(answer -> ByteReader.whole(body(answer), BoardProbe.Signed::readAll));
   }
 

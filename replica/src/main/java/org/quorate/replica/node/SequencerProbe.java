@@ -14,7 +14,9 @@ import org.quorate.replica.worker.ProbeQuorum;
 import org.quorate.replica.worker.Replica;
 import org.quorate.tlog.Hash;
 
-/** A sequencer's part in a {@link BoardProbe}: it gathers a quorum's signatures, and gives its own. */
+/**
+ * A sequencer's part in a {@link BoardProbe}: it gathers a quorum's signatures, and gives its own.
+ */
 final class SequencerProbe {
   private final PeerPorts peers;
   private final BooleanSupplier votes;
@@ -44,7 +46,8 @@ final class SequencerProbe {
   CompletableFuture<Response> answer(Request request) {
     Hash challenge = Hash.of(request.body());
     return peers
-        .ask(peers.sequencer(peers.sender(request)), Request.get(Routes.HEALTH), ProbeQuorum.TIMEOUT)
+        .ask(
+            peers.sequencer(peers.sender(request)), Request.get(Routes.HEALTH), ProbeQuorum.TIMEOUT)
         .handle((_, failure) -> failure == null ? vote(challenge) : Response.busy(Duration.ZERO));
   }
 

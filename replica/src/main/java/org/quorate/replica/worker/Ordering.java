@@ -1,13 +1,13 @@
 package org.quorate.replica.worker;
 
-import org.quorate.tlog.Hash;
 import java.util.List;
-import org.quorate.client.health.BoardProbe;
 import java.util.concurrent.CompletableFuture;
+import org.quorate.client.health.BoardProbe;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
+import org.quorate.tlog.Hash;
 
 /** A worker's view of its own replica's sequencer, in this process or another. */
 public interface Ordering {

@@ -1,11 +1,10 @@
 package org.quorate.replica.worker;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.quorate.net.Endpoint;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.quorate.base.Batcher;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -13,13 +12,14 @@ import org.quorate.base.DiskWatch;
 import org.quorate.base.Futures;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.BoardProbe.Signed;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
 
 /**
- * A worker's part in a {@link BoardProbe}: it runs one for the public, and acknowledges its peers'. A
- * probe enters no batch and no block, so it writes nothing, and consensus never knows of it.
+ * A worker's part in a {@link BoardProbe}: it runs one for the public, and acknowledges its peers'.
+ * A probe enters no batch and no block, so it writes nothing, and consensus never knows of it.
  */
 final class WorkerProbe implements AutoCloseable {
   /** Callers share probes that start this far apart, however many they are. */
@@ -139,12 +139,14 @@ final class WorkerProbe implements AutoCloseable {
     AtomicInteger left = new AtomicInteger(workers);
     for (int skip = 0; skip < workers; skip++) {
       Endpoint next = peers.worker(replica, worker, skip);
-      peers.after(NEXT_WORKER.multipliedBy(skip), () -> askUnlessSigned(next, request, signed, left));
+      peers.after(
+          NEXT_WORKER.multipliedBy(skip), () -> askUnlessSigned(next, request, signed, left));
     }
     return signed;
   }
 
-  private void askUnlessSigned(Endpoint to, Request request, CompletableFuture<Response> signed, AtomicInteger left) {
+  private void askUnlessSigned(
+      Endpoint to, Request request, CompletableFuture<Response> signed, AtomicInteger left) {
     if (signed.isDone()) {
       return;
     }

@@ -2,22 +2,17 @@ package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.ReplicaStatus;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
-import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;

@@ -1,6 +1,5 @@
 package org.quorate.replica.worker;
 
-import java.time.temporal.ChronoUnit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,7 +68,8 @@ class ProbeTest {
       assertTrue(probe(board, 3).join(), "a ballot was ordered through it");
       assertFalse(probe(board, 1).join(), "it gives no receipt itself");
 
-      assertEquals(200, board.ask(3, 1, Request.post("/close", board.election.officersClose())).status());
+      assertEquals(
+          200, board.ask(3, 1, Request.post("/close", board.election.officersClose())).status());
       TestBoard.eventually("the other has the close", () -> status(board, 4).closed());
       assertFalse(anyPasses(board, 1, 3, 4), "it acknowledges no opening");
       board.wrapper = wire -> wire;
@@ -94,7 +95,8 @@ class ProbeTest {
   @Test
   void itPassesOnlyThroughAWorkerWhosePeerPortLetsNothingIn() throws Exception {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      board.walledOff.add(board.manifest.definition().replica(1).workers().getFirst().peerAddress());
+      board.walledOff.add(
+          board.manifest.definition().replica(1).workers().getFirst().peerAddress());
       board.stop(2);
       board.cast(List.of(board.ballot(0)), 1, 1);
       assertTrue(probe(board, 1).join());

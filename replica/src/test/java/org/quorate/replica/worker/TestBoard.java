@@ -228,7 +228,11 @@ final class TestBoard implements AutoCloseable {
     WatchedNetwork network =
         new WatchedNetwork(
             wrapper.apply(hasStandIns ? new StandInAuthorities(wire, manifest.definition()) : wire),
-            to -> isCut(replica, to) || (cannotDialOut.contains(data(replica, part)) && !to.pin().equals(keys.tls().pin())) || (noLoopBack.contains(replica) && isAt(replica, part, to)),
+            to ->
+                isCut(replica, to)
+                    || (cannotDialOut.contains(data(replica, part))
+                        && !to.pin().equals(keys.tls().pin()))
+                    || (noLoopBack.contains(replica) && isAt(replica, part, to)),
             entriesSpread);
     network.lost = request -> lost.test(request);
     var config =
