@@ -89,7 +89,14 @@ test("each member sees and answers only her section's questions, and weights dec
 test("with sections, figures that lack the weights cast are no result", async () => {
   const { manifest } = smallElection(honestly, SECTIONS);
   const resultWith = async (groups: unknown) => {
-    const outcome = { state: "final", ballots: 3, close_size: 5, yes: [1, 1, 1], groups };
+    const outcome = {
+      state: "final",
+      ballots: 3,
+      close_size: 5,
+      yes: [1, 1, 1],
+      used: [1, 2, 3, 4],
+      groups,
+    };
     const body = utf8(JSON.stringify({ ...outcome, election: manifest.idHex }));
     const board = new Board(manifest, async ({ address }) =>
       address === MIRROR ? NO_REPLY : { status: 200, body },
