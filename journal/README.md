@@ -19,6 +19,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
 | [question-kinds](question-kinds.md) | Abstentions and options as bits, and how each is decided |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
+| [lost-amendments](lost-amendments.md) | Putting back the amendments that a restore would lose |
 | [limits-on-revocation](limits-on-revocation.md) | Why revocations have a limit, and when counters wait for their operators |
 | [one-log](one-log.md) | Why a board that loses its disks begins no second log |
 | [going-back](going-back.md) | Keeping one tally when a board is put back from backups |

@@ -9,3 +9,4 @@ State: fixed
 - **Test:** Each test of `LostChangesTest` failed before: the command was not refused, or posted nothing. In the first reproduction nobody votes twice now, and `lookup` and `waiting` are right. It still exits with 1: it tries the printed code before the change is posted again, and then expects a new code.
 - **Cost:** While a change is missing each command takes 10 s longer, since the states may be behind a receipt.
 - **Tried and failed:** Rolling her record back was weighed and dropped: states that are a moment behind would then give her a second code.
+- **Since:** The fix of [B500](B500.md) has replaced this one and its tests.

@@ -9,3 +9,4 @@ State: fixed
 - **Test:** `LostChangesTest.allAreRepeatedInOrderSoThatNoRevokedCodeComesBack` failed before: `add` was not refused. So did `twoRegistrarsRepeatAllOfHerChangesInOneRequest`. Both first reproductions pass.
 - **Cost:** A replaced code is live between two of the posts, or until the next run if the command is interrupted there.
 - **Tried and failed:** Posting one member's changes alone was weighed and dropped: her addition may rest on a revocation under another id.
+- **Since:** The fix of [B500](B500.md) has replaced this one and its tests.

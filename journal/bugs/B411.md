@@ -9,3 +9,4 @@ State: fixed
 - **Test:** `LostChangesTest.anAdditionAfterARevokedCodeThatHasVotedWaitsForTheRegistrarsWord` failed before: the addition was posted. The first reproduction passes.
 - **Cost:** Unrelated additions need the option too. One that is never vouched for cannot be revoked: its code stays dead, each command names it, and `waiting` lists it.
 - **Left:** By reading only: if a revoked id was given to another person, both changes are lost and the old code votes, `lookup` takes that ballot for the newcomer's. She needs another id.
+- **Since:** The fix of [B500](B500.md) has replaced this one and its tests.

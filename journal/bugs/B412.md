@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** Lost changes come first. The file is left as it is.
 - **Test:** `LostChangesTest.theSameCommandWorksThoughItsFileIsThere` failed before: nothing was posted. The first reproduction passes.
 - **Cost:** None.
+- **Since:** The fix of [B500](B500.md) has replaced this one and its tests.

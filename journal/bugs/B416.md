@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** Every lost addition is. One that the restored board still has cannot be held back: both codes are live until the revocation is posted again.
 - **Test:** `LostChangesTest.soDoesOneBeforeIt` failed before.
 - **Cost:** More additions need `--another-person`.
+- **Since:** The fix of [B500](B500.md) has replaced this one and its tests.

@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** It says that her new code was not posted.
 - **Test:** `LostChangesTest.oneWhoseAdditionIsHeldBackIsNotSaidToStandAsBefore` failed before.
 - **Cost:** None.
+- **Since:** The fix of [B500](B500.md) has replaced this one and its tests.

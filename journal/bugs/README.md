@@ -319,6 +319,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B432](B432.md) | One failed answer of a web host condemns a valid record | fixed |
 | [B433](B433.md) | A mirror forgets a bundle that a failed update has filled | fixed |
 | [B434](B434.md) | A damaged manifest or checkpoint in its own copy stops `mirror --follow` | fixed |
+| [B500](B500.md) | A restore loses a revocation, and one person casts two ballots | fixed |
+| [B501](B501.md) | A revoked code's ballot is taken for that of the newcomer who has its id | fixed |
 | [B503](B503.md) | One stray 404 gives "The record is NOT valid" | fixed |
 | [B504](B504.md) | `monitor --page` says DIFFERS of an untouched site | fixed |
 | [B505](B505.md) | A code among right-to-left words shows its groups in another order | fixed |

@@ -28,7 +28,7 @@ final class HelpDeskCommands {
   private static final String AGAIN =
       "%nIf it is interrupted, run it again: she never has two good codes.";
 
-  private static final int AWAITS_SECOND = 3;
+  static final int AWAITS_SECOND = 3;
 
   private HelpDeskCommands() {}
 
@@ -88,6 +88,10 @@ final class HelpDeskCommands {
       return new Amender(desk, action, anotherPerson, request);
     }
 
+    @Nullable String newId() {
+      return null;
+    }
+
     boolean isList() {
       return list != null;
     }
@@ -99,6 +103,14 @@ final class HelpDeskCommands {
         Map<String, String> cells,
         Amender.Delivery delivery)
         throws IOException {
+      String newId = newId();
+      if (newId != null) {
+        if (id == null || list != null) {
+          throw new IllegalArgumentException(
+              "--new-id is for one member. Give her present id too.");
+        }
+        return amender.rename(id, Holder.named(newId, name, email).with(cells), delivery);
+      }
       if (id != null && list == null) {
         return amender.run(List.of(Holder.named(id, name, email).with(cells)), delivery);
       }
@@ -119,11 +131,8 @@ final class HelpDeskCommands {
         report.requested().forEach(System.err::println);
         System.err.printf(
             "Nothing has changed yet. Give %s to the second registrar, who runs this command with it."
-                + " %s%n",
-            request,
-            report.repeats()
-                ? "It only repeats what the board has lost, so you need not run it again."
-                : "Then run it again.");
+                + " Then run it again.%n",
+            request);
         return AWAITS_SECOND;
       }
       System.err.printf(
@@ -191,6 +200,17 @@ final class HelpDeskCommands {
         "    --site https://vote.example.org/"
       })
   static final class Replace extends GiveCodes {
+    @Option(
+        names = "--new-id",
+        paramLabel = "ID",
+        description = "Her id from now on. Use this, and never `revoke` and `add`, to change one.")
+    private @Nullable String newId;
+
+    @Override
+    @Nullable String newId() {
+      return newId;
+    }
+
     @Override
     int run(HelpDesk desk) throws IOException {
       return report("Codes replaced", give(desk, amender(desk, Action.REPLACE, false)));

@@ -16,6 +16,7 @@ import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.replica.node.RegistrarsLists;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.tlog.TreeHead;
@@ -35,7 +36,8 @@ import picocli.CommandLine.Option;
       "node running: each is asked whether the copy is the newest, or is named in --without.",
       "This retires your own running sequencer, which then takes no more ballots.",
       "%nExample:",
-      "  quorate replica restore --election election --keys my.key --data new --from record"
+      "  quorate replica restore --election election --keys my.key --data new --from record \\",
+      "    --amendments amendments"
     })
 final class ReplicaRestoreCommand implements Callable<Integer> {
   @Option(
@@ -63,6 +65,21 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
   private String from;
 
   @Option(
+      names = "--amendments",
+      paramLabel = "FILE",
+      description =
+          "What the registrar's `quorate roll export` wrote for this copy. Give it once for each registrar.")
+  private List<Path> amendments = new ArrayList<>();
+
+  // It lets a board go on without the registrar. Off, since a code that she revoked after the copy
+  // was made can then vote. Give it only if her file is gone. See journal/lost-amendments.md.
+  @Option(
+      names = "--registrar-file-lost",
+      description =
+          "Go on although a registrar's newest file is lost. A code that she revoked after the copy was made can then vote.")
+  private boolean registrarFileLost;
+
+  @Option(
       names = "--era",
       paramLabel = "N",
       description =
@@ -88,16 +105,19 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
     ReplicaKeyring own = ReplicaKeyring.read(keys);
     int replica = own.numberIn(manifest.definition());
     ReplicaPart part = only == null ? ReplicaPart.WHOLE : only.part();
+    List<String> notes = new ArrayList<>();
     try (PublicRecord copy = PublicRecord.at(from);
         Network network = Directory.open(HttpNetwork.node(own.tls(), 1), manifest, election)) {
       ElectionFiles.manifest(copy, Optional.of(manifest.idHex()));
+      RegistrarsLists lists = new RegistrarsLists(amendments, registrarFileLost, notes::add);
       TreeHead head =
           ReplicaRestore.run(
-              new ReplicaRestore.Order(election, replica, copy, era),
+              new ReplicaRestore.Order(election, replica, copy, lists, era),
               part,
               data,
               absent.survey(manifest, network).disbelieving(disbelieved),
               Progress.to(System.err));
+      notes.forEach(System.out::println);
       System.out.println(
           "Restored " + head.size() + " entries, root " + head.root() + ", era " + era);
       System.out.println(

@@ -23,7 +23,9 @@ import picocli.CommandLine.Parameters;
       HelpDeskCommands.Add.class,
       HelpDeskCommands.Revoke.class,
       HelpDeskCommands.Waiting.class,
-      HelpDeskCommands.LookUp.class
+      HelpDeskCommands.LookUp.class,
+      RecoveryCommands.Export.class,
+      RecoveryCommands.Repost.class
     },
     footer = {"%nExample:", "  quorate roll check members.csv"})
 final class RollCommand {

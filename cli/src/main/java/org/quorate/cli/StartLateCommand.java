@@ -36,7 +36,7 @@ final class StartLateCommand implements Callable<Integer> {
       }
       LateStart.requireNoLog(absent.survey(manifest, network));
       operator.confirmation.require(
-          "Has this election's board never taken a ballot, on any disks?");
+          "Has this election's board never taken a ballot or an amendment, on any disks?");
       start.grant();
     }
     System.out.printf(

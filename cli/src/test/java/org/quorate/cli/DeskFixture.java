@@ -52,6 +52,11 @@ abstract class DeskFixture {
     return dir.resolve("secret-" + registrar);
   }
 
+  /** The code that registrar 1 first sent to the member of this row, from 0. */
+  String firstCode(int row) throws IOException {
+    return SmallElection.codesIn(Files.readString(dir.resolve("codes-1"))).get(row);
+  }
+
   String roll(int status, int registrar, Object... words) {
     return small.command(
         status, with(with(new Object[] {"--secret", secret(registrar)}, words), "roll"));

@@ -1,15 +1,20 @@
 package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
 
 import java.nio.file.Files;
-import java.util.List;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
 
 /** The registrar's file is ahead of a board that has lost its last amendments. */
 @Timeout(240)
@@ -25,120 +30,122 @@ class LostChangesTest extends DeskFixture {
     small.awaitStatus("Open until");
   }
 
-  /** The board's states may be a moment behind a receipt. */
-  private void awaitLookUp(String id, String wanted) {
-    String said;
-    do {
-      said = roll(0, 1, "lookup", id);
-    } while (!said.contains(wanted));
+  private void assertLookUp(String id, String wanted) {
+    assertHolds(wanted, roll(0, 1, "lookup", id));
+  }
+
+  private String notes() {
+    return Cli.notesOf(() -> roll(0, 1, "waiting"));
+  }
+
+  @Test
+  void aRevokedCodeThatHasVotedIsAlwaysReported() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "revoke", "01");
+    loseTheLog();
+    assertHolds("\"01\"", notes());
+    small.vote(0, firstCode(0));
+    assertLookUp("01", " has voted.");
+    assertHolds("\"01\"", notes());
+    small.ahead = Duration.ofMinutes(90);
+    small.awaitStatus("authorities have opened");
+    assertHolds("\"01\"", notes());
+  }
+
+  @Test
+  void aBallotIsNotTakenForThatOfTheNewcomerWhoHasHerId() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "revoke", "02");
+    Object[] add = {"add", "02", "--name=Newcomer", "--email=new@example.org", SITE};
+    String hers = codesIn(roll(0, 1, add)).getFirst();
+    loseTheLog();
+    small.vote(0, firstCode(1));
+    String said = roll(0, 1, "lookup", "02");
+    assertHolds("Newcomer", said);
+    assertFalse(said.contains("\", has voted"), said);
+    assertHolds("--another-person", said);
+    roll(0, 1, "repost", "--another-person=02");
+    assertHolds("has not voted", roll(0, 1, "lookup", "02"));
+    small.vote(0, hers);
   }
 
   @Test
   void nobodyGetsASecondVoteAndTheCodesThatWentOutCanVote() throws Exception {
     open(1, 10, "");
-    List<String> first = codesIn(Files.readString(dir.resolve("codes-1")));
     roll(0, 1, "revoke", "01");
     roll(0, 1, "replace", "02", SITE);
     String third = codesIn(roll(0, 1, "replace", "03", SITE)).getFirst();
     loseTheLog();
 
-    String notes =
-        Cli.notesOf(() -> assertHolds("lost the revocation", roll(1, 1, "add", "01", SITE)));
-    assertHolds("\"03\" has a change that the board has lost", notes);
-    small.vote(0, first.get(0));
-    small.vote(0, first.get(1));
-    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, "replace", "03", SITE)));
+    assertHolds("\"03\"", notes());
+    refused("roll repost", "add", "01", SITE);
+    refused("roll repost", "replace", "03", SITE);
+    small.vote(0, firstCode(0));
+    small.vote(0, firstCode(1));
+    assertHolds("Posted again: 1.", roll(0, 1, "repost"));
     small.vote(0, third);
 
-    awaitLookUp("01", " has voted.");
-    awaitLookUp("02", " has voted.");
-    assertHolds("a member already", roll(1, 1, "add", "01", SITE));
+    assertLookUp("01", " has voted.");
+    assertLookUp("02", " has voted.");
+    assertHolds("a member already", roll(1, 1, "add", "01", SITE, "--another-person"));
     assertHolds("has voted", Cli.notesOf(() -> roll(1, 1, "replace", "02", SITE)));
     String waiting = roll(0, 1, "waiting");
     assertFalse(waiting.contains("bo@example.org"), waiting);
   }
 
   @Test
-  void oneWhoseOldCodeHasVotedIsNotAddedAgainUnderHerNewId() throws Exception {
-    open(1, 10, "");
-    roll(0, 1, "revoke", "01");
-    roll(0, 1, "add", "250", "--name=Ada", "--email=ada@example.org", SITE);
-    loseTheLog();
-    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
-    assertHolds("\"01\"", roll(1, 1, "add", "250", SITE));
-  }
-
-  @Test
-  void allAreRepeatedInOrderSoThatNoRevokedCodeComesBack() throws Exception {
+  void allAreRepeatedSoThatNoRevokedCodeComesBack() throws Exception {
     open(1, 10, "");
     String strangers = codesIn(roll(0, 1, "replace", "01", SITE)).getFirst();
     roll(0, 1, "replace", "02", SITE);
-    Object[] replace = {"replace", "01", SITE, "--out", dir.resolve("hers.csv")};
-    roll(0, 1, replace);
+    roll(0, 1, "replace", "01", SITE, "--out", dir.resolve("hers.csv"));
     roll(0, 1, "revoke", "02");
     loseTheLog();
 
-    refused("lost the revocation", "add", "250", "--name=Bo", "--email=bo@example.org", SITE);
-    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, replace)));
+    refused("roll repost", "add", "250", "--name=Bo", "--email=bo@example.org", SITE);
+    assertHolds("Posted again: 4.", roll(0, 1, "repost"));
     assertHolds("replaced", small.vote(5, strangers));
     small.vote(0, codesIn(Files.readString(dir.resolve("hers.csv"))).getFirst());
-    awaitLookUp("02", "it was revoked");
+    assertLookUp("02", "it was revoked");
+    assertFalse(notes().contains("lost"));
   }
 
+  /** One was added before the revocation, and one after it. */
   @Test
-  void theSameCommandWorksThoughItsFileIsThere() throws Exception {
+  void onceARevokedCodeHasVotedEveryAdditionWaitsForTheRegistrarsWord() throws Exception {
     open(1, 10, "");
-    Object[] replace = {"replace", "01", SITE, "--out", dir.resolve("hers.csv")};
-    roll(0, 1, replace);
-    loseTheLog();
-    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, replace)));
-    small.vote(0, codesIn(Files.readString(dir.resolve("hers.csv"))).getFirst());
-  }
-
-  @Test
-  void anAdditionAfterARevokedCodeThatHasVotedWaitsForTheRegistrarsWord() throws Exception {
-    open(1, 10, "");
+    String before = codesIn(roll(0, 1, "add", "249", "--name=Ann", SITE)).getFirst();
     roll(0, 1, "revoke", "01");
-    Object[] add = {"add", "250", "--name=Ada", "--email=ada@example.net", SITE};
-    String added = codesIn(roll(0, 1, add)).getFirst();
+    String after = codesIn(roll(0, 1, "add", "250", "--name=Ada", SITE)).getFirst();
     roll(0, 1, "replace", "02", SITE);
     loseTheLog();
-    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
-    awaitLookUp("01", " has voted.");
+    small.vote(0, firstCode(0));
 
-    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, "replace", "02", SITE)));
-    refused("--another-person", add);
+    assertHolds("Posted again: 1.", roll(1, 1, "repost"));
+    assertHolds("--another-person", roll(0, 1, "lookup", "249"));
     refused("--another-person", "replace", "250", SITE);
-    Object[] another = with(new Object[] {"--another-person"}, add);
-    assertHolds("posted again", Cli.notesOf(() -> roll(1, 1, another)));
-    small.vote(0, added);
+    refused("--another-person", "add", "251", "--name=Al", SITE);
+    refused("no lost addition", "repost", "--another-person=03");
+    assertHolds("Posted again: 1.", roll(1, 1, "repost", "--another-person=250"));
+    small.vote(0, after);
+    CredentialStates states = small.states();
+    Manifest manifest = ElectionFolder.readManifest(small.election);
+    assertFalse(states.activated().get(Credential.parse(manifest, before).member()));
   }
 
   @Test
-  void soDoesOneBeforeIt() throws Exception {
+  void aChangeOfIdIsLostWholeOrNotAtAll() throws Exception {
     open(1, 10, "");
-    Object[] add = {"add", "250", "--name=Ada", "--email=ada@example.net", SITE};
-    roll(0, 1, add);
-    roll(0, 1, "revoke", "01");
+    roll(0, 1, "replace", "01", "--new-id=N1", SITE);
     loseTheLog();
-    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
-    awaitLookUp("01", " has voted.");
-    assertHolds("--another-person", roll(0, 1, "lookup", "250"));
-    refused("--another-person", add);
+    small.vote(0, firstCode(0));
+    assertLookUp("N1", " has voted.");
+    assertHolds("Posted again: 0.", roll(0, 1, "repost"));
+    assertTrue(small.states().activated().isEmpty());
+    refused("a member already", "add", "N1", SITE);
   }
 
-  @Test
-  void oneWhoseAdditionIsHeldBackIsNotSaidToStandAsBefore() throws Exception {
-    open(1, 10, "");
-    roll(0, 1, "revoke", "01");
-    roll(0, 1, "revoke", "02");
-    roll(0, 1, "add", "02", SITE);
-    loseTheLog();
-    small.vote(0, codesIn(Files.readString(dir.resolve("codes-1"))).getFirst());
-    awaitLookUp("01", " has voted.");
-    assertHolds("but not her new code", Cli.notesOf(() -> roll(1, 1, "revoke", "02")));
-  }
-
+  /** Registrar 1 has not yet seen the second change logged. */
   @Test
   void twoRegistrarsRepeatAllOfHerChangesInOneRequest() throws Exception {
     open(2, 10, "");
@@ -146,27 +153,14 @@ class LostChangesTest extends DeskFixture {
     Object[] revoke = {"revoke", "01", "--request", dir.resolve("request")};
     roll(3, 1, replace);
     roll(0, 2, replace);
-    awaitLookUp("01", "a new code");
+    assertLookUp("01", "a new code");
     roll(0, 1, replace);
     roll(3, 1, revoke);
     roll(0, 2, revoke);
-    awaitLookUp("01", "it was revoked");
     loseTheLog();
-    roll(3, 1, revoke);
-    assertHolds("posted again", Cli.notesOf(() -> roll(1, 2, revoke)));
-    awaitLookUp("01", "it was revoked");
-  }
-
-  @Test
-  void twoRegistrarsPostALostChangeAgainTogether() throws Exception {
-    open(2, 10, "");
-    Object[] revoke = {"revoke", "01", "--request", dir.resolve("request")};
-    roll(3, 1, revoke);
-    roll(0, 2, revoke);
-    awaitLookUp("01", "it was revoked");
-    loseTheLog();
-    roll(3, 1, revoke);
-    assertHolds("posted again", Cli.notesOf(() -> roll(1, 2, revoke)));
-    assertHolds("it was revoked", roll(0, 1, "lookup", "01"));
+    Object[] repost = {"repost", "--request", dir.resolve("repost")};
+    roll(3, 1, repost);
+    assertHolds("Posted again: 2.", roll(0, 2, repost));
+    assertLookUp("01", "it was revoked");
   }
 }

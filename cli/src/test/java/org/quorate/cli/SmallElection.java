@@ -25,6 +25,8 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quorate.authority.AuthorityNode;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
@@ -157,6 +159,13 @@ final class SmallElection {
 
   String id() throws IOException {
     return "--id=" + ElectionFolder.readManifest(election).idHex();
+  }
+
+  CredentialStates states() throws IOException {
+    try (Network network = HttpNetwork.client(1)) {
+      BoardQuery board = new BoardQuery(ElectionFolder.readManifest(election), network);
+      return CredentialStates.ask(board, Duration.ofSeconds(30));
+    }
   }
 
   /** Votes yes, each time from a new device. */

@@ -106,7 +106,8 @@ final class DiskFaults {
     e.require("mirror election --replicas --out backup");
     runEmpty(e, e.replicas(), "lost");
     e.each(e.replicas(), machine -> machine.moveDataTo("empty"));
-    String stopped = " --without replica-1,replica-2,replica-3,replica-4";
+    e.require(Backups.exporting("backup"));
+    String stopped = " --amendments amendments --without replica-1,replica-2,replica-3,replica-4";
     e.require(
         e.replicas().stream()
             .map(

@@ -95,6 +95,7 @@ class LiveCommandsTest {
     Object[] restore = {
       "replica",
       "restore",
+      "--registrar-file-lost",
       "--election",
       election,
       "--keys",

@@ -7,10 +7,12 @@ import static org.quorate.lab.fuzz.Decoders.utf8;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.quorate.base.Require;
+import org.quorate.client.orders.AmendmentList;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.NotCast;
@@ -24,8 +26,11 @@ import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.ReplicaSignature;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
+import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.roll.MemberKey;
 import org.quorate.replica.node.Tail;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
@@ -178,6 +183,19 @@ final class BoardDecoders extends Samples {
         new StretchSeal(3, List.of(new ReplicaSignature(2, noise(64)))),
         StretchSeal::encode,
         StretchSeal::decode);
+    Rehearsal amendable =
+        Rehearsal.of(
+            manifest.definition().with(Term.REGISTRARS, 1),
+            List.of(election.secrets(1), election.secrets(2), election.secrets(3)));
+    MemberKey registrar = amendable.key(amendable.manifest().definition().registrarIndex(1));
+    canonical(
+        "amendment-list",
+        new AmendmentList(
+            1,
+            Optional.of(new TreeHead(9, Merkle.EMPTY)),
+            List.of(new AmendmentList.Signed(new Amendment(1, 6), true, noise(64)))),
+        list -> list.encode(amendable.manifest(), registrar),
+        input -> AmendmentList.decode(amendable.manifest(), amendable, input));
     canonical("tail", new Tail(7, List.of(noise(40), noise(3))), Tail::encode, Tail::decode);
     canonical(
         "standing",

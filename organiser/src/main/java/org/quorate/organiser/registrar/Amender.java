@@ -10,8 +10,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
@@ -95,18 +93,9 @@ public final class Amender {
    * @param requested a line for each one who waits for the second registrar; then no code was
    *     handed out
    * @param refusals a sentence for each one whom the board would not amend
-   * @param repeats whether the request is only for changes that the board has lost
    */
   public record Report(
-      List<String> done,
-      List<String> requested,
-      List<String> refusals,
-      long sparesLeft,
-      boolean repeats) {
-    Report(List<String> done, List<String> requested, List<String> refusals, long sparesLeft) {
-      this(done, requested, refusals, sparesLeft, false);
-    }
-  }
+      List<String> done, List<String> requested, List<String> refusals, long sparesLeft) {}
 
   private final HelpDesk desk;
   private final Manifest manifest;
@@ -120,12 +109,7 @@ public final class Amender {
    * @param requestFile with two registrars, what the first writes and the second reads
    */
   public Amender(HelpDesk desk, Action action, boolean anotherPerson, @Nullable Path requestFile) {
-    if ((requestFile != null) != (desk.board().manifest().definition().registrars() == 2)) {
-      throw new IllegalArgumentException(
-          requestFile == null
-              ? "this election has two registrars. Give --request FILE, which the first writes and the second reads."
-              : "this election has one registrar, so leave out --request.");
-    }
+    desk.requireRequestFits(requestFile);
     this.requestFile = requestFile;
     this.desk = desk;
     this.manifest = desk.board().manifest();
@@ -136,9 +120,21 @@ public final class Amender {
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
     try (Register register = desk.openFor(members)) {
-      return run(
-          register, members, new Addresses(true, delivery.file().isPresent(), List.of()), delivery);
+      return run(register, members, typed(delivery), delivery, null);
     }
+  }
+
+  /** Replaces the code of the member who has had this id, and gives her the id and details here. */
+  public Report rename(String former, Holder member, Delivery delivery) throws IOException {
+    Holder before = Holder.named(former, "", "");
+    try (Register register = desk.openFor(List.of(before, member))) {
+      IdChange change = new IdChange(before.id(), member.id());
+      return run(register, List.of(member), typed(delivery), delivery, change);
+    }
+  }
+
+  private static Addresses typed(Delivery delivery) {
+    return new Addresses(true, delivery.file().isPresent(), List.of());
   }
 
   /** The same for a list, which is read by the columns that the roll was read by. */
@@ -164,7 +160,8 @@ public final class Amender {
           register,
           members.stream().map(row -> withFullName(row, register)).toList(),
           new Addresses(false, delivery.file().isPresent(), former),
-          delivery);
+          delivery,
+          null);
     }
   }
 
@@ -197,17 +194,25 @@ public final class Amender {
   }
 
   private Report run(
-      Register register, List<Holder> members, Addresses addresses, Delivery delivery)
+      Register register,
+      List<Holder> members,
+      Addresses addresses,
+      Delivery delivery,
+      @Nullable IdChange idChange)
       throws IOException {
-    CredentialStates states = desk.catchUp(register);
-    Optional<Delivery.Earlier> earlier = delivery.earlier();
-    List<Change> lost =
-        new LostChanges(register.journal(), states).toRepeat(members, action, anotherPerson);
-    if (!lost.isEmpty()) {
-      return repeat(register, states, lost);
+    HelpDesk.View view = desk.catchUp(register);
+    CredentialStates states = view.states();
+    List<String> ids = new ArrayList<>(members.stream().map(Holder::id).toList());
+    if (idChange != null) {
+      ids.add(idChange.former());
     }
+    view.lost().requireNoneInTheWay(ids, action == Action.ADD, anotherPerson);
+    Optional<Delivery.Earlier> earlier = delivery.earlier();
     if (earlier.isPresent()) {
       return finish(register, states, members, earlier.get());
+    }
+    if (idChange != null) {
+      idChange.applyTo(register);
     }
     boolean proposes = requestFile != null && register.number() == 1;
     Requests requests = null;
@@ -238,36 +243,6 @@ public final class Amender {
                 .toList()
             : handOut(register, states, plan.withNewCodes(members), delivery);
     return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
-  }
-
-  /** Posts the changes that the board has lost, or asks the second registrar to. */
-  private Report repeat(Register register, CredentialStates states, List<Change> lost)
-      throws IOException {
-    if (requestFile != null && register.number() == 1) {
-      AmendmentRequest.requirePlace(requestFile, desk.election());
-      Report asked = propose(requestFile, register, states, lost, List.of());
-      return new Report(List.of(), asked.requested(), List.of(), asked.sparesLeft(), true);
-    }
-    Map<String, List<AmendmentRequest>> requests =
-        requestFile == null
-            ? Map.of()
-            : AmendmentRequest.readAll(requestFile, ElectionFolder.open(desk.election())).stream()
-                .collect(Collectors.groupingBy(AmendmentRequest::id));
-    Function<Change, Optional<byte[]>> entry =
-        change -> {
-          Amendment amendment = change.amendment();
-          byte[] own = register.signature(change);
-          return requestFile == null
-              ? Optional.of(amendment.encode(List.of(own)))
-              : requests.getOrDefault(change.holder().id(), List.of()).stream()
-                  .filter(request -> request.amendment().equals(amendment))
-                  .findFirst()
-                  .map(request -> amendment.encode(List.of(request.signature(), own)));
-        };
-    List<String> said =
-        new ArrayList<>(new LostChanges(register.journal(), states).post(desk, lost, entry));
-    said.add("nothing else was changed. Only for a further change, run this again.");
-    return new Report(List.of(), List.of(), said, sparesLeft(register, states));
   }
 
   private static Report propose(

@@ -7,7 +7,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -53,15 +52,8 @@ record AmendmentRequest(String id, Amendment amendment, byte[] signature) {
 
   /** The file's requests by member id, each checked against the first registrar's key. */
   static Map<String, AmendmentRequest> read(Path file, ElectionFolder election) throws IOException {
-    Map<String, AmendmentRequest> byId = new HashMap<>();
-    readAll(file, election).forEach(request -> byId.put(request.id, request));
-    return byId;
-  }
-
-  /** A member has several if the board has lost several changes of hers. */
-  static List<AmendmentRequest> readAll(Path file, ElectionFolder election) throws IOException {
     Manifest manifest = election.manifest();
-    List<AmendmentRequest> requests = new ArrayList<>();
+    Map<String, AmendmentRequest> requests = new HashMap<>();
     try (FileChannel in = FileChannel.open(file)) {
       CheckedLines.read(
           in,
@@ -73,7 +65,7 @@ record AmendmentRequest(String id, Amendment amendment, byte[] signature) {
                 new Amendment(Integer.parseInt(line.get(2)), Integer.parseInt(line.get(3)));
             byte[] signature = HexFormat.of().parseHex(line.get(4));
             amendment.verify(manifest, election, 1, signature);
-            requests.add(new AmendmentRequest(line.get(1), amendment, signature));
+            requests.put(line.get(1), new AmendmentRequest(line.get(1), amendment, signature));
           });
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("cannot use " + file + ": " + e.getMessage(), e);

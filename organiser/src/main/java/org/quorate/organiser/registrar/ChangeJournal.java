@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -18,6 +19,9 @@ import org.quorate.tlog.Sha256;
 
 /** Where each amendment stands, by the lines of a {@link Register}'s journal. It does no I/O. */
 final class ChangeJournal {
+  /** The one line that has a field before those of a change: the new id. */
+  static final String RENAMED = "renamed";
+
   private final Set<Integer> promised = new HashSet<>();
   private final Map<String, Change> pending = new LinkedHashMap<>();
 
@@ -47,6 +51,9 @@ final class ChangeJournal {
   /** Those that a pending change gives. */
   private final Set<Address> giving = new HashSet<>();
 
+  /** By each id that a member has given up, the one that she took. */
+  private final Map<String, String> renamed = new HashMap<>();
+
   private final List<Change> logged = new ArrayList<>();
   private int revocations;
 
@@ -62,6 +69,10 @@ final class ChangeJournal {
    * @param standing is told of a member who now stands otherwise
    */
   boolean apply(String kind, List<String> fields, Consumer<Holder> standing) {
+    if (kind.equals(RENAMED)) {
+      rename(Holder.read(fields.subList(1, fields.size() - 1)), fields.getFirst(), standing);
+      return true;
+    }
     Change change =
         new Change(
             Holder.read(fields.subList(0, fields.size() - 1)), Integer.parseInt(fields.getLast()));
@@ -89,6 +100,7 @@ final class ChangeJournal {
       // Format 1 has "logged" alone, after which the code may have been handed out.
       case "held", "logged" -> {
         logged.add(change);
+        renamed.remove(id);
         pending.remove(id);
         if (change.holder().hasCode()) {
           revoked.computeIfAbsent(id, _ -> new ArrayList<>()).add(change.holder().index());
@@ -118,6 +130,30 @@ final class ChangeJournal {
       }
     }
     return true;
+  }
+
+  /** Her earlier codes, and what is known of her addresses, go with her. */
+  private void rename(Holder member, String id, Consumer<Holder> standing) {
+    String former = member.id();
+    revoked.compute(id, (_, _) -> revoked.get(former));
+    revoked.remove(former);
+    for (AddressKind kind : AddressKind.values()) {
+      Integer before = codesBefore.remove(new Address(kind, former));
+      codesBefore.compute(new Address(kind, id), (_, _) -> before);
+    }
+    renamed.remove(id);
+    renamed.put(former, id);
+    standing.accept(member.at(Amendment.NONE));
+    standing.accept(member.withId(id));
+  }
+
+  /** The id that the last holder of this one took in its place. */
+  Optional<String> renamedTo(String id) {
+    return Optional.ofNullable(renamed.get(id));
+  }
+
+  Optional<Change> pending(String id) {
+    return Optional.ofNullable(pending.get(id));
   }
 
   /** Whether this new code has never left this file, but may have left its original. */

@@ -302,6 +302,9 @@ final class ChangePlan {
   /** The member as she is to stand, or empty if an earlier run has begun or done this for her. */
   private Optional<Holder> toChange(Holder asked, Likeness like, UnaryOperator<Holder> upToDate) {
     String who = DisplayText.quoted(asked.id());
+    if (action != Action.ADD || !anotherPerson) {
+      IdChange.requireCurrent(register, asked.id());
+    }
     Holder earlier = standing(asked);
     Holder holder = action == Action.REVOKE ? earlier : asked.over(earlier);
     Change begun = pending.get(asked.id());

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.quorate.base.Futures;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
@@ -36,7 +36,8 @@ public record HelpDesk(
     Duration patience,
     Consumer<String> warn,
     InstantSource clock) {
-  private static final Duration ASK_AGAIN = Duration.ofMillis(500);
+  /** What the board shows, and which of the register's changes it lacks. */
+  record View(CredentialStates states, LostChanges lost) {}
 
   public static HelpDesk of(
       Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
@@ -77,7 +78,7 @@ public record HelpDesk(
 
   private int writeWaiting(OutputStream out, Csv.Reader reader) throws IOException {
     try (Register register = open(_ -> false)) {
-      CredentialStates states = catchUp(register);
+      CredentialStates states = catchUp(register).states();
       Csv csv = new Csv(out, reader, "member_id", "name", "email", "language");
       MailedAddresses mailed = register.mailed();
       Problems outdated = new Problems();
@@ -113,8 +114,9 @@ public record HelpDesk(
   public List<String> lookUp(String query) throws IOException {
     Holder asked = Holder.named(query, "", "");
     try (Register register = openFor(List.of(asked))) {
-      CredentialStates states = catchUp(register);
-      LostChanges lost = new LostChanges(register.journal(), states);
+      View view = catchUp(register);
+      CredentialStates states = view.states();
+      LostChanges lost = view.lost();
       Problems found = new Problems();
       if (register.find(asked.id()).isEmpty()
           && register.likeness().withLikeId(asked.id()).isEmpty()) {
@@ -146,6 +148,10 @@ public record HelpDesk(
     Optional<String> lacking = lost.about(holder.id());
     if (lacking.isPresent()) {
       return who + lacking.get();
+    }
+    Optional<String> renamed = register.journal().renamedTo(holder.id());
+    if (renamed.isPresent()) {
+      return who + " has the id " + DisplayText.quoted(renamed.get()) + " now.";
     }
     if (!holder.hasCode() || states.revoked().get(holder.index())) {
       return who + " has no code: it was revoked.";
@@ -193,14 +199,15 @@ public record HelpDesk(
   }
 
   /** Asks the board, and records what it shows of any changes that were interrupted. */
-  CredentialStates catchUp(Register register) throws IOException {
+  View catchUp(Register register) throws IOException {
     // The states name no election, and a rehearsal's replicas may have these keys. A head does.
     var _ = board.highestHead(patience);
-    CredentialStates states = statesWithAllLogged(register);
+    // A replica gives its states only once it has every entry with a receipt.
+    CredentialStates states = CredentialStates.ask(board, patience);
     register.noteIfCopy();
     new ChangePoster(this).settle(register, states);
-    register.standBy(states.voted());
-    new LostChanges(register.journal(), states).lines().forEach(warn);
+    LostChanges lost = LostChanges.in(register, states);
+    lost.lines().forEach(warn);
     long missed = missedCodes(register, states);
     if (missed > 0) {
       warn.accept(
@@ -208,24 +215,15 @@ public record HelpDesk(
                   + " those members out. Use the newest copy.")
               .formatted(secret, missed));
     }
-    return states;
+    return new View(states, lost);
   }
 
-  /** Or without some, once those have had time to show. */
-  private CredentialStates statesWithAllLogged(Register register) throws IOException {
-    long began = System.nanoTime();
-    long lag = Math.min(LostChanges.LAG.toNanos(), patience.toNanos());
-    while (true) {
-      boolean isLast = System.nanoTime() - began >= lag;
-      CredentialStates states = CredentialStates.ask(board, patience);
-      if (isLast || new LostChanges(register.journal(), states).areSettled()) {
-        return states;
-      }
-      try {
-        Thread.sleep(ASK_AGAIN);
-      } catch (InterruptedException e) {
-        throw Futures.interrupted();
-      }
+  void requireRequestFits(@Nullable Path request) {
+    if ((request != null) != (board.manifest().definition().registrars() == 2)) {
+      throw new IllegalArgumentException(
+          request == null
+              ? "this election has two registrars. Give --request FILE, which the first writes and the second reads."
+              : "this election has one registrar, so leave out --request.");
     }
   }
 

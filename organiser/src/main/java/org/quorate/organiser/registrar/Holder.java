@@ -106,6 +106,10 @@ public record Holder(
     return this;
   }
 
+  Holder withId(String other) {
+    return new Holder(index, other, name, email, language, details);
+  }
+
   Holder withEmail(String other) {
     return new Holder(index, id, name, other, language, details);
   }

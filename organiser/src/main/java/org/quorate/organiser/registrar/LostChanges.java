@@ -1,191 +1,143 @@
 package org.quorate.organiser.registrar;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
-import org.quorate.client.orders.AmendmentPost;
+import org.quorate.client.orders.LostAmendments;
+import org.quorate.client.orders.LostAmendments.Chain;
+import org.quorate.client.orders.LostAmendments.Fate;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Problems;
-import org.quorate.organiser.registrar.Amender.Action;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.entries.Amendment;
 
 /**
- * The changes that a {@link Register} has seen logged, and that the board lacks but can still take.
- * One that was restored from a copy may have lost its last entries.
- *
- * <p>They are posted again all together and in their order, since any of them may rest on an
- * earlier one, even on another member's. So every addition waits for the registrar's word if a
- * revocation can no longer be made.
+ * The members whose changes a {@link Register} has seen logged, and the board lacks. A restore puts
+ * them back, so that takes one which went without her list, or a board that began again.
  */
 final class LostChanges {
-  /** How long the replicas' states may be behind a receipt, before its change counts as lost. */
-  static final Duration LAG = Duration.ofSeconds(10);
+  private static final String REPOST = "`quorate roll repost`";
 
-  private final ChangeJournal journal;
-  private final List<Change> inOrder = new ArrayList<>();
-  private final Map<String, List<Change>> byId = new LinkedHashMap<>();
+  private final Register register;
+  private final CredentialStates states;
+  private final LostAmendments lost;
 
-  /** The last member who voted with a code whose revocation was lost. */
-  private @Nullable String lastVoter;
+  /** Each chain's member, under the id that she has now. */
+  private final Map<Chain, Holder> members = new LinkedHashMap<>();
 
-  LostChanges(ChangeJournal journal, CredentialStates states) {
-    this.journal = journal;
-    for (Change change : states.closed() ? List.<Change>of() : journal.logged()) {
-      Holder holder = change.holder();
-      if ((holder.hasCode() && states.revoked().get(holder.index()))
-          || (change.activate() != Amendment.NONE && states.activated().get(change.activate()))) {
-        continue;
-      }
-      if (journal.codesOf(holder).stream().noneMatch(states.voted()::get)) {
-        inOrder.add(change);
-        byId.computeIfAbsent(holder.id(), _ -> new ArrayList<>()).add(change);
-      } else if (Action.of(change) == Action.REVOKE) {
-        lastVoter = holder.id();
-      }
+  /** It also has the register show each member whose change can never be made at her older code. */
+  static LostChanges in(Register register, CredentialStates states) throws IOException {
+    LostChanges found = new LostChanges(register, states);
+    for (Chain chain : found.lost.with(Fate.OVERTAKEN)) {
+      register.putBack(found.member(chain), chain.to(), chain.from());
     }
-    // She has no code on this board, and is to have none.
-    byId.values()
-        .removeIf(
-            hers ->
-                Action.of(hers.getFirst()) == Action.ADD
-                    && Action.of(hers.getLast()) == Action.REVOKE);
-    inOrder.removeIf(change -> !byId.containsKey(change.holder().id()));
+    return found;
   }
 
-  /** Whether none is left but those in doubt, which may be left for good. */
-  boolean areSettled() {
-    return due(Set.of()).isEmpty();
-  }
-
-  /** The rest of a sentence about her, if a change of hers is among them. */
-  Optional<String> about(String id) {
-    List<Change> hers = byId.get(id);
-    if (hers == null) {
-      return Optional.empty();
+  private LostChanges(Register register, CredentialStates states) {
+    this.register = register;
+    this.states = states;
+    List<Change> logged = register.journal().logged();
+    lost = new LostAmendments(logged.stream().map(Change::amendment).toList(), states);
+    Map<Amendment, Holder> named = new HashMap<>();
+    logged.forEach(change -> named.put(change.amendment(), change.holder()));
+    Map<Integer, Holder> holders = register.byCode();
+    for (Chain chain : lost.chains()) {
+      members.put(
+          chain,
+          holders.getOrDefault(chain.to(), requireNonNull(named.get(chain.steps().getLast()))));
     }
-    String voter = isInDoubt(hers.getFirst()) ? lastVoter : null;
-    return Optional.of(
-        voter != null
-            ? " has a code that the board has lost. She" + mayBe(voter)
-            : " has a change that the board has lost. Run %s for her again."
-                .formatted(Action.of(hers.getLast()).command()));
   }
 
-  private boolean isInDoubt(Change change) {
-    return lastVoter != null && Action.of(change) == Action.ADD;
+  private Holder member(Chain chain) {
+    return requireNonNull(members.get(chain));
   }
 
-  private static String mayBe(String voter) {
-    return " may be %s, or another member whose revocation was lost and who has voted since. If she is someone else, run %s for her with --another-person."
-        .formatted(DisplayText.quoted(voter), Action.ADD.command());
-  }
-
+  /** A sentence for each. */
   List<String> lines() {
     Problems lines = new Problems();
-    byId.keySet().forEach(id -> lines.add(DisplayText.quoted(id) + about(id).orElseThrow()));
+    members.forEach((chain, member) -> lines.add(DisplayText.quoted(member.id()) + about(chain)));
     return lines.lines();
   }
 
-  /** What this command posts again in place of any new change: all, if it names one of them. */
-  List<Change> toRepeat(List<Holder> members, Action action, boolean anotherPerson) {
-    Set<String> named = members.stream().map(Holder::id).collect(Collectors.toSet());
-    if (action == Action.ADD) {
-      requireNoRevokedCodeLive();
-    }
-    if (action == Action.ADD && !anotherPerson && lastVoter != null) {
-      for (Change begun : journal.pending().values()) {
-        if (named.contains(begun.holder().id()) && Action.of(begun) == Action.ADD) {
-          throw new IllegalStateException(
-              DisplayText.quoted(begun.holder().id()) + mayBe(lastVoter));
-        }
-      }
-    }
-    List<Change> due = due(action == Action.ADD && anotherPerson ? named : Set.of());
-    if (due.stream().anyMatch(change -> named.contains(change.holder().id()))) {
-      return due;
-    }
-    for (String id : byId.keySet()) {
-      if (named.contains(id)) {
-        throw new IllegalStateException(DisplayText.quoted(id) + about(id).orElseThrow());
-      }
-    }
-    return List.of();
+  /** The rest of a sentence about her, if the board does not yet show her as the register does. */
+  Optional<String> about(String id) {
+    return members.keySet().stream()
+        .filter(chain -> member(chain).id().equals(id) && isOpen(chain))
+        .reduce((_, later) -> later)
+        .map(this::about);
   }
 
-  private void requireNoRevokedCodeLive() {
-    byId.forEach(
-        (id, hers) -> {
-          if (hers.getFirst().holder().hasCode()
-              && hers.stream().map(Action::of).anyMatch(Action.REVOKE::equals)) {
-            throw new IllegalStateException(
-                "the board has lost the revocation of %s, so she could get a second vote. Run %s for her again first."
-                    .formatted(DisplayText.quoted(id), Action.REVOKE.command()));
-          }
-        });
+  private boolean isOpen(Chain chain) {
+    return lost.fate(chain) == Fate.DUE || lost.fate(chain) == Fate.IN_DOUBT;
   }
 
-  /** All but the additions in doubt that nobody has vouched for, and what builds on those. */
-  private List<Change> due(Set<String> vouchedFor) {
-    List<Change> due = new ArrayList<>();
-    Set<String> waiting = new HashSet<>();
-    for (Change change : inOrder) {
-      String id = change.holder().id();
-      if (isInDoubt(change) && !vouchedFor.contains(id)) {
-        waiting.add(id);
-      } else if (!waiting.contains(id)) {
-        due.add(change);
-      }
+  private String about(Chain chain) {
+    if (states.closed() && isOpen(chain)) {
+      return " had a change that the board lost, and the election closed without it.";
     }
-    return due;
+    return switch (lost.fate(chain)) {
+      case DUE -> " has a change that the board has lost. Run " + REPOST + ".";
+      case IN_DOUBT ->
+          " has a code that the board has lost. She%s run %s with --another-person and her id."
+              .formatted(mayBeRevokedVoter(), REPOST);
+      case MOOT -> " was added and revoked. The board has lost both changes, which does no harm.";
+      case OVERTAKEN ->
+          !chain.adds() && states.voted().get(chain.from())
+              ? " had a code revoked, but the board lost that change and the code has voted. That ballot stands."
+              : " had a change that the board lost, and another copy of this secret has undone it for good.";
+    };
   }
 
-  /**
-   * Returns a sentence for each member. The register has the changes as logged already.
-   *
-   * @param entry is empty for one that the first registrar has not asked for
-   */
-  List<String> post(HelpDesk desk, List<Change> changes, Function<Change, Optional<byte[]>> entry)
-      throws IOException {
-    Set<String> stopped = new HashSet<>();
-    Map<String, String> outcomes = new LinkedHashMap<>();
-    for (Change change : changes) {
-      String id = change.holder().id();
-      if (stopped.contains(id)) {
-        continue;
-      }
-      Optional<byte[]> signed = entry.apply(change);
-      String outcome;
-      if (signed.isEmpty()) {
-        outcome = "is not in the request.";
-        stopped.add(id);
-      } else if (Action.of(change) == Action.ADD && !stopped.isEmpty()) {
-        outcome = "waits for an earlier one.";
-        stopped.add(id);
-      } else if (new AmendmentPost(desk.board(), signed.get()).send(desk.patience())) {
-        outcome =
-            changes.containsAll(byId.getOrDefault(id, List.of()))
-                ? "was posted again, so she stands as she did before."
-                : "was posted again, but not her new code. Run `quorate roll lookup` for her.";
-      } else {
-        outcome = "was refused by the board.";
-        stopped.add(id);
-      }
-      outcomes.put(id, outcome);
+  private String mayBeRevokedVoter() {
+    List<Chain> voters = lost.revokedVoters();
+    return " may be the %s who voted with a code whose revocation was lost%s. If she is someone else,"
+        .formatted(
+            member(voters.getFirst()).describe(),
+            voters.size() == 1 ? "" : ", or one of " + (voters.size() - 1) + " more who did");
+  }
+
+  /** Refuses a change that would build on a lost one, or could give someone a second vote. */
+  void requireNoneInTheWay(Collection<String> ids, boolean adds, boolean anotherPerson) {
+    if (states.closed()) {
+      return;
     }
-    Problems said = new Problems();
-    outcomes.forEach(
-        (id, outcome) -> said.add("the lost change for " + DisplayText.quoted(id) + " " + outcome));
-    return said.lines();
+    if (adds && !lost.with(Fate.DUE).isEmpty()) {
+      throw new IllegalStateException(
+          "the board has lost changes, so a new member could get a second vote. Run %s first."
+              .formatted(REPOST));
+    }
+    Map<String, Chain> open = new HashMap<>();
+    members.keySet().stream().filter(this::isOpen).forEach(one -> open.put(member(one).id(), one));
+    for (String id : ids) {
+      Chain hers = open.get(id);
+      if (hers != null) {
+        throw new IllegalStateException(DisplayText.quoted(id) + about(hers));
+      }
+      boolean isNew = register.find(id).filter(Holder::hasCode).isEmpty();
+      if (adds && isNew && !anotherPerson && !lost.revokedVoters().isEmpty()) {
+        throw new IllegalStateException(
+            DisplayText.quoted(id) + mayBeRevokedVoter() + " add --another-person.");
+      }
+    }
+  }
+
+  /** The code that this member's lost addition is to give her. */
+  int additionOf(String id) {
+    return members.keySet().stream()
+        .filter(chain -> chain.adds() && isOpen(chain) && member(chain).id().equals(id))
+        .map(Chain::to)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "there is no lost addition of %s.".formatted(DisplayText.quoted(id))));
   }
 }

@@ -3,8 +3,8 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,17 +15,19 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.orders.AmendmentList;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.RollColumns;
 import org.quorate.organiser.registrar.RegisterFormat.Head;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.tlog.TreeHead;
 
 /**
  * The registrar's private file once the codes are out: her signing key, the unsent spares, each
  * member's row and place in the roll, and a journal of amendments. No sent code follows from it. It
- * is locked while open, and every change is on disk when its method returns.
+ * is locked while open, and every change but {@link #rename} is on disk when its method returns.
  */
 final class Register implements AutoCloseable {
   /** An amendment for a member. {@code holder} has the index that it revokes. */
@@ -53,6 +55,9 @@ final class Register implements AutoCloseable {
 
   /** The members that were asked for, and all that the journal names. */
   private final Map<String, Holder> known = new LinkedHashMap<>();
+
+  /** Lines that are in effect here, and go before the next that is appended. */
+  private final List<byte[]> unwritten = new ArrayList<>();
 
   private @Nullable Head head;
   private long lines;
@@ -182,18 +187,49 @@ final class Register implements AutoCloseable {
         });
   }
 
-  /** Whoever has voted with an earlier code holds that one: the board had lost its revocation. */
-  void standBy(BitSet voted) throws IOException {
-    List<Change> inVain = new ArrayList<>();
-    Map<String, Change> pending = journal.pending();
-    for (Change change : journal.logged()) {
-      Holder then = change.holder();
-      if (then.hasCode() && voted.get(then.index())) {
-        known.computeIfPresent(then.id(), (_, now) -> now.at(then.index()));
-        Optional.ofNullable(pending.remove(then.id())).ifPresent(inVain::add);
-      }
+  /** Those asked for and those in the journal who hold a code, by its index. */
+  Map<Integer, Holder> byCode() {
+    Map<Integer, Holder> holders = new HashMap<>();
+    known.values().stream().filter(Holder::hasCode).forEach(one -> holders.put(one.index(), one));
+    return holders;
+  }
+
+  /**
+   * Has a member stand at her older code, since the board will never take her from there to the
+   * newer. That is in memory alone. It does nothing if her id has gone on to another code.
+   */
+  void putBack(Holder member, int newer, int older) throws IOException {
+    if (find(member.id()).filter(now -> now.index() == newer).isPresent()) {
+      known.put(member.id(), member.at(older));
+      refused(journal.pending(member.id()).stream().toList());
     }
-    refused(inVain);
+  }
+
+  /** Every amendment that she has signed and not seen refused. */
+  AmendmentList list(Optional<TreeHead> copy) {
+    List<AmendmentList.Signed> all = new ArrayList<>();
+    for (Change change : journal.logged()) {
+      all.add(new AmendmentList.Signed(change.amendment(), true, signature(change)));
+    }
+    for (Change change : journal.pending().values()) {
+      all.add(new AmendmentList.Signed(change.amendment(), false, signature(change)));
+    }
+    return new AmendmentList(number(), copy, all);
+  }
+
+  byte[] sign(AmendmentList list) {
+    return list.encode(manifest, head().signer());
+  }
+
+  /**
+   * Gives a member another id, with the code that she has. The file gets that with the next change,
+   * so a command that is refused leaves her id as it was.
+   */
+  void rename(Holder member, String id) {
+    List<String> fields = new ArrayList<>(List.of(id));
+    fields.addAll(ChangeJournal.fields(new Change(member, member.index())));
+    unwritten.add(file.stored.encode(ChangeJournal.RENAMED, fields));
+    apply(ChangeJournal.RENAMED, fields);
   }
 
   /** Reads the whole file. */
@@ -301,6 +337,9 @@ final class Register implements AutoCloseable {
       return;
     }
     file.beginWriting();
+    while (!unwritten.isEmpty()) {
+      file.append(unwritten.removeFirst());
+    }
     for (Change change : changes) {
       List<String> fields = ChangeJournal.fields(change);
       file.append(file.stored.encode(kind, fields));

@@ -20,9 +20,11 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.PassphraseKey;
 import org.quorate.election.Progress;
@@ -32,6 +34,8 @@ import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.MemberKey;
+import org.quorate.tlog.Merkle;
+import org.quorate.tlog.TreeHead;
 
 /** Each step of a set-up with two registrars writes the frozen bytes again. */
 class FrozenRegistrarTest {
@@ -134,6 +138,27 @@ class FrozenRegistrarTest {
     assertEquals(2, indexOf("007", "register-of-format-1", manifest));
     var requests = AmendmentRequest.read(folder.resolve("request"), ElectionFolder.open(election));
     assertEquals(new Amendment(2, 3), requests.get("007").amendment());
+  }
+
+  @Test
+  void aNewIdAndTheListOfAmendments() throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(election);
+    Path file = folder.resolve("register");
+    try (Register register = Register.open(file, manifest, _ -> true)) {
+      register.rename(register.find("007").orElseThrow(), "N7");
+      register.begin(List.of(new Register.Change(register.find("N7").orElseThrow(), 4)));
+      var list = register.list(Optional.of(new TreeHead(1, Merkle.leaf(manifest.encode()))));
+      Files.write(folder.resolve("written"), register.sign(list));
+    }
+    assertFrozen("register-renamed", file);
+    assertFrozen("amendments", folder.resolve("written"));
+    assertEquals(3, indexOf("N7", "register-renamed", manifest));
+    assertEquals(Amendment.NONE, indexOf("007", "register-renamed", manifest));
+    var read =
+        AmendmentList.read(folder.resolve("amendments"), manifest, ElectionFolder.open(election));
+    assertEquals(
+        List.of(new Amendment(2, 3), new Amendment(3, 4)),
+        read.amendments().stream().map(AmendmentList.Signed::amendment).toList());
   }
 
   @Test

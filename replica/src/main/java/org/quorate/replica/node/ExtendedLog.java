@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
@@ -33,7 +34,7 @@ final class ExtendedLog {
   /** The root after each entry of the tail. */
   private final List<Hash> roots = new ArrayList<>();
 
-  private @Nullable LogRule rule;
+  private @Nullable LogRule loaded;
   private long bytes;
 
   ExtendedLog(TailRules rules) throws IOException {
@@ -58,6 +59,20 @@ final class ExtendedLog {
     return tree.head();
   }
 
+  /** Which credentials it has used, revoked and activated. It reads the whole log. */
+  CredentialStates states() throws IOException {
+    LogRule now = rule();
+    boolean closed = now.fit(new LogEvent.Closed()).never();
+    return new CredentialStates(closed, now.voted(), now.revoked(), now.activated());
+  }
+
+  private LogRule rule() throws IOException {
+    if (loaded == null) {
+      loaded = rules.rule();
+    }
+    return loaded;
+  }
+
   /** Tells whether this log is that head's, or extends it. */
   boolean holds(TreeHead head) throws IOException {
     long past = head.size() - certified.size();
@@ -72,10 +87,8 @@ final class ExtendedLog {
     if (entries.isEmpty()) {
       return;
     }
-    if (rule == null) {
-      rule = rules.rule();
-    }
     var asBallots = BallotScheme.of(rules.manifest()).verifier(rules.files()).verify(entries);
+    LogRule rule = rule();
     for (int i = 0; i < entries.size(); i++) {
       byte[] entry = entries.get(i);
       try {

@@ -36,10 +36,17 @@ final class OldBoard {
   private final int self;
   private final HeadSurvey survey;
   private final ExtendedLog copy;
+  private final long copied;
   private final long round;
 
-  /** {@code round} is the one that the copy would be restored to. */
-  OldBoard(Manifest manifest, int self, HeadSurvey survey, ExtendedLog copy, long round) {
+  /**
+   * @param copy the log to restore, which ends with any amendments that were put back
+   * @param copied its size without those
+   * @param round the one that it would be restored to
+   */
+  OldBoard(
+      Manifest manifest, int self, HeadSurvey survey, ExtendedLog copy, long copied, long round) {
+    this.copied = copied;
     this.definition = manifest.definition();
     this.paths = new SequencerPaths(manifest);
     this.self = self;
@@ -101,7 +108,11 @@ final class OldBoard {
       }
     }
     for (var one : workersClaim.entrySet()) {
-      if (survey.believes(one.getKey()) && one.getValue() > copy.size()) {
+      // A worker gives only a size, and only its sequencer's root shows that the amendments which
+      // were put back are what it has past the copy.
+      SequencerStanding its = standings.get(one.getKey());
+      long held = its == null ? copied : Math.max(copied, its.committed().size());
+      if (survey.believes(one.getKey()) && one.getValue() > held) {
         throw lacks(one.getKey(), one.getValue());
       }
     }
@@ -110,7 +121,7 @@ final class OldBoard {
       if (survey.believes(one.getKey()) && !copy.holds(shown)) {
         throw new IllegalArgumentException(
             "%s says that it has been shown a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from a mirror or from a replica that is down. If the nodes that are down saved no such log, it lies: name it in --disbelieve."
-                .formatted(one.getKey(), shown.size(), copy.size()));
+                .formatted(one.getKey(), shown.size(), copied));
       }
     }
     requireNewRounds(standings);
@@ -143,7 +154,7 @@ final class OldBoard {
     if (!copy.holds(head.head())) {
       throw new IllegalArgumentException(
           "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. If the board still has a quorum, start this replica on an empty folder instead. If not, use a newer copy: `quorate mirror --replicas --saved` reads any replica that still runs."
-              .formatted(node, head.size(), copy.size()));
+              .formatted(node, head.size(), copied));
     }
   }
 
@@ -159,7 +170,7 @@ final class OldBoard {
   private IllegalArgumentException lacks(String node, long size) {
     return new IllegalArgumentException(
         "%s says that it has committed a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from `quorate mirror --replicas --saved`. If that gets no more from it, they are lost or it lies: name it in --disbelieve."
-            .formatted(node, size, copy.size()));
+            .formatted(node, size, copied));
   }
 
   /** Votes of an earlier run in the same rounds would let one liar split the restored board. */

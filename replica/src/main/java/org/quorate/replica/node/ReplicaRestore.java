@@ -45,12 +45,13 @@ public final class ReplicaRestore {
   private static final int THREADS = 4;
 
   /**
-   * What a replica is restored from. All replicas need the same entries and the same era.
+   * What a replica is restored from. All replicas need the same copy, amendments and era.
    *
    * @param election the election's folder
    * @param era raises the round that the board goes on from, above an earlier restore's
    */
-  public record Order(Path election, int replica, PublicRecord copy, int era) {
+  public record Order(
+      Path election, int replica, PublicRecord copy, RegistrarsLists amendments, int era) {
     public Order {
       Require.that(
           era >= 0 && era <= RestoredLog.MAX_ERA, "the era is from 0 to " + RestoredLog.MAX_ERA);
@@ -93,10 +94,13 @@ public final class ReplicaRestore {
         requireEmpty(folder.path());
       }
       CertifiedLog certified = new HeadTracker(order.copy(), manifest, _ -> {}).refresh();
-      ExtendedLog log = new ExtendedLog(new TailRules(manifest, order.election(), certified));
+      TailRules rules = new TailRules(manifest, order.election(), certified);
+      ExtendedLog log = new ExtendedLog(rules);
       log.append(Tail.in(order.copy(), certified.size()));
+      long copied = log.size();
+      order.amendments().complete(log, rules);
       long round = RestoredLog.round(log.size(), order.era());
-      OldBoard old = new OldBoard(manifest, self, survey, log, round);
+      OldBoard old = new OldBoard(manifest, self, survey, log, copied, round);
       var standings = old.check();
       RestoreNote note = new RestoreNote(order.election(), manifest, self);
       if (withSequencer) {

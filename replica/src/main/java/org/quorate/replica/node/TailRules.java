@@ -20,8 +20,8 @@ import org.quorate.tlog.Hash;
 import org.quorate.tlog.Tile;
 
 /**
- * What is needed to judge entries that follow a certified log. Most restores have none, so the roll
- * and the log are read only when one comes. Thread-safe.
+ * What is needed to judge entries that follow a certified log. The roll and the log are read only
+ * when they are first needed. Thread-safe.
  */
 final class TailRules {
   private static final int THREADS = 4;

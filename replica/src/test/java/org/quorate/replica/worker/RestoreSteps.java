@@ -18,6 +18,7 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.replica.node.RegistrarsLists;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.replica.node.TailCopy;
@@ -27,6 +28,8 @@ import org.quorate.tlog.TreeHead;
 
 /** The operators' steps in restoring a {@link TestBoard}. */
 record RestoreSteps(TestBoard board, int workers, Path folder, Duration patience) {
+  private static final RegistrarsLists NO_REGISTRAR = new RegistrarsLists(List.of(), true, _ -> {});
+
   RestoreSteps(TestBoard board, int workers, Path folder) {
     this(board, workers, folder, TestBoard.PATIENCE);
   }
@@ -115,7 +118,7 @@ record RestoreSteps(TestBoard board, int workers, Path folder, Duration patience
     try (PublicRecord copy = PublicRecord.at(mirror);
         Network own = HttpNetwork.node(board.election.replicaKeys(replica).tls(), 1)) {
       return ReplicaRestore.run(
-          new ReplicaRestore.Order(board.election.folder().dir(), replica, copy, era),
+          new ReplicaRestore.Order(board.election.folder().dir(), replica, copy, NO_REGISTRAR, era),
           part,
           data,
           new HeadSurvey(board.manifest, asking(own), absent, patience).disbelieving(disbelieved),

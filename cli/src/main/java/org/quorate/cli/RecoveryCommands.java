@@ -1,0 +1,92 @@
+package org.quorate.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Recovery;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code roll} commands for a board that has lost its disks. */
+final class RecoveryCommands {
+  private RecoveryCommands() {}
+
+  @Command(
+      name = "export",
+      description = "Registrar: write all your amendments, for `quorate replica restore`.",
+      footer = {
+        "%nRun it with your newest file, once the board is down and the copy is final. The",
+        "list names no member, and is good for that one restore.",
+        "%nExample:",
+        "  quorate roll export --election election --secret roll.secret --from record \\",
+        "    --out amendments"
+      })
+  static final class Export extends HelpDeskCommands.Desk {
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "DIR_OR_URL",
+        description = "The copy of the record that the board will be restored from.")
+    private String from;
+
+    @Option(
+        names = "--out",
+        required = true,
+        paramLabel = "FILE",
+        description = "The list to make.")
+    private Path out;
+
+    @Override
+    int run(HelpDesk desk) throws IOException {
+      try (PublicRecord copy = PublicRecord.at(from)) {
+        int count = new Recovery(desk).export(copy, out);
+        System.out.printf("Amendments: %d. Give %s to every replica's operator.%n", count, out);
+        return 0;
+      }
+    }
+  }
+
+  @Command(
+      name = "repost",
+      description = "Registrar: post again the changes that a running board has lost.",
+      footer = {
+        "%nThe codes that went out last are then good. It exits with 1 if any change is left.",
+        "%nExample:",
+        "  quorate roll repost --election election --secret roll.secret"
+      })
+  static final class Repost extends HelpDeskCommands.Desk {
+    @Option(
+        names = "--another-person",
+        paramLabel = "ID",
+        description = "An added member who is not one of those whose revoked codes have voted.")
+    private List<String> otherPeople = new ArrayList<>();
+
+    @Option(
+        names = "--request",
+        paramLabel = "FILE",
+        description = "With two registrars: the file that the first writes, and the second reads.")
+    private @Nullable Path request;
+
+    @Override
+    int run(HelpDesk desk) throws IOException {
+      Recovery.Reposted done = new Recovery(desk).repost(otherPeople, request);
+      if (done.requested()) {
+        System.err.printf(
+            "Nothing has changed yet. Give %s to the second registrar, who runs this command with it.%n",
+            request);
+        return HelpDeskCommands.AWAITS_SECOND;
+      }
+      System.out.printf("Posted again: %d.%n", done.posted());
+      if (done.left() > 0) {
+        System.err.printf(
+            "quorate: members whose changes are left: %d. Run this again to see why.%n",
+            done.left());
+      }
+      return done.left() == 0 ? 0 : 1;
+    }
+  }
+}

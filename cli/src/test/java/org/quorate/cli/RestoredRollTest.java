@@ -1,0 +1,128 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
+import static org.quorate.lab.fixture.Cli.run;
+
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quorate.lab.fixture.Cli;
+
+/** A board is restored from a copy that lacks the registrar's last amendments. */
+@Timeout(240)
+class RestoredRollTest extends DeskFixture {
+  private static final String[] REPLICAS = {"r1", "r2", "r3", "r4"};
+  private static final String NOBODY =
+      "--without=authority-1,authority-2,authority-3,replica-1,replica-2,replica-3,replica-4";
+
+  /** The authorities see no later entry, so none of them knows of a longer log. */
+  private void mirror(String name, int entries) throws Exception {
+    Object[] words = {"mirror", small.election, "--replicas", "--out", dir.resolve(name)};
+    while (!run(0, words).contains(entries + " entr")) {
+      Thread.sleep(100);
+    }
+  }
+
+  private String export(int status, int registrar, String copy, String out) {
+    return roll(
+        status, registrar, "export", "--from", dir.resolve(copy), "--out", dir.resolve(out));
+  }
+
+  private String list(String name) {
+    return "--amendments=" + dir.resolve(name);
+  }
+
+  private String restore(int status, String replica, Object... options) {
+    String data = "--data=" + dir.resolve(replica + "-new");
+    String from = "--from=" + dir.resolve("copy");
+    return small.command(
+        status,
+        with(options, "replica", "restore", small.keys(replica), data, from, NOBODY, "--wait=1"));
+  }
+
+  private void restoreAll(int entries, Object... options) throws Exception {
+    for (String replica : REPLICAS) {
+      assertHolds("Restored " + entries + " entries", restore(0, replica, options));
+      Files.move(dir.resolve(replica + "-data"), dir.resolve(replica + "-lost"));
+      Files.move(dir.resolve(replica + "-new"), dir.resolve(replica + "-data"));
+    }
+    small.start(REPLICAS);
+    small.start("a1", "a2", "a3");
+    small.awaitStatus("Open until");
+  }
+
+  @Test
+  void noRevokedCodeVotesAndEveryNewOneDoes() throws Exception {
+    open(1, 10, "");
+    mirror("earlier", 1);
+    String married = codesIn(roll(0, 1, "add", "N1", "--name=Married", SITE)).getFirst();
+    mirror("copy", 2);
+    small.stop("a1", "a2", "a3");
+    assertHolds("can still take", export(1, 1, "copy", "early"));
+    roll(0, 1, "revoke", "01");
+    roll(0, 1, "revoke", "02");
+    String newcomer = codesIn(roll(0, 1, "add", "02", "--name=Newcomer", SITE)).getFirst();
+    small.stop(REPLICAS);
+
+    assertHolds("roll export", restore(1, "r1"));
+    export(0, 1, "earlier", "stale");
+    assertHolds("another copy", restore(1, "r1", list("stale")));
+    export(0, 1, "copy", "list");
+    byte[] bytes = Files.readAllBytes(dir.resolve("list"));
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(dir.resolve("damaged"), bytes);
+    assertHolds("cannot use", restore(1, "r1", list("damaged")));
+
+    restoreAll(5, list("list"));
+    small.vote(5, firstCode(0));
+    small.vote(5, firstCode(1));
+    small.vote(0, married);
+    small.vote(0, newcomer);
+    assertFalse(Cli.notesOf(() -> roll(0, 1, "waiting")).contains("lost"));
+  }
+
+  @Test
+  void anOldCopyOfHerFileNeedsTheOperatorsWordAndTheLossIsReported() throws Exception {
+    open(1, 10, "");
+    Files.copy(secret(1), secret(0), StandardCopyOption.COPY_ATTRIBUTES);
+    roll(0, 1, "revoke", "03");
+    mirror("copy", 2);
+    small.stop("a1", "a2", "a3");
+    roll(0, 1, "revoke", "01");
+    small.stop(REPLICAS);
+    export(0, 0, "copy", "list");
+    assertHolds("old copy", restore(1, "r1", list("list")));
+    restoreAll(2, list("list"), "--registrar-file-lost");
+    assertHolds("\"01\"", Cli.notesOf(() -> roll(0, 1, "waiting")));
+  }
+
+  /**
+   * Registrar 1 has not yet seen the last change logged, and registrar 2 has not signed another.
+   */
+  @Test
+  void twoRegistrarsEachGiveTheirList() throws Exception {
+    open(2, 10, "");
+    mirror("copy", 1);
+    small.stop("a1", "a2", "a3");
+    roll(3, 1, "revoke", "03", "--request", dir.resolve("unsigned"));
+    Object[] rename = {"replace", "01", "--new-id=N1", SITE, "--request", dir.resolve("request")};
+    roll(3, 1, rename);
+    roll(0, 2, rename);
+    small.stop(REPLICAS);
+    for (int k : List.of(1, 2)) {
+      export(0, k, "copy", "list-" + k);
+    }
+    assertHolds("registrar 2", restore(1, "r1", list("list-1")));
+    assertHolds("twice", restore(1, "r1", list("list-1"), list("list-1")));
+    restoreAll(2, list("list-2"), list("list-1"));
+    assertEquals(1, codesIn(roll(0, 1, rename)).size());
+    assertEquals(1, small.states().revoked().cardinality());
+    assertHolds("has not voted", roll(0, 2, "lookup", "N1"));
+  }
+}

@@ -1,0 +1,81 @@
+package org.quorate.client.orders;
+
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.quorate.base.Require;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.protocol.entries.Amendment;
+
+/** The registrars' {@link AmendmentList}s put together, from which a log gets back what it lost. */
+public final class SignedAmendments {
+  private final int registrars;
+
+  /** By registrar. They are in the order of the last registrar, who posts them. */
+  private final Map<Amendment, SortedMap<Integer, byte[]>> signatures = new LinkedHashMap<>();
+
+  private final Set<Amendment> logged = new HashSet<>();
+
+  public SignedAmendments(int registrars, List<AmendmentList> lists) {
+    this.registrars = registrars;
+    Require.that(
+        lists.stream().map(AmendmentList::registrar).distinct().count() == lists.size(),
+        "one registrar's list of amendments is given twice.");
+    for (AmendmentList list :
+        lists.stream().sorted(Comparator.comparing(AmendmentList::registrar).reversed()).toList()) {
+      for (AmendmentList.Signed one : list.amendments()) {
+        signatures
+            .computeIfAbsent(one.amendment(), _ -> new TreeMap<>())
+            .put(list.registrar(), one.signature());
+        if (one.logged()) {
+          logged.add(one.amendment());
+        }
+      }
+    }
+  }
+
+  /**
+   * Those that a registrar saw logged, and those that may have been: a board can fail between
+   * logging one and answering.
+   */
+  public List<Amendment> history(CredentialStates log) {
+    return signatures.keySet().stream()
+        .filter(one -> logged.contains(one) || (isWhole(one) && !LostAmendments.isBarred(one, log)))
+        .toList();
+  }
+
+  /** Whether every registrar's signature on it is here. */
+  public boolean isWhole(Amendment one) {
+    return signaturesOn(one).size() == registrars;
+  }
+
+  /** The log's entry for one that is whole. */
+  public byte[] entry(Amendment one) {
+    return one.encode(signaturesOn(one));
+  }
+
+  private List<byte[]> signaturesOn(Amendment one) {
+    return List.copyOf(signatures.getOrDefault(one, new TreeMap<>()).values());
+  }
+
+  /** False if the log has an amendment that no list has. They are then from old copies. */
+  public boolean accountFor(CredentialStates log) {
+    BitSet revoked = (BitSet) log.revoked().clone();
+    BitSet activated = (BitSet) log.activated().clone();
+    for (Amendment one : signatures.keySet()) {
+      if (one.revoke() != Amendment.NONE) {
+        revoked.clear(one.revoke());
+      }
+      if (one.activate() != Amendment.NONE) {
+        activated.clear(one.activate());
+      }
+    }
+    return revoked.isEmpty() && activated.isEmpty();
+  }
+}

@@ -1,0 +1,163 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
+import org.quorate.client.orders.AmendmentList;
+import org.quorate.client.orders.AmendmentPost;
+import org.quorate.client.orders.LostAmendments;
+import org.quorate.client.orders.LostAmendments.Chain;
+import org.quorate.client.orders.LostAmendments.Fate;
+import org.quorate.client.orders.SignedAmendments;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.ElectionFolder;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.tlog.TreeHead;
+
+/** Gives the registrar's amendments back to a board that has lost its disks. */
+public record Recovery(HelpDesk desk) {
+  /** How long a board that should be down gets to show that it is not. */
+  private static final Duration PROBE = Duration.ofSeconds(3);
+
+  /**
+   * What a repost did.
+   *
+   * @param requested whether it has only written the request for the second registrar
+   * @param left how many members' changes could still be posted
+   */
+  public record Reposted(boolean requested, int posted, int left) {}
+
+  /**
+   * Writes her list for a restore from this copy, and returns how many amendments it has. The board
+   * must be down, so that none is made after it.
+   */
+  public int export(PublicRecord copy, Path out) throws IOException {
+    TreeHead head = new HeadTracker(copy, manifest(), _ -> {}).refresh().head().head();
+    try (Register register = desk.open(_ -> false)) {
+      if (boardRuns()) {
+        throw new IllegalStateException(
+            "the board can still take amendments, and a list would lack the later ones. Run this once its operators are ready to restore it. If they have restored it already, use `quorate roll repost`.");
+      }
+      AmendmentList list = register.list(Optional.of(head));
+      write(register, list, out);
+      return list.amendments().size();
+    }
+  }
+
+  private boolean boardRuns() {
+    try {
+      var _ = desk.board().highestHead(PROBE);
+      var _ = CredentialStates.ask(desk.board(), PROBE);
+      return true;
+    } catch (IOException noQuorum) {
+      return false;
+    }
+  }
+
+  /** It replaces an earlier list, and no other file. */
+  private void write(Register register, AmendmentList list, Path out) throws IOException {
+    if (Files.exists(out, LinkOption.NOFOLLOW_LINKS) && !isList(out)) {
+      throw new FileAlreadyExistsException(out.toString());
+    }
+    PendingFile.replace(out, register.sign(list));
+  }
+
+  private static boolean isList(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      return false;
+    }
+    try (InputStream in = Files.newInputStream(file)) {
+      return AmendmentList.begins(in.readNBytes(64));
+    }
+  }
+
+  /**
+   * Posts the changes that a running board has lost.
+   *
+   * @param otherPeople the ids of added members who are not those whose revoked codes have voted
+   * @param request with two registrars, what the first writes and the second reads
+   */
+  public Reposted repost(Collection<String> otherPeople, @Nullable Path request)
+      throws IOException {
+    desk.requireRequestFits(request);
+    try (Register register = desk.open(_ -> false)) {
+      HelpDesk.View view = desk.catchUp(register);
+      CredentialStates states = view.states();
+      if (states.closed()) {
+        throw new IllegalStateException("the election has closed, so its roll cannot be amended.");
+      }
+      List<AmendmentList> lists = new ArrayList<>(List.of(register.list(Optional.empty())));
+      if (request != null && register.number() == 1) {
+        write(register, lists.getFirst(), request);
+        return new Reposted(true, 0, 0);
+      }
+      if (request != null) {
+        lists.add(AmendmentList.read(request, manifest(), ElectionFolder.open(desk.election())));
+        Require.that(lists.getLast().registrar() == 1, request + " is not from registrar 1.");
+      }
+      Set<Integer> vouchedFor =
+          otherPeople.stream()
+              .map(id -> view.lost().additionOf(Holder.named(id, "", "").id()))
+              .collect(Collectors.toSet());
+      SignedAmendments signed = new SignedAmendments(lists.size(), lists);
+      return post(signed, new LostAmendments(signed.history(states), states), vouchedFor);
+    }
+  }
+
+  /** Additions go last, and only once no revoked code is left that could vote. */
+  private Reposted post(SignedAmendments signed, LostAmendments lost, Set<Integer> vouchedFor)
+      throws IOException {
+    List<Chain> open = new ArrayList<>(lost.with(Fate.DUE));
+    open.addAll(lost.with(Fate.IN_DOUBT));
+    int posted = 0;
+    int left = 0;
+    for (boolean additions : List.of(false, true)) {
+      boolean blocked = left > 0;
+      for (Chain chain : open) {
+        if (chain.adds() == additions) {
+          boolean allowed = lost.fate(chain) == Fate.DUE || vouchedFor.contains(chain.to());
+          int steps = allowed && !blocked ? post(signed, chain) : 0;
+          posted += steps;
+          left += steps < chain.steps().size() ? 1 : 0;
+        }
+      }
+    }
+    return new Reposted(false, posted, left);
+  }
+
+  /** Returns how many of its steps the log took. */
+  private int post(SignedAmendments signed, Chain chain) throws IOException {
+    if (!chain.steps().stream().allMatch(signed::isWhole)) {
+      desk.warn().accept("one registrar's file is an old copy, which lacks a lost change.");
+      return 0;
+    }
+    int done = 0;
+    for (Amendment step : chain.steps()) {
+      if (!new AmendmentPost(desk.board(), signed.entry(step)).send(desk.patience())) {
+        break;
+      }
+      done++;
+    }
+    return done;
+  }
+
+  private Manifest manifest() {
+    return desk.board().manifest();
+  }
+}

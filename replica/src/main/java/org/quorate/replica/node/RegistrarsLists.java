@@ -1,0 +1,91 @@
+package org.quorate.replica.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.quorate.base.Require;
+import org.quorate.client.orders.AmendmentList;
+import org.quorate.client.orders.LostAmendments;
+import org.quorate.client.orders.LostAmendments.Chain;
+import org.quorate.client.orders.LostAmendments.Fate;
+import org.quorate.client.orders.SignedAmendments;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.protocol.entries.Amendment;
+
+/**
+ * What a restore is given of the registrars' amendments. Those that the copy lacks become the end
+ * of the restored log, so no revoked code can vote before its revocation is back.
+ *
+ * @param files an {@link AmendmentList} from each registrar
+ * @param lost the operator's word that a registrar's newest file is lost
+ * @param say is told what the restored log gains and lacks
+ */
+public record RegistrarsLists(List<Path> files, boolean lost, Consumer<String> say) {
+  private static final String IF_LOST =
+      " If her newest file is lost, add --registrar-file-lost: a code that she revoked after the copy was made can then vote.";
+
+  /** Appends what the log lacks, or throws if that cannot be known. */
+  void complete(ExtendedLog log, TailRules rules) throws IOException {
+    int registrars = rules.manifest().definition().registrars();
+    if (registrars == 0) {
+      return;
+    }
+    if (lost && files.isEmpty()) {
+      say.accept("Any amendment that the copy lacks is lost.");
+      return;
+    }
+    CredentialStates states = log.states();
+    if (states.closed()) {
+      return;
+    }
+    SignedAmendments signed = new SignedAmendments(registrars, read(rules, registrars));
+    List<Amendment> history = signed.history(states);
+    LostAmendments missing = new LostAmendments(history, states);
+    List<Chain> wanted = new ArrayList<>(missing.with(Fate.DUE));
+    wanted.addAll(missing.with(Fate.MOOT));
+    boolean unsigned = wanted.removeIf(chain -> !chain.steps().stream().allMatch(signed::isWhole));
+    Require.that(
+        lost || (!unsigned && signed.accountFor(states)),
+        "a list of amendments is from an old copy of its registrar's file, since it lacks some that were logged. She must run `quorate roll export` with the newest."
+            + IF_LOST);
+    if (unsigned) {
+      // An addition may be of a person whose revocation cannot be put back.
+      wanted.removeIf(Chain::adds);
+    }
+    Set<Amendment> steps = new HashSet<>();
+    wanted.forEach(chain -> steps.addAll(chain.steps()));
+    log.append(history.stream().filter(steps::contains).map(signed::entry).toList());
+    say.accept("Amendments that the copy lacked, and that are put back: " + steps.size() + ".");
+    if (wanted.size() < missing.chains().size()) {
+      say.accept(
+          "Members whose amendments cannot be put back: %d. `quorate roll waiting` names them to the registrar."
+              .formatted(missing.chains().size() - wanted.size()));
+    }
+  }
+
+  private List<AmendmentList> read(TailRules rules, int registrars) throws IOException {
+    List<AmendmentList> lists = new ArrayList<>();
+    for (Path file : files) {
+      AmendmentList list = AmendmentList.read(file, rules.manifest(), rules.files());
+      Require.that(
+          list.copy().equals(Optional.of(rules.log().head().head())),
+          file
+              + " was not written for this copy of the record, and may lack later amendments. The registrar must run `quorate roll export` for this one, and not for another copy.");
+      lists.add(list);
+    }
+    for (int k = 1; k <= registrars && !lost; k++) {
+      int wanted = k;
+      Require.that(
+          lists.size() >= registrars || lists.stream().anyMatch(list -> list.registrar() == wanted),
+          "the copy may lack the last amendments to the roll. Have %s run `quorate roll export` for this copy, and give her file with --amendments. A board that still has a quorum needs no restore."
+                  .formatted(registrars == 1 ? "the registrar" : "registrar " + k)
+              + IF_LOST);
+    }
+    return lists;
+  }
+}
