@@ -9,6 +9,7 @@ import org.quorate.group.Entropy;
 import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fixture.memory.RehearsalChannel;
+import org.quorate.lab.fixture.memory.Tape;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.definition.Manifest;
@@ -89,8 +90,8 @@ record SessionVector(
 
   /** As many random bytes as her commit and her response draw. */
   static String commitRandom(BallotShape shape, boolean escrow) {
-    int scalars = shape.layout().sent() + 4 + (escrow ? 2 * shape.lanes() + 1 : 0);
-    return HexFormat.of().formatHex(Entropy.bytes(64 * scalars + 2 * 32));
+    int bytes = Tape.commitBytes(shape, escrow) + (escrow ? Tape.SCALAR_BYTES : 0);
+    return HexFormat.of().formatHex(Entropy.bytes(bytes));
   }
 
   Manifest manifest() {

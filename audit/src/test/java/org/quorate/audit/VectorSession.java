@@ -1,13 +1,12 @@
 package org.quorate.audit;
 
-import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.random.RandomGenerator;
+import org.quorate.lab.fixture.memory.Tape;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
@@ -48,8 +47,8 @@ final class VectorSession {
     voter = BallotScheme.of(manifest).voter();
     MemberKey member =
         MemberKey.derive(manifest, List.of(Credential.parse(manifest, code))).getFirst();
-    session = voter.begin(member, sealer, reading(commitRandom));
-    key = UnwrapKey.draw(1, reading(keyRandom)).getFirst();
+    session = voter.begin(member, sealer, new Tape(HexFormat.of().parseHex(commitRandom)));
+    key = UnwrapKey.draw(1, new Tape(HexFormat.of().parseHex(keyRandom))).getFirst();
   }
 
   /** Returns her ballot. */
@@ -97,20 +96,5 @@ final class VectorSession {
 
   private <I, O> O step(Function<List<Voter.In<I>>, List<Step<O>>> step, I value) {
     return step.apply(List.of(new Voter.In<>(session, value))).getFirst().value();
-  }
-
-  private static RandomGenerator reading(String hex) {
-    ByteBuffer bytes = ByteBuffer.wrap(HexFormat.of().parseHex(hex));
-    return new RandomGenerator() {
-      @Override
-      public void nextBytes(byte[] out) {
-        bytes.get(out);
-      }
-
-      @Override
-      public long nextLong() {
-        return bytes.getLong();
-      }
-    };
   }
 }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Locale;
 import org.quorate.group.Group;
 import org.quorate.lab.fixture.memory.Bench;
+import org.quorate.protocol.definition.Definition;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  quorate bench --json",
       "  quorate bench --answers-per-lane 1    one polynomial for each answer",
+      "  quorate bench --absent 3              three escrow slots in each ballot",
       "  quorate bench --batch 1               a lone voter on an idle system",
       "  quorate bench --spoiled 256           verifying a flood of bad ballots"
     })
@@ -48,8 +50,17 @@ final class BenchCommand implements Runnable {
   @Option(
       names = "--answers-per-lane",
       paramLabel = "N",
-      description = "From 1 to 18. Default: ${DEFAULT-VALUE}, as for a roll of 4.2 million.")
-  int answersPerLane = Bench.DEFAULT_ANSWERS_PER_LANE;
+      description = "Default: as for a roll of 4.2 million, which is 2, or 10 before version 3.")
+  int answersPerLane;
+
+  @Option(
+      names = "--absent",
+      paramLabel = "N",
+      description = "Authorities that give no mask, from 0 to 3. Default: none.")
+  int absent;
+
+  @Option(names = "--ballot-version", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
+  int ballotVersion = Definition.LATEST_VERSION;
 
   @Option(
       names = "--batch",
@@ -77,7 +88,12 @@ final class BenchCommand implements Runnable {
     if (seconds < 0) {
       throw new IllegalArgumentException("--seconds must be 0 or more");
     }
-    Bench bench = new Bench(abstain, answersPerLane, batch, spoiled, outsider);
+    Bench bench =
+        new Bench(
+            new Bench.Election(ballotVersion, abstain, answersPerLane, absent),
+            batch,
+            spoiled,
+            outsider);
     Group.warmUp();
     PrintWriter err = spec.commandLine().getErr();
     err.printf("Measuring the %s back end for about %d s%n", Group.backend(), 2L * seconds);

@@ -20,16 +20,17 @@ import org.quorate.lab.fixture.memory.Answers;
 import org.quorate.lab.fixture.memory.CastingChannel;
 import org.quorate.lab.fixture.memory.Coercer;
 import org.quorate.lab.fixture.memory.CoercionTrial;
-import org.quorate.lab.fixture.memory.Forger;
+import org.quorate.lab.fixture.memory.KeyFileTrial;
 import org.quorate.lab.fixture.memory.Program;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fixture.memory.RehearsalChannel;
 import org.quorate.lab.fixture.memory.Transcript;
-import org.quorate.lab.fixture.memory.TranscriptRecorder;
+import org.quorate.lab.fixture.memory.Transcripts;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import picocli.CommandLine.ArgGroup;
@@ -44,7 +45,8 @@ import picocli.CommandLine.Spec;
     description = {
       "Show that a member cannot prove how she voted.",
       "Alone, it runs each coercer's program with and without an outage, forges the transcript for"
-          + " other answers to a question of each kind, and has the coercer check both."
+          + " other answers to a question of each kind, and has the coercer check both"
+          + " with each set of three authorities' key files."
     },
     subcommands = {
       CoercionCommand.RecordSession.class,
@@ -60,45 +62,45 @@ import picocli.CommandLine.Spec;
       "  quorate coercion check lie.txt --leak k.bin"
     })
 final class CoercionCommand implements Callable<Integer> {
-  private static final String ROW = "%-18s %-10s %-7s %-9s %-9s %-15s %s%n";
+  private static final String ROW = "%-18s %-10s %-7s %-9s %-12s %-12s %s%n";
 
   @Spec CommandSpec spec;
 
   @Override
   public Integer call() {
     PrintWriter out = spec.commandLine().getOut();
-    out.printf(ROW, "program", "away", "forged", "truth", "lie", "truth, given k", "lie, given k");
-    Rehearsal election =
-        Rehearsal.create(Rehearsal.standard(1, CoercionTrial.EVERY_KIND), Entropy.secure());
+    out.printf(
+        ROW, "program", "away", "forged", "truth", "lie, 3 keys", "lie, 4 keys", "lie, given k");
+    Rehearsal election = inMemory(CoercionTrial.EVERY_KIND);
     boolean held = true;
     for (Set<Integer> absent : CoercionTrial.OUTAGES) {
-      for (Program program : Program.values()) {
-        Object away = absent.isEmpty() ? "none" : absent.stream().sorted().toList();
-        CoercionTrial trial = CoercionTrial.run(election, program, absent).orElse(null);
-        if (trial == null) {
-          out.printf(
-              "%-18s %-10s makes no ballot: the sealer refuses its standby slots%n", program, away);
-          continue;
-        }
+      for (Program program : Program.of(election.manifest().parameters().scheme())) {
+        KeyFileTrial trial = KeyFileTrial.run(election, program, absent);
         held &= trial.held();
         out.printf(
             ROW,
             program,
-            away,
-            trial.forgedBeforeCommit() ? "before" : "after",
+            absent.isEmpty() ? "none" : absent.stream().sorted().toList(),
+            trial.forgedInSession() ? "during" : "after",
             verdict(trial.acceptsTruth()),
             verdict(trial.acceptsLie()),
-            verdict(trial.acceptsTruthGivenK()),
+            verdict(trial.acceptsLieGivenEnoughKeys()),
             verdict(trial.acceptsLieGivenK()));
         out.flush();
       }
     }
     out.println(
         held
-            ? "The coercer cannot tell truth from lie, unless the sealer leaks its secret k."
-            : "FAILED: the coercer told them apart without k, or could not with it.");
+            ? "With any three key files the coercer cannot tell truth from lie. He can with four, or if her"
+                + " sealer keeps its secret k."
+            : "FAILED: the coercer told them apart with three key files, or a control did not.");
     out.flush();
     return held ? 0 : 1;
+  }
+
+  private static Rehearsal inMemory(BallotLayout layout) {
+    return Rehearsal.create(
+        Rehearsal.standard(1, layout, Definition.LATEST_VERSION), Entropy.secure());
   }
 
   private static String verdict(boolean accepted) {
@@ -106,7 +108,7 @@ final class CoercionCommand implements Callable<Integer> {
   }
 
   private static String shown(Transcript transcript) {
-    return Answers.show(transcript.setup().manifest().parameters().layout(), transcript.answers());
+    return Answers.show(transcript.setup().shape().layout(), transcript.answers());
   }
 
   private static byte[] read(Path file) throws IOException {
@@ -203,7 +205,7 @@ final class CoercionCommand implements Callable<Integer> {
       if (live != null) {
         return cast(live);
       }
-      Rehearsal election = Rehearsal.create(1);
+      Rehearsal election = inMemory(Rehearsal.standard(1).layout());
       RehearsalChannel channel = new RehearsalChannel(election, absent);
       var _ = record(election.manifest(), election.credential(0), channel);
       if (leak != null) {
@@ -240,14 +242,14 @@ final class CoercionCommand implements Callable<Integer> {
 
     private byte[] record(Manifest manifest, Credential credential, CastingChannel channel)
         throws IOException {
-      BallotLayout layout = manifest.parameters().layout();
+      BallotLayout layout = manifest.parameters().shape(credential.member()).layout();
       boolean[] real = AnswerText.parse(layout, answers);
       Transcript.Setup setup =
           new Transcript.Setup(manifest, credential, program, Entropy.bytes(Scalar.BYTES), sealer);
       Transcript transcript =
           claim == null
-              ? TranscriptRecorder.record(setup, real, channel)
-              : Forger.deceive(setup, real, AnswerText.parse(layout, claim), channel);
+              ? Transcripts.record(setup, real, channel)
+              : Transcripts.deceive(setup, real, AnswerText.parse(layout, claim), channel);
       writeSecret(file, transcript.encode());
       say(spec, "Wrote " + file + ", which shows " + shown(transcript) + ".");
       return transcript.ballot();
@@ -285,8 +287,7 @@ final class CoercionCommand implements Callable<Integer> {
         throw new IllegalArgumentException(from + " is not a whole session: " + objection.get());
       }
       Transcript forged =
-          Forger.forge(
-                  real, AnswerText.parse(real.setup().manifest().parameters().layout(), answers))
+          Transcripts.forge(real, AnswerText.parse(real.setup().shape().layout(), answers))
               .orElseThrow(
                   () ->
                       new IllegalArgumentException(

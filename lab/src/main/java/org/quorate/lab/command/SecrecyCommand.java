@@ -11,7 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.HeadTracker;
@@ -21,13 +24,16 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.group.Entropy;
 import org.quorate.lab.fixture.memory.Answers;
 import org.quorate.lab.fixture.memory.CarriedNotes;
-import org.quorate.lab.fixture.memory.Coalition;
+import org.quorate.lab.fixture.memory.CodeTrial;
+import org.quorate.lab.fixture.memory.Colluders;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fixture.memory.SecondBallotTrial;
+import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.masking.AuthoritySecrets;
@@ -42,9 +48,10 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "secrecy",
     description = {
-      "Show that too few authorities learn nothing of a ballot, even with all their secrets.",
-      "For each set of answers it builds a way in which the ballot could have been made, and checks"
-          + " that against the ballot and the secrets. Exits with 0 if every set fits.",
+      "Show that too few authorities learn nothing of a ballot, even with all their secrets and"
+          + " every member's code, and with three others absent.",
+      "It checks each set of answers against all that they"
+          + " hold. Exits with 0 if every set fits.",
       "It uses an election in memory, unless given a record."
     },
     footer = {
@@ -122,7 +129,7 @@ final class SecrecyCommand implements Callable<Integer> {
         "With three authorities down, a member votes %s and then %s.%n",
         Answers.format(first), Answers.format(second));
     boolean held = true;
-    for (int version = 1; version <= Definition.VERSION; version++) {
+    for (int version = 1; version <= Definition.LATEST_VERSION; version++) {
       Optional<List<Integer>> read = SecondBallotTrial.run(version, first, second);
       held &= read.isPresent() == (version == 1);
       out.printf(
@@ -134,26 +141,45 @@ final class SecrecyCommand implements Callable<Integer> {
   }
 
   private int inMemory() {
-    Rehearsal election = Rehearsal.create(1);
-    Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
-    colluders.forEach(j -> secrets.put(j, election.secrets(j)));
-    BallotLayout layout = election.manifest().parameters().layout();
+    BallotLayout layout = Rehearsal.standard(1).layout();
+    Rehearsal election =
+        Rehearsal.create(
+            Rehearsal.standard(1, layout, Definition.LATEST_VERSION), Entropy.secure());
+    Parameters parameters = election.manifest().parameters();
+    Map<Integer, AuthoritySecrets> secrets = election.secrets(colluders);
+    Set<Integer> absent =
+        IntStream.rangeClosed(1, parameters.authorities())
+            .filter(j -> !colluders.contains(j))
+            .limit(parameters.maxStandby())
+            .boxed()
+            .collect(Collectors.toCollection(TreeSet::new));
     boolean[] real = Answers.random(layout, Entropy.secure());
-    spec.commandLine().getOut().println("A member votes " + Answers.format(real) + ".");
+    PrintWriter out = spec.commandLine().getOut();
+    out.printf(
+        "A member votes %s while authorities %s are absent.%n", Answers.format(real), absent);
+
     int sealer = Collections.min(colluders);
-    CarriedNotes carried = CarriedNotes.of(election, real, sealer);
+    CarriedNotes carried = CarriedNotes.of(election, real, sealer, absent);
     int control = carried.opened(EnumSet.allOf(CarriedNotes.Found.class)).size();
     List<Integer> opened = carried.opened(Set.of(CarriedNotes.Found.DIFFIE_HELLMAN));
-    spec.commandLine()
-        .getOut()
-        .printf(
-            "Authority %d is her sealer, and it and a helper carry all her masks. Even given her"
-                + " Diffie-Hellman key they unwrap %d. With her ML-KEM key too they would unwrap %d.%n",
-            sealer, opened.size(), control);
+    out.printf(
+        "Authority %d is her sealer, and carries all her masks. Even given her Diffie-Hellman key"
+            + " it unwraps %d. With her ML-KEM key too it would unwrap %d.%n",
+        sealer, opened.size(), control);
+
+    Optional<boolean[]> withCodes = CodeTrial.run(election, colluders, absent, carried.ballot());
+    Rehearsal old = Rehearsal.create(Rehearsal.standard(1, layout, 2), Entropy.secure());
+    Optional<boolean[]> inVersion2 =
+        CodeTrial.run(old, colluders, absent, old.ballots(0, List.of(real), absent).getFirst());
+    out.printf(
+        "With every member's code too, the colluders read %s. In version 2 they would read %s.%n",
+        withCodes.map(Answers::format).orElse("nothing"),
+        inVersion2.map(Answers::format).orElse("nothing"));
+
     int status = explain(election.manifest(), election, secrets, carried.ballot());
-    return opened.isEmpty() && control == election.manifest().parameters().authorities()
-        ? status
-        : 1;
+    boolean controlsFailed =
+        control == parameters.authorities() - absent.size() && inVersion2.isPresent();
+    return opened.isEmpty() && withCodes.isEmpty() && controlsFailed ? status : 1;
   }
 
   private int onRecord(Recorded where) throws IOException {
@@ -181,20 +207,17 @@ final class SecrecyCommand implements Callable<Integer> {
 
   private int explain(
       Manifest manifest, PublicFiles files, Map<Integer, AuthoritySecrets> secrets, byte[] entry) {
-    Coalition coalition =
-        new Coalition(
-            manifest,
-            secrets,
-            BallotScheme.of(manifest).verifier(files).verify(List.of(entry)).getFirst().value());
+    VerifiedBallot ballot =
+        BallotScheme.of(manifest).verifier(files).verify(List.of(entry)).getFirst().value();
+    Colluders coalition = Colluders.of(manifest, secrets, ballot);
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
         "The colluders hold the shares of authorities %s. It takes %d to read a ballot.%n",
         coalition.sharesHeld(), manifest.parameters().threshold());
     boolean allFit = true;
-    BallotLayout layout = manifest.parameters().layout();
+    BallotLayout layout = manifest.parameters().shape(ballot.member()).layout();
     for (boolean[] claim : claims(layout)) {
-      Optional<String> objection =
-          coalition.objection(coalition.explain(Sharing.bits(layout.allBits(claim))));
+      Optional<String> objection = coalition.ruleOut(Sharing.bits(layout.allBits(claim)));
       allFit &= objection.isEmpty();
       String verdict = objection.map(cause -> "ruled out: " + cause).orElse("fits all they know");
       out.println("  " + Answers.show(layout, claim) + "  " + verdict);

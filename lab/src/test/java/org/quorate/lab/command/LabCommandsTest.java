@@ -39,7 +39,7 @@ class LabCommandsTest {
   void benchPrintsOneObjectWithItsFiveFigures() {
     String json = run(0, "bench", "--json", "--seconds", 0, "--batch", 4, "--spoiled", 1);
     assertEquals(
-        "{\"ballot_bytes\": 2206, \"voter_us\": N, \"mask_us\": N, \"seal_us\": N, \"verify_us\": N}",
+        "{\"ballot_bytes\": 2878, \"voter_us\": N, \"mask_us\": N, \"seal_us\": N, \"verify_us\": N}",
         json.strip().replaceAll("[0-9]+\\.[0-9]", "N"));
     assertTrue(run(1, "bench", "--answers-per-lane", 19).contains("answers per lane"));
   }

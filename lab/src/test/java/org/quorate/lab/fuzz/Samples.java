@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fuzz.Decoders.Decode;
 import org.quorate.lab.fuzz.Decoders.Target;
+import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 
@@ -15,7 +16,8 @@ import org.quorate.protocol.definition.Parameters;
 abstract class Samples {
   final List<Target> targets = new ArrayList<>();
   final Random random = new Random(1);
-  final Rehearsal election = Rehearsal.create(new Parameters(3, 2, 3, 2, 5), random);
+  final Rehearsal election =
+      Rehearsal.create(new Parameters(3, 2, BallotLayout.plain(3), 2, 5, 2), random);
   final Manifest manifest = election.manifest();
   final Parameters parameters = manifest.parameters();
   final byte[] ballot = election.ballot(1, new boolean[] {true, false, true});

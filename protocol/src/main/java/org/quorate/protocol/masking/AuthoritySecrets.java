@@ -144,7 +144,7 @@ public final class AuthoritySecrets implements AuthoritySigner {
   }
 
   /** d_j. */
-  Scalar session() {
+  public Scalar session() {
     return masking().session.scalar();
   }
 

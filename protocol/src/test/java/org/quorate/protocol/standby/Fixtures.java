@@ -8,6 +8,7 @@ import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.scheme.BallotScheme;
@@ -15,7 +16,7 @@ import org.quorate.protocol.scheme.BallotScheme;
 /** What the tests share. */
 public final class Fixtures {
   /** Two lanes of ten and eight answers, as a roll of millions has. */
-  static final Parameters STANDARD = new Parameters(7, 4, 18, 10, 40);
+  static final Parameters STANDARD = new Parameters(7, 4, BallotLayout.plain(18), 10, 40, 2);
 
   public static final Rehearsal ELECTION = Rehearsal.create(STANDARD, new Random(1));
   public static final Manifest MANIFEST = ELECTION.manifest();

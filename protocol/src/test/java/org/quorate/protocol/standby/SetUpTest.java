@@ -30,6 +30,7 @@ import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Generators;
 import org.quorate.protocol.definition.Manifest;
@@ -59,12 +60,12 @@ class SetUpTest {
 
   @Test
   void impossibleParametersAreRefused() {
-    refused(() -> new Parameters(7, 1, 18, 1, 10));
-    refused(() -> new Parameters(7, 8, 18, 1, 10));
-    refused(() -> new Parameters(7, 4, 0, 1, 10));
-    refused(() -> new Parameters(7, 4, 18, 1, 0));
-    refused(() -> new Parameters(7, 4, 18, 11, 4_200_000));
-    refused(() -> new Parameters(32, 4, 256, 1, 10));
+    refused(() -> new Parameters(7, 1, BallotLayout.plain(18), 1, 10, 2));
+    refused(() -> new Parameters(7, 8, BallotLayout.plain(18), 1, 10, 2));
+    refused(() -> new Parameters(7, 4, BallotLayout.plain(0), 1, 10, 2));
+    refused(() -> new Parameters(7, 4, BallotLayout.plain(18), 1, 0, 2));
+    refused(() -> new Parameters(7, 4, BallotLayout.plain(18), 11, 4_200_000, 2));
+    refused(() -> new Parameters(32, 4, BallotLayout.plain(256), 1, 10, 2));
   }
 
   @Test

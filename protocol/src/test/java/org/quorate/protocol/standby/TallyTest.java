@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.VerifiedBallot;
+import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.masking.AuthoritySecrets;
@@ -146,7 +147,8 @@ class TallyTest {
   @CsvSource({"2,2,1,1", "3,2,5,2", "5,5,3,3", "7,4,18,1", "7,4,18,18", "10,7,40,13", "4,3,90,84"})
   void otherShapesCountExactly(int authorities, int threshold, int questions, int perLane) {
     int members = 7;
-    Parameters parameters = new Parameters(authorities, threshold, questions, perLane, members);
+    Parameters parameters =
+        new Parameters(authorities, threshold, BallotLayout.plain(questions), perLane, members, 2);
     Rehearsal election = Rehearsal.create(parameters, new Random(questions));
     List<boolean[]> answers = Fixtures.answers(members, questions, threshold);
     // A whole roll of "yes" fills a digit to its top, where a carry would show.

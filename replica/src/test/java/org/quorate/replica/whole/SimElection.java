@@ -10,14 +10,13 @@ import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.election.WorkerAddresses;
-import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.roll.MemberKey;
-import org.quorate.protocol.standby.StandbyBallot;
+import org.quorate.protocol.scheme.BallotScheme;
 
 /**
  * An election that many runs share, and three ballots of each member. They fill more than a bundle.
@@ -68,8 +67,7 @@ public record SimElection(
         IntStream.range(0, MEMBERS)
             .mapToObj(
                 m ->
-                    Altered.tau(
-                            StandbyBallot.decode(manifest.parameters(), ballots.get(m)), Scalar.ONE)
+                    Altered.spoiled(BallotScheme.of(manifest).decode(ballots.get(m)))
                         .sign(manifest, members.get(m)))
             .toList());
   }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.reading.Proven;
-import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -27,7 +26,7 @@ import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.roll.StandbyProofs;
-import org.quorate.protocol.standby.StandbyBallot;
+import org.quorate.protocol.scheme.BallotScheme;
 
 /** A healthy board. Each test has members of its own. */
 class CastingTest {
@@ -48,8 +47,7 @@ class CastingTest {
   }
 
   private static byte[] spoiled(int member) throws IOException {
-    return Altered.tau(
-            StandbyBallot.decode(board.manifest.parameters(), board.ballot(member)), Scalar.ONE)
+    return Altered.spoiled(BallotScheme.of(board.manifest).decode(board.ballot(member)))
         .sign(board.manifest, board.keys(member, member + 1).getFirst());
   }
 
