@@ -31,6 +31,7 @@ import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.health.DiskSpace;
 import org.quorate.client.health.HealthChecks;
 import org.quorate.client.health.ProbeWatch;
 import org.quorate.client.posting.BallotPoster;
@@ -54,6 +55,7 @@ import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.tlog.Hash;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -153,6 +155,7 @@ public final class AuthorityNode implements AutoCloseable {
   private final Authority self;
   private final VotingHours hours;
   private final RelayedHead relayed;
+  private final DiskSpace space;
   private final long startedAt = System.nanoTime();
 
   /** What to close, last opened first. */
@@ -183,6 +186,12 @@ public final class AuthorityNode implements AutoCloseable {
     }
     resources.push(data);
     resources.push(relayed);
+    long leaves = (long) Hash.SIZE * self.definition().members();
+    boolean counts =
+        config.part() instanceof AuthorityPart.All
+            || config.part() instanceof AuthorityPart.Counter;
+    space = new DiskSpace(data.path(), () -> counts ? leaves : 0, onFatal);
+    resources.push(space);
   }
 
   /**
@@ -318,7 +327,7 @@ public final class AuthorityNode implements AutoCloseable {
     Supplier<Health> outside =
         HealthChecks.of(
             () -> network.place(address, self.keys().tls()), config.certificate(), board, metrics);
-    Supplier<Health> around = () -> outside.get().and(files.health());
+    Supplier<Health> around = () -> outside.get().and(files.health()).and(space.health());
     Supplier<Health> counting;
     if (elsewhere == null) {
       Counter counter =

@@ -19,6 +19,8 @@ public record Fault(Kind kind, String cause) {
 
   /** A kind whose state is {@code READY} is a warning, and leaves {@code /health} at 200. */
   public enum Kind {
+    /** Its disk has less room than the rest of the election may need. */
+    DISK_NEARLY_FULL(State.READY),
     /** It is warming up or catching up. */
     CATCHING_UP(State.STARTING),
     /** A board that has started as a whole waits for authorities to show their saved heads. */

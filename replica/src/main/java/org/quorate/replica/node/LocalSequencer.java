@@ -56,6 +56,8 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   /** A feed is answered within a second, unless reading it hangs. */
   private static final Duration FEED_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final long BYTES_PER_BALLOT = 80;
+
   private static final Response DONE = Response.ok(new byte[0]);
 
   private final PeerPorts peers;
@@ -233,6 +235,11 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   /** The sequencer is not ready until this poll has run. */
   WitnessPoll witnessPoll(Manifest manifest, Directory network, Map<Endpoint, Handler> local) {
     return new WitnessPoll(manifest, network, peers, local, witnesses, sequencer::isUnderWay);
+  }
+
+  /** What it has yet to store if every member votes. */
+  long bytesToCome(int members) {
+    return BYTES_PER_BALLOT * Math.max(0, members - sequencer.committedSize());
   }
 
   /** What its workers cannot tell for themselves. */

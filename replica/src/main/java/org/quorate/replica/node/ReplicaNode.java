@@ -10,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ import org.quorate.base.PendingFile;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.BoardWatch;
+import org.quorate.client.health.DiskSpace;
 import org.quorate.client.health.HealthChecks;
 import org.quorate.client.reading.ElectionRepair;
 import org.quorate.election.ElectionFolder;
@@ -125,7 +128,17 @@ public final class ReplicaNode implements AutoCloseable {
     List<Integer> workers = ReplicaPart.workersOf(config.part(), own, all.size());
     own(RepeatedTask.scrubWhole("scrub-data", data::scrub, config.onFatal()));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, config.onFatal()));
-    Supplier<Health> storage = files::health;
+    for (int index : workers) {
+      Worker.makeRoom(replica, index, folder(data, workerFolder(index)));
+    }
+    List<LongSupplier> toCome = new CopyOnWriteArrayList<>();
+    DiskSpace space =
+        own(
+            new DiskSpace(
+                data.path(),
+                () -> toCome.stream().mapToLong(LongSupplier::getAsLong).sum(),
+                config.onFatal()));
+    Supplier<Health> storage = both(files::health, space::health);
     boolean hasSequencer = ReplicaPart.hasSequencerOf(config.part(), own);
     BoardWatch board = own(BoardWatch.ofSequencers(manifest, network, hasSequencer ? self : 0));
     PeerContact contact =
@@ -155,8 +168,14 @@ public final class ReplicaNode implements AutoCloseable {
                       .observed(
                           replica.metrics(),
                           election,
-                          () -> board.health().and(contact.health()).and(sequencer.health()))));
-      storage = () -> files.health().and(sequencer.trouble());
+                          () ->
+                              board
+                                  .health()
+                                  .and(contact.health())
+                                  .and(sequencer.health())
+                                  .and(workers.isEmpty() ? space.health() : Health.READY))));
+      storage = both(storage, sequencer::trouble);
+      toCome.add(() -> sequencer.bytesToCome(manifest.definition().members()));
       ordering = sequencer;
       witnesses = own(sequencer.witnessPoll(manifest, network, ownWorkers));
       contact.greetWorkers();
@@ -168,6 +187,7 @@ public final class ReplicaNode implements AutoCloseable {
       Supplier<String> published = () -> network.place(addresses.address(), config.keys().tls());
       Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
       worker.start();
+      toCome.add(worker::bytesToCome);
       Routes peerRoutes = peerPorts.computeIfAbsent(addresses.peerAddress(), _ -> new Routes());
       own(worker).routePeers(peerRoutes);
       BranchWatch branch = own(new BranchWatch(manifest, network, self));

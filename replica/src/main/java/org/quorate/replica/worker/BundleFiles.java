@@ -1,9 +1,15 @@
 package org.quorate.replica.worker;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.quorate.base.Checksum;
@@ -78,6 +84,26 @@ public final class BundleFiles {
   public void write(long bundle, byte[] bytes) throws IOException {
     PendingFile.replace(path(bundle), bytes);
     checked(bundle, bytes);
+  }
+
+  void delete(long bundle) throws IOException {
+    known.remove(bundle);
+    Files.deleteIfExists(path(bundle));
+  }
+
+  /** The bundles that have a file, in order. */
+  List<Long> list() {
+    List<Long> bundles = new ArrayList<>();
+    // Names alone, since files come and go meanwhile.
+    Deque<File> left = new ArrayDeque<>(List.of(folder.resolve("tile/entries").toFile()));
+    for (File next; (next = left.poll()) != null; ) {
+      if (next.getName().matches("[0-9]{3}")) {
+        bundles.add(Tile.parse(folder.relativize(next.toPath()).toString()).index());
+      } else if (next.getName().matches("entries|x[0-9]{3}")) {
+        left.addAll(List.of(Objects.requireNonNullElse(next.listFiles(), new File[0])));
+      }
+    }
+    return bundles.stream().sorted().toList();
   }
 
   byte[] readHead() {

@@ -34,6 +34,13 @@ public final class BundleOwners {
         definition.faults());
   }
 
+  /** The part of all bundles that a worker owns. */
+  double shareOf(int replica, int worker) {
+    int period = TURN * Math.max(1, withSeveral.size()) * keepers.get(replica - 1);
+    return IntStream.range(0, period).filter(one -> in(replica, one).contains(worker)).count()
+        / (double) period;
+  }
+
   /** One worker or two, from 0. */
   public List<Integer> in(int replica, long bundle) {
     int count = keepers.get(replica - 1);

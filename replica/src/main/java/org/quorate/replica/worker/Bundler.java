@@ -3,11 +3,16 @@ package org.quorate.replica.worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -45,7 +50,7 @@ final class Bundler {
   private final Semaphore room;
   private final DownloadWindow window = new DownloadWindow();
 
-  /** Owned bundles with no good file, and when other replicas may be asked for each. */
+  /** Bundles to keep that have no good file, and when other replicas may be asked for each. */
   private final NavigableMap<Long, Long> wanted = new ConcurrentSkipListMap<>();
 
   /** Those of them that other replicas have been asked for, or are about to be. */
@@ -53,6 +58,14 @@ final class Bundler {
 
   /** Those of them that a search of every replica has failed to complete. */
   private final Set<Long> unfound = ConcurrentHashMap.newKeySet();
+
+  /** Bundles that it keeps in their owners' place. */
+  private final NavigableSet<Long> standIns = new ConcurrentSkipListSet<>();
+
+  /** What {@link BundleCover} has decided since the last step. */
+  private final Queue<Long> takenOn = new ConcurrentLinkedQueue<>();
+
+  private final Queue<Long> handedBack = new ConcurrentLinkedQueue<>();
 
   private volatile long examined;
   private long nextToCheck;
@@ -75,11 +88,39 @@ final class Bundler {
       }
       examined = bundle + 1;
     }
+    for (Long bundle; (bundle = takenOn.poll()) != null; ) {
+      if (bundle < full && !standIns.contains(bundle)) {
+        if (!finder.hasWholeFile(bundle)) {
+          wanted.put(bundle, now + WAIT_NANOS);
+        }
+        standIns.add(bundle);
+      }
+    }
+    for (Long bundle; (bundle = handedBack.poll()) != null; ) {
+      standIns.remove(bundle);
+      files.delete(bundle);
+      forget(bundle);
+    }
     finder.damaged().forEach(bundle -> wanted.putIfAbsent(bundle, now));
     settleWanted();
   }
 
-  /** The position below which every bundle that this worker owns has been written. */
+  /** Has it write and keep a bundle that it does not own. Any thread may call this. */
+  void standIn(long bundle) {
+    takenOn.add(bundle);
+  }
+
+  /** Has it delete such a bundle. Any thread may call this. */
+  void handBack(long bundle) {
+    handedBack.add(bundle);
+  }
+
+  /** In order. */
+  List<Long> standIns() {
+    return List.copyOf(standIns);
+  }
+
+  /** The position below which every bundle that this worker keeps has been written. */
   long settledBelow() {
     long next = examined;
     Map.Entry<Long, Long> first = wanted.firstEntry();
@@ -138,13 +179,17 @@ final class Bundler {
       try (var _ = disk.begin()) {
         files.write(bundle, found.encode());
       }
-      finder.damaged().remove(bundle);
-      wanted.remove(bundle);
-      late.remove(bundle);
-      unfound.remove(bundle);
+      forget(bundle);
     } else if (askOthers) {
       unfound.add(bundle);
     }
+  }
+
+  private void forget(long bundle) {
+    finder.damaged().remove(bundle);
+    wanted.remove(bundle);
+    late.remove(bundle);
+    unfound.remove(bundle);
   }
 
   /** Bundles that this worker should hold and does not. */
@@ -167,14 +212,18 @@ final class Bundler {
     long count = examined;
     for (long i = 0; i < Math.min(count, FILES_PER_CHECK); i++) {
       long bundle = nextToCheck++ % count;
-      if (isStored(bundle) && !files.seemsWhole(bundle)) {
+      if (holds(bundle) && !files.seemsWhole(bundle)) {
         finder.damaged().add(bundle);
       }
     }
   }
 
-  private boolean isStored(long bundle) {
-    return finder.owns(bundle) && !wanted.containsKey(bundle);
+  /** Whether it keeps the bundle, and has written or checked its file. Any thread may ask. */
+  boolean holds(long bundle) {
+    // In this order, since a bundle is wanted before it is examined or stood in for.
+    return bundle < examined
+        && (finder.owns(bundle) || standIns.contains(bundle))
+        && !wanted.containsKey(bundle);
   }
 
   /** Checks the file of one bundle, from any thread. Tells whether the log has that bundle. */
@@ -182,7 +231,7 @@ final class Bundler {
     if (bundle >= examined) {
       return false;
     }
-    if (isStored(bundle) && !finder.hasWholeFile(bundle)) {
+    if (holds(bundle) && !finder.hasWholeFile(bundle)) {
       finder.damaged().add(bundle);
     }
     return true;

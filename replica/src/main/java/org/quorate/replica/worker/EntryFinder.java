@@ -122,6 +122,7 @@ final class EntryFinder {
     if (!found.isComplete()) {
       offer(found, fetcher.fromSiblings(found.missingBatches()));
     }
+    askStandIns(peers.self(), peers.workerCount(peers.self()), found, BatchFetcher.SILENCE);
     return found;
   }
 
@@ -140,6 +141,11 @@ final class EntryFinder {
     }
     if (!bundlesFirst) {
       askOtherOwners(found, patience);
+    }
+    for (int replica = 1; replica <= peers.count(); replica++) {
+      if (replica != peers.self()) {
+        askStandIns(replica, peers.keeperCount(replica), found, patience);
+      }
     }
     if (!found.isComplete() && isFull(found.bundle())) {
       mendBundle(found, patience);
@@ -169,6 +175,18 @@ final class EntryFinder {
   private void askOtherOwners(BundleAssembly found, Duration patience) {
     for (int replica : fetcher.othersInTurn(other -> ownersIn(other, found).getFirst())) {
       ownersIn(replica, found).forEach(owner -> askOwner(owner, found, patience));
+    }
+  }
+
+  /** Any of a replica's first workers may keep the bundle while its owners are down. */
+  private void askStandIns(int replica, int workers, BundleAssembly found, Duration patience) {
+    for (int other = 0; other < workers && !found.isComplete(); other++) {
+      Endpoint standIn = peers.worker(replica, other, 0);
+      if (!owners.in(replica, found.bundle()).contains(other)
+          && !(replica == peers.self() && other == worker)
+          && !peers.shunned(standIn)) {
+        askOwner(standIn, found, patience);
+      }
     }
   }
 

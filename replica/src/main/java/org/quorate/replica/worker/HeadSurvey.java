@@ -128,19 +128,20 @@ public final class HeadSurvey {
   private void heedServers(Check check) throws IOException {
     AddressBook book = Directory.books(network, manifest.definition()).get();
     Set<Endpoint> asked = processes().keySet();
-    Map<CompletableFuture<Response>, String> replies = new LinkedHashMap<>();
+    List<Try> tries = new ArrayList<>();
     for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
       for (Endpoint server : book.servers(j)) {
         if (!asked.contains(server)) {
-          replies.put(network.send(server, question(), BETWEEN_TRIES), "authority-" + j);
+          var reply = network.send(server, question(), BETWEEN_TRIES);
+          tries.add(new Try(server, server.address(), "authority-" + j, reply));
         }
       }
     }
-    Futures.awaitAll(List.copyOf(replies.keySet()), BETWEEN_TRIES);
-    for (var reply : replies.entrySet()) {
-      Optional<Response> answer = Futures.answer(reply.getKey());
+    Futures.awaitAll(tries.stream().map(Try::reply).toList(), BETWEEN_TRIES);
+    for (Try tried : tries) {
+      Optional<Response> answer = Futures.answer(tried.reply());
       if (answer.isPresent()) {
-        take(reply.getValue(), answer.get(), check);
+        take(tried.node(), answer.get(), check);
       }
     }
   }

@@ -57,6 +57,7 @@ final class WorkerStore implements Closeable {
   private final Bundler bundler;
   private final OpenBundle open;
   private final UndecidedBatches undecided;
+  private final BundleCover cover;
   private final SegmentRetirer retirer;
 
   /** Entries lately proven to voters: a hot credential, or the close entry, is asked for often. */
@@ -92,7 +93,8 @@ final class WorkerStore implements Closeable {
     bundler = new Bundler(log, files, finder, disk, room);
     open = new OpenBundle(log, batches, writer, finder.fetcher());
     undecided = new UndecidedBatches(replica, worker, log, batches, writer, admission);
-    retirer = new SegmentRetirer(replica.peers(), worker, log, batches, bundler::settledBelow);
+    cover = new BundleCover(replica, worker, log, batches, files, finder, bundler);
+    retirer = new SegmentRetirer(log, batches, cover::coveredBelow);
     Policy policy = replica.manifest().policy();
     heads = new HeadFile(folder, "head", policy);
     try {
@@ -137,6 +139,7 @@ final class WorkerStore implements Closeable {
         () -> open.step(current.getAsBoolean() && undecided.areCopied()));
     repeat("copy-others", STEP, current, undecided::copyFromOthers);
     repeat("copy-siblings", UPKEEP, current, undecided::copyFromSiblings);
+    repeat("cover", UPKEEP, current, cover::step);
     repeat("retire", UPKEEP, current, this::upkeep);
     chores.add(new RepeatedTask("check-files", STEP, this::checkFiles, onFatal));
     chores.add(RepeatedTask.scrub("scrub-bundles", bundler::scrub, onFatal));
@@ -189,7 +192,7 @@ final class WorkerStore implements Closeable {
     }
   }
 
-  private void upkeep() throws IOException, InterruptedException {
+  private void upkeep() throws IOException {
     SignedHead head = savedHead();
     if (head != null && !Arrays.equals(files.readHead(), head.note())) {
       try (var _ = disk.begin()) {
@@ -322,13 +325,15 @@ final class WorkerStore implements Closeable {
         .post(PeerProtocol.FETCH, this::heldBatches)
         .post(PeerProtocol.REMAINS, this::remainsOfBatches)
         .get(PeerProtocol.ENTRIES, this::heldEntries)
-        .get(PeerProtocol.SETTLED, this::settled);
+        .get(PeerProtocol.BUNDLES, this::heldBundles);
   }
 
-  private CompletableFuture<Response> settled(Request request) {
-    return replica.peers().sender(request) == replica.peers().self()
-        ? Response.text(200, Long.toString(bundler.settledBelow())).now()
-        : Response.text(403, "only this replica's own workers may ask that").now();
+  private CompletableFuture<Response> heldBundles(Request request) {
+    long from = PathNumbers.after(PeerProtocol.BUNDLES, request, 1)[0];
+    return forPeers.run(
+        () ->
+            Response.ok(
+                BundleHolders.encode(from, log.tree().size() / Tile.WIDTH, bundler::holds)));
   }
 
   /** Call it once the index has caught up, or it lists much that the log has long decided. */

@@ -91,8 +91,8 @@ class LyingOriginTest {
   void anotherReplicaMayNotAskWhatASiblingMay() throws IOException {
     try (Network other = HttpNetwork.node(board.election.replicaKeys(2).tls(), 1)) {
       Endpoint worker = new AddressBook(board.manifest.definition()).peerPorts(1).getFirst();
-      Request settled = Request.get(PeerProtocol.SETTLED);
-      assertEquals(403, other.send(worker, settled, TestBoard.PATIENCE).join().status());
+      Request copy = Request.post(PeerProtocol.COPY, Batch.of(2, 0, board.ballots(0, 1)).encode());
+      assertEquals(403, other.send(worker, copy, TestBoard.PATIENCE).join().status());
     }
   }
 

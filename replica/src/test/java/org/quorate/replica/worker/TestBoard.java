@@ -224,10 +224,10 @@ final class TestBoard implements AutoCloseable {
 
   void start(int replica, int part, Clock clock) throws IOException {
     var keys = election.replicaKeys(replica);
-    Network wire = HttpNetwork.node(keys.tls(), 1);
+
     WatchedNetwork network =
         new WatchedNetwork(
-            wrapper.apply(hasStandIns ? new StandInAuthorities(wire, manifest.definition()) : wire),
+            wrapper.apply(HttpNetwork.node(keys.tls(), 1)),
             to ->
                 isCut(replica, to)
                     || (cannotDialOut.contains(data(replica, part))
@@ -246,7 +246,9 @@ final class TestBoard implements AutoCloseable {
             2,
             fatal::add);
     boolean first = everStarted.add(data(replica, part));
-    ReplicaNode node = ReplicaNode.start(config, network);
+    ReplicaNode node =
+        ReplicaNode.start(
+            config, hasStandIns ? new StandInAuthorities(network, manifest.definition()) : network);
     running.put(data(replica, part), new Running(node, network));
     if (first && part == SEQUENCER) {
       new LateStart(manifest, replica, network).grant();

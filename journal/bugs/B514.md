@@ -1,0 +1,14 @@
+# B514: One dead worker fills its siblings' disks
+
+State: fixed
+
+- **Found by:** a model, which killed one worker of a replica under load
+- **How it showed:** Its siblings deleted no more batches, said `ok` until their disks were full, and stopped. They did not start again when it returned.
+- **Cause:** A worker deleted a segment only when every sibling had written its bundles, and took silence for "none". Batches were the replica's only copy of the dead worker's share, so that was safe, and had no bound.
+- **Fix:** Workers tell each other which bundles they hold (`BundleHolders`). After 5 s, `BundleCover` does without a bundle's owners: it is enough that a sibling holds it, or the owners in a quorum of other replicas. Those are f + 1 honest disks, which is
+  what a certificate promises. Failing that, one sibling writes the bundle as a stand-in, and deletes it once an owner or such a quorum has it. It also tries that first at each start, with no write. `DiskSpace` warns when a disk has less room than the rest of the roll may need.
+- **Test:** `DeadWorkerTest.whileAQuorumHoldsItsBundlesItsSiblingStoresNothingForIt` failed with `it never came to be that the first segment goes`. Its other two tests cover stand-ins.
+- **Cost:** While a worker is down, each sibling asks every worker of the definition for a few bytes once a second. With stand-ins, the live workers together store the replica's whole share.
+- **What is left:** A disk that is too small for the worker's own share, or that something else has filled, still needs its operator. Old segments are deleted only once the worker has rebuilt its index, which needs the room that its scratch files had.
+- **Tried and failed:** On paper. Not waiting for a silent sibling at all loses ballots if the same bundle's owners are down in many replicas. The quorum alone fills the disks again when a worker and f replicas are down, or one worker of each replica.
+  Stand-ins alone make one dead worker of two cost its sibling the whole log. A ballast file to delete at a start would cost every node and test tens of megabytes of writes, and buy a few seconds at peak.
