@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.quorate.base.Json;
@@ -27,6 +28,8 @@ import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Scheme;
+import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Wording;
 import org.quorate.protocol.entries.Amendment;
@@ -64,7 +67,19 @@ public final class MakeVectors {
   private static final Instant CLOSES = Instant.parse("2030-05-14T20:00:00Z");
   private static final Instant EXTENDED = Instant.parse("2030-05-14T22:00:00Z");
 
+  /** North answers all four questions. South answers the first two, with a weight of 7. */
+  private static final Sections SECTIONS =
+      new Sections(
+          2,
+          List.of(2, 2),
+          List.of(
+              new Sections.Section("North", List.of(0, 1)),
+              new Sections.Section("South", List.of(0))),
+          List.of(new Sections.Band(0, 1, 3, 1, false), new Sections.Band(1, 7, 3, 1, false)),
+          0);
+
   private final boolean first;
+  private final boolean tables;
   private final TestElection parties;
   private final Rehearsal election;
   private final Manifest manifest;
@@ -74,6 +89,7 @@ public final class MakeVectors {
 
   private MakeVectors(int version, Path scratch) throws IOException {
     first = version == 1;
+    tables = Scheme.of(version) == Scheme.STANDBY;
     parties = new TestElection(plan(version).create(scratch));
     Definition plain = parties.manifest.definition();
     Definition definition =
@@ -86,7 +102,8 @@ public final class MakeVectors {
                 .with(Term.OWN_REPLICAS, List.of(1, 2, 0, 4, 0));
     List<AuthoritySecrets> secrets =
         IntStream.rangeClosed(1, 5).mapToObj(parties::secrets).toList();
-    election = Rehearsal.of(definition, secrets).withTable(5, new byte[32 * definition.rollSize()]);
+    Rehearsal honest = Rehearsal.of(definition, secrets);
+    election = tables ? honest.withTable(5, new byte[32 * definition.rollSize()]) : honest;
     manifest = election.manifest();
   }
 
@@ -95,7 +112,6 @@ public final class MakeVectors {
     Path out = Path.of(args[2]);
     if (version >= 3) {
       writeJson(out.resolve("sessions.json"), SessionVector.make());
-      return;
     }
     new MakeVectors(version, Path.of(args[1])).write(out);
   }
@@ -111,6 +127,9 @@ public final class MakeVectors {
             .answersPerLane(3)
             .opens(Instant.parse("2030-05-01T09:00:00Z"))
             .closes(CLOSES);
+    if (version >= 3) {
+      plan = plan.spares(2).sections(SECTIONS);
+    }
     List<String> three = List.of("A", "B", "C");
     List<String> four = List.of("A", "B", "C", "D");
     Wording french =
@@ -137,24 +156,35 @@ public final class MakeVectors {
     String keyRandom = HexFormat.of().formatHex(Entropy.bytes(128));
     // Her coefficients, a nonce for each bit that is sent, and six more scalars.
     int scalars = 2 * manifest.parameters().lanes() + (first ? 4 : 12) + 6;
-    String commitRandom = HexFormat.of().formatHex(Entropy.bytes(64 * scalars));
+    String commitRandom =
+        tables
+            ? HexFormat.of().formatHex(Entropy.bytes(64 * scalars))
+            : SessionVector.commitRandom(manifest.parameters().shape(2), true);
     cast(new VectorSession(manifest, code, 1, keyRandom, commitRandom), answers);
     vote(0, first ? "no,no,yes,yes" : "no,yes,2,1+2+3");
     if (!first) {
       amendAndExtend();
     }
     vote(first ? 1 : MEMBERS, first ? "yes,no,yes,yes" : "yes,no,abstain,abstain");
+    if (!tables) {
+      vote(3, "yes,yes", 1);
+      vote(4, "no,yes");
+    }
     close();
     count();
     record(out.resolve("record"));
 
-    // From the three ballots above, and not from any tally.
+    // From the ballots above, and not from any tally.
     List<Long> yes =
         first ? List.of(2L, 0L, 2L, 3L) : List.of(2L, 1L, 1L, 0L, 2L, 0L, 2L, 1L, 1L, 1L, 1L);
     String decisions =
         first
             ? "carried;lost;carried;carried"
             : "carried;lost;lost,carried,lost;carried,tied,tied,tied";
+    if (!tables) {
+      yes = List.of(9L, 15L, 1L, 0L, 2L, 0L, 2L, 1L, 1L, 1L, 1L);
+      decisions = "carried;carried;lost,carried,lost;carried,tied,tied,tied";
+    }
     Vectors vectors =
         new Vectors(
             manifest.idHex(),
@@ -162,7 +192,7 @@ public final class MakeVectors {
             answers,
             keyRandom,
             commitRandom,
-            3,
+            ballots.size(),
             yes,
             Arrays.stream(decisions.split(";")).map(each -> List.of(each.split(","))).toList(),
             formats);
@@ -178,10 +208,11 @@ public final class MakeVectors {
   private void setUp() {
     log.add(put("manifest", manifest.encode()));
     put("definition", manifest.definition().encode());
-    List<byte[]> roots = IntStream.rangeClosed(1, 5).mapToObj(manifest::tableRoot).toList();
-    put("draft", new Manifest.Draft(manifest.definition(), manifest.rollRoot(), roots).encode());
+    put("draft", manifest.draft().encode());
     put("roll_proof", election.rollProof(2).encode());
-    put("standby_proofs", election.standbyProofs(2, List.of(4, 5)).encode());
+    if (tables) {
+      put("standby_proofs", election.standbyProofs(2, List.of(4, 5)).encode());
+    }
     for (int j = 1; j <= 5; j++) {
       put("secrets_" + j, election.secrets(j).encode());
     }
@@ -213,7 +244,7 @@ public final class MakeVectors {
             CastingRequest.Step.OPEN,
             HexFormat.of().parseHex(formats.get("open_delivery")));
     byte[] id =
-        OpenReply.decode(parameters.allPapers(), put("open_reply", opened.openReply())).session();
+        OpenReply.decode(parameters.shape(2), put("open_reply", opened.openReply())).session();
     MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey());
     put("relay_frame", new RelayFrame(1, List.of(job)).encode());
     byte[] note = opened.notes().get(3);
@@ -223,9 +254,11 @@ public final class MakeVectors {
     put("commit_mismatch", new CommitReply.Mismatch(channel.sealerSecret()).encode());
   }
 
-  /** The sealer fails to bring authority 2's note, so that she must fetch it. */
+  /**
+   * In versions 1 and 2, the sealer fails to bring authority 2's note, so that she must fetch it.
+   */
   private byte[] withoutSecondNote(CastingRequest.Step step, byte[] reply) {
-    if (step != CastingRequest.Step.OPEN) {
+    if (step != CastingRequest.Step.OPEN || !tables) {
       return reply;
     }
     Delivery delivery = Delivery.decode(manifest.parameters(), step, reply);
@@ -233,8 +266,9 @@ public final class MakeVectors {
     return delivery.encode();
   }
 
-  private void vote(int member, String answers) {
-    add(election.ballot(member, AnswerText.parse(manifest.parameters().layout(), answers)));
+  private void vote(int member, String answers, Integer... absent) {
+    boolean[] marked = AnswerText.parse(manifest.parameters().shape(member).layout(), answers);
+    add(election.ballots(member, List.of(marked), Set.of(absent)).getFirst());
   }
 
   private void add(byte[] ballot) {
@@ -300,7 +334,7 @@ public final class MakeVectors {
   private void record(Path folder) throws IOException {
     parties.write(folder, manifest, log, 1, 2, 3);
     TestElection.put(folder.resolve("roll"), column("roll", election.roll()));
-    for (int j = 1; j <= 5; j++) {
+    for (int j = 1; j <= manifest.parameters().tables(); j++) {
       TestElection.put(folder.resolve("tables/" + j), column("table", election.table(j)));
     }
     MerkleTree tree = TestElection.tree(log);

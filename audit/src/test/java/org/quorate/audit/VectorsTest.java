@@ -22,12 +22,14 @@ import org.quorate.base.ByteWriter;
 import org.quorate.base.Json;
 import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.group.FixedBase;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.CloseHold;
@@ -35,6 +37,8 @@ import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.Notice;
+import org.quorate.protocol.escrow.EscrowCommitReply;
+import org.quorate.protocol.escrow.EscrowSealReply;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.masking.Authenticator;
@@ -61,7 +65,7 @@ import org.quorate.tlog.Receipt;
 
 /** Today's code reads the frozen bytes, and writes the same ones. */
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {1, 2, 3})
 class VectorsTest {
   @Parameter int version;
   private Path record;
@@ -76,7 +80,7 @@ class VectorsTest {
     vectors = Json.read(Files.readAllBytes(folder.resolve("vectors.json")), Vectors.class);
     manifest = Manifest.decode(vectors.bytes("manifest"));
     List<byte[]> columns = new ArrayList<>();
-    for (int k = 0; k <= 5; k++) {
+    for (int k = 0; k <= manifest.parameters().tables(); k++) {
       columns.add(Files.readAllBytes(record.resolve(k == 0 ? "roll" : "tables/" + k)));
     }
     files =
@@ -106,14 +110,21 @@ class VectorsTest {
             .seal(IntStream.rangeClosed(1, 5).mapToObj(j -> draft.sign(j, secrets(j))).toList())
             .encode());
     same("erased_secrets", secrets(1).erased().encode());
-    assertArrayEquals(
-        files.standbyEntry(4, 2),
-        StandbyTable.entries(definition, 4, secrets(4), 2, files.rollKey(2)));
+
     assertEquals(vectors.code(), Credential.parse(manifest, vectors.code()).code(manifest));
     RollProof proof = RollProof.decode(vectors.bytes("roll_proof"));
     proof.verify(manifest, 2);
     same("roll_proof", proof.encode());
-    same("standby_proofs", StandbyProofs.decode(vectors.bytes("standby_proofs")).encode());
+    if (definition.tables() > 0) {
+      assertArrayEquals(
+          files.standbyEntry(4, 2),
+          StandbyTable.entries(definition, 4, secrets(4), 2, files.rollKey(2)));
+      same("standby_proofs", StandbyProofs.decode(vectors.bytes("standby_proofs")).encode());
+    } else {
+      assertArrayEquals(
+          manifest.escrowKey(4).point().encode(),
+          FixedBase.BASE.multiply(secrets(4).escrow(definition.hash(), 4)).encode());
+    }
   }
 
   @Test
@@ -140,17 +151,33 @@ class VectorsTest {
   @Test
   void eachMessageIsWrittenAsItWasRead() {
     Parameters p = manifest.parameters();
-    same("open_reply", OpenReply.decode(p.allPapers(), vectors.bytes("open_reply")).encode());
-    same("mask_reply", MaskReply.decode(p.allPapers(), vectors.bytes("mask_reply")).encode());
-    same("commit_reply", StandbyCommitReply.decode(vectors.bytes("commit_reply")).encode());
-    same("commit_mismatch", StandbyCommitReply.decode(vectors.bytes("commit_mismatch")).encode());
-    same("seal_reply", StandbySealReply.decode(p, vectors.bytes("seal_reply")).encode());
+    same("open_reply", OpenReply.decode(p.shape(2), vectors.bytes("open_reply")).encode());
+    same("mask_reply", MaskReply.decode(p.shape(2), vectors.bytes("mask_reply")).encode());
+    boolean escrow = p.scheme() == Scheme.ESCROW;
+    for (String format : List.of("commit_reply", "commit_mismatch")) {
+      byte[] reply = vectors.bytes(format);
+      same(
+          format,
+          (escrow
+                  ? EscrowCommitReply.decode(p.shape(2), 2, reply)
+                  : StandbyCommitReply.decode(reply))
+              .encode());
+    }
+    byte[] sealed = vectors.bytes("seal_reply");
+    same(
+        "seal_reply",
+        (escrow
+                ? EscrowSealReply.decode(p.shape(2), true, sealed)
+                : StandbySealReply.decode(p, sealed))
+            .encode());
     same(
         "open_delivery",
         Delivery.decode(p, CastingRequest.Step.OPEN, vectors.bytes("open_delivery")).encode());
-    same(
-        "mask_delivery",
-        Delivery.decode(p, CastingRequest.Step.MASK, vectors.bytes("mask_delivery")).encode());
+    if (!escrow) {
+      same(
+          "mask_delivery",
+          Delivery.decode(p, CastingRequest.Step.MASK, vectors.bytes("mask_delivery")).encode());
+    }
     Notice notice = Notice.decode(manifest, vectors.bytes("notice"));
     sameButSignature("notice", Notice.sign(manifest, 2, notice.changes(), secrets(2)).encode());
     RelayFrame frame = RelayFrame.decode(p, vectors.bytes("relay_frame"));
