@@ -1,5 +1,10 @@
 package org.quorate.audit;
 
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.quorate.protocol.tally.GroupCount;
+import java.nio.file.Files;
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -75,7 +80,7 @@ class AuditTest {
   @TestFactory
   Stream<DynamicTest> aWebServerGivesTheSameVerdicts() {
     return DynamicTest.stream(
-        verdicts.keySet().stream().filter(name -> name.matches("valid|file-.*")),
+        verdicts.keySet().stream().filter(name -> name.matches("valid|file-.*|version-2-(valid|file-table.*)")),
         name -> name,
         name -> expect(name, overHttp(name)));
   }
@@ -83,7 +88,12 @@ class AuditTest {
   /** The batch check is randomised and runs on many threads, so one refusal would prove little. */
   @RepeatedTest(150)
   void aBallotWithGoodSignaturesAndABadProofFailsEveryTime() throws IOException {
-    expect("ballot-tau", inFolder("ballot-tau"));
+    expect("version-2-ballot-tau", inFolder("version-2-ballot-tau"));
+  }
+
+  @RepeatedTest(20)
+  void soDoesOneWhoseEscrowSlotsAreNotProven() throws IOException {
+    expect("ballot-z3", inFolder("ballot-z3"));
   }
 
   @Test
@@ -96,6 +106,54 @@ class AuditTest {
     assertTrue(waiting.contains("\"waiting_for\":[7]"), waiting);
     String bad = inFolder("ballot-repeated").run().json();
     assertTrue(bad.endsWith("{\"entry\":261,\"cause\":\"a second ballot of member 3\"}}"), bad);
+  }
+
+  @Test
+  void theReportSaysWhoSealedAndWhoseSlotsAreInEscrow() throws IOException {
+    AuditReport report = inFolder("valid").run();
+    Sealing sealing = report.sealing();
+    assertEquals(List.of(0L, 20L, 0L, 0L, 20L, 0L, 20L), sealing.escrowByAuthority());
+    assertEquals(270, sealing.ballotsBySealer().stream().mapToLong(Long::longValue).sum());
+    // One sealer, which was up, sealed all twenty.
+    int sealer = sealing.escrowBySealer().indexOf(60L) + 1;
+    assertTrue(List.of(1, 3, 4, 6).contains(sealer), sealing::toString);
+    assertTrue(report.json().contains("\"escrow_by_authority\":[0,20,0,0,20,0,20]"));
+    assertTrue(report.text().matches("(?s).*% +60 +0  " + sealer + "\\. Authority.*"), report::text);
+  }
+
+  @Test
+  void withSectionsTheCountsAndDecisionsGoByWeight() throws IOException {
+    AuditReport report = inFolder("sections-valid").run();
+    assertEquals(List.of(13L, 5L), report.questions().getFirst().votes());
+    assertEquals(List.of(3L, 0L), report.questions().getLast().votes());
+    assertEquals(
+        List.of(List.of(0), List.of(1, 2)),
+        report.outcome().groups().stream().map(GroupCount::sections).toList());
+    assertTrue(report.json().contains("\"groups\":[{\"sections\":[0],\"turnout\":{\"ballots\":6,"));
+  }
+
+  /** The second has the right points: its first count borrows from the next. */
+  @Test
+  void aPublishedResultIsOnlyAHint() throws IOException {
+    AuditReport right = inFolder("valid-scheduled-close").run();
+    String file = new String(MirroredResult.bytesOf(right), UTF_8);
+    List<Long> yes = right.yes();
+    String start = "\"yes\":[" + yes.get(0) + "," + yes.get(1);
+    long base = 1L << right.manifest().parameters().digitBits();
+    for (String hint :
+        List.of(
+            file.replace(start, "\"yes\":[" + (yes.get(0) + 1) + "," + yes.get(1)),
+            file.replace(start, "\"yes\":[" + (yes.get(0) + base) + "," + (yes.get(1) - 1)),
+            file.replace(start, "\"yes\":[null"),
+            "null",
+            "<html>")) {
+      assertNotEquals(file, hint);
+      Files.writeString(records.resolve("valid-scheduled-close/result"), hint);
+      assertEquals(yes, inFolder("valid-scheduled-close").run().yes(), hint);
+    }
+    Files.writeString(records.resolve("valid-scheduled-close/result"), file);
+    PublicRecord record = PublicRecord.folder(records.resolve("valid-scheduled-close"));
+    assertEquals(List.of(yes), MirroredResult.claimedIn(record, right.manifest()));
   }
 
   @Test

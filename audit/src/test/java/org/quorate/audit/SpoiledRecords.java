@@ -1,5 +1,8 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.scheme.TallyScheme;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.ballot.Ballot;
 import static org.quorate.audit.TestElection.flip;
 import static org.quorate.audit.TestElection.flipped;
 
@@ -32,13 +35,14 @@ import org.quorate.tlog.Merkle;
  * them.
  *
  * <p>{@code main FOLDER} writes each to {@code FOLDER/NAME/}, and the verdicts, which come from how
- * each was made and not from an audit, to {@code FOLDER/expected.json}.
+ * each was made and not from an audit, to {@code FOLDER/expected.json}. The names of version
+ * 2's records begin with {@code version-2-}.
  */
 public final class SpoiledRecords {
   /** More than a bundle, so that there are full and partial tiles at two levels. */
   static final int VOTERS = 270;
 
-  /** The first members vote while three authorities are down, so they use standby slots. */
+  /** The first members vote while three authorities are down, so they use escrow or standby slots. */
   private static final int IN_OUTAGE = 20;
 
   /** The member whose ballot is spoiled, and its position. */
@@ -61,12 +65,15 @@ public final class SpoiledRecords {
   private final TestElection other;
   private final List<byte[]> ballots;
   private final List<byte[]> whole;
-  private final Map<String, Verdict> verdicts = new LinkedHashMap<>();
+  private final String prefix;
+  private final Map<String, Verdict> verdicts;
 
-  private SpoiledRecords(Path out) throws IOException {
+  private SpoiledRecords(Path out, int version, Map<String, Verdict> verdicts) throws IOException {
     this.out = out;
-    test = new TestElection(out.resolve(".secrets/this"), VOTERS + 10);
-    other = new TestElection(out.resolve(".secrets/other"), VOTERS + 10);
+    this.verdicts = verdicts;
+    prefix = version == 3 ? "" : "version-" + version + "-";
+    test = new TestElection(out.resolve(".secrets/" + prefix + "this"), VOTERS + 10, version);
+    other = new TestElection(out.resolve(".secrets/" + prefix + "other"), VOTERS + 10, version);
     ballots = new ArrayList<>(test.ballots(0, IN_OUTAGE, 2, 5, 7));
     ballots.addAll(test.ballots(IN_OUTAGE, VOTERS));
     whole = test.wholeLog(ballots);
@@ -77,16 +84,31 @@ public final class SpoiledRecords {
   }
 
   static Map<String, Verdict> write(Path out) throws IOException {
-    SpoiledRecords records = new SpoiledRecords(out);
-    records.validOnes();
-    records.spoiledBallots();
-    records.spoiledOrder();
-    records.spoiledRolls();
-    records.spoiledFiles();
-    Json.MAPPER
-        .writerWithDefaultPrettyPrinter()
-        .writeValue(out.resolve("expected.json"), records.verdicts);
-    return records.verdicts;
+    Map<String, Verdict> verdicts = new LinkedHashMap<>();
+    List<SpoiledRecords> versions =
+        List.of(new SpoiledRecords(out, 3, verdicts), new SpoiledRecords(out, 2, verdicts));
+    for (SpoiledRecords records : versions) {
+      records.validOnes();
+      records.spoiledBallots();
+      records.spoiledOrder();
+      records.spoiledRolls();
+      records.spoiledFiles();
+    }
+    versions.getFirst().withEntriesOf(versions.getLast());
+    versions.getLast().withEntriesOf(versions.getFirst());
+    FederationRecords.write(out, verdicts);
+    Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(out.resolve("expected.json"), verdicts);
+    return verdicts;
+  }
+
+  /** Each entry is signed anew for this election, so only its version gives it away. */
+  private void withEntriesOf(SpoiledRecords foreign) throws IOException {
+    resigned(
+        "ballot-of-another-version",
+        BallotScheme.of(foreign.test.manifest).decode(foreign.ballots.get(VICTIM)));
+    byte[] opening =
+        test.sign(TallyScheme.of(foreign.test.manifest).opening(foreign.whole.getLast()));
+    edited("opening-of-another-version", CLOSE + 7, log -> log.set(CLOSE + 7, opening));
   }
 
   private void validOnes() throws IOException {
@@ -144,23 +166,10 @@ public final class SpoiledRecords {
 
   private void spoiledBallots() throws IOException {
     byte[] entry = ballots.get(VICTIM);
-    StandbyBallot ballot = StandbyBallot.decode(test.manifest.parameters(), entry);
-    Responses r = ballot.responses();
-    resigned("ballot-first-share", Altered.shares(ballot, bumped(ballot.shares(), 0)));
-    resigned(
-        "ballot-last-share",
-        Altered.shares(ballot, bumped(ballot.shares(), ballot.shares().size() - 1)));
-    resigned("ballot-tau", Altered.tau(ballot, bumped(ballot.tau())));
-    resigned(
-        "ballot-f", Altered.responses(ballot, new Responses(bumped(r.f(), 17), r.z1(), r.z2())));
-    resigned("ballot-z1", Altered.responses(ballot, new Responses(r.f(), bumped(r.z1()), r.z2())));
-    resigned("ballot-z2", Altered.responses(ballot, new Responses(r.f(), r.z1(), bumped(r.z2()))));
-    resigned("ballot-seal", flippedIn(entry, ballot.seal(), 32));
-    resigned(
-        "ballot-slot-signature",
-        flippedIn(entry, ((FreshSlot) ballot.slots().get(4)).signature(), 32));
-    resigned(
-        "ballot-slot-serial", flippedIn(entry, ((FreshSlot) ballot.slots().get(4)).serial(), 0));
+    byte[] inOutage = test.ballots(VICTIM, VICTIM + 1, 2, 6).getFirst();
+    for (var ballot : SpoiledBallots.of(test, entry, inOutage).entrySet()) {
+      resigned("ballot-" + ballot.getKey(), ballot.getValue());
+    }
     replaced("ballot-member-signature", flipped(entry, -32));
     replaced("ballot-of-another-election", other.ballots(VICTIM, VICTIM + 1).getFirst());
     replaced("ballot-cut-short", Arrays.copyOf(entry, entry.length - 1));
@@ -199,8 +208,10 @@ public final class SpoiledRecords {
   private void spoiledFiles() throws IOException {
     damaged("file-roll", null, record -> flip(record.resolve("roll"), -1));
     damaged("file-roll-header", null, record -> flip(record.resolve("roll"), 20));
-    damaged("file-table", null, record -> flip(record.resolve("tables/7"), -1));
-    damaged("file-table-missing", null, record -> Files.delete(record.resolve("tables/3")));
+    if (test.manifest.definition().tables() > 0) {
+      damaged("file-table", null, record -> flip(record.resolve("tables/7"), -1));
+      damaged("file-table-missing", null, record -> Files.delete(record.resolve("tables/3")));
+    }
     damaged("file-manifest", 0L, record -> flip(record.resolve("manifest"), -32));
     damaged("file-entry", 255L, record -> flip(record.resolve("tile/entries/000"), -1));
     damaged("file-bundle-missing", 0L, record -> Files.delete(record.resolve("tile/entries/000")));
@@ -221,19 +232,19 @@ public final class SpoiledRecords {
   private void valid(
       String name, List<byte[]> log, int voters, boolean tallied, Integer... excluded)
       throws IOException {
-    test.write(out.resolve(name), log);
+    test.write(out.resolve(prefix + name), log);
     verdicts.put(
-        name,
+        prefix + name,
         new Verdict(
             true, null, voters, tallied ? TestElection.yes(voters) : null, List.of(excluded)));
   }
 
   private void spoiled(String name, Long entry) {
-    verdicts.put(name, new Verdict(false, entry, null, null, null));
+    verdicts.put(prefix + name, new Verdict(false, entry, null, null, null));
   }
 
   /** The member signs the spoiled ballot, so her signature does not give it away. */
-  private void resigned(String name, StandbyBallot ballot) throws IOException {
+  private void resigned(String name, Ballot ballot) throws IOException {
     replaced(name, ballot.sign(test.manifest, test.keys(VICTIM, VICTIM + 1).getFirst()));
   }
 
@@ -241,19 +252,19 @@ public final class SpoiledRecords {
   private void replaced(String name, byte[] entry) throws IOException {
     List<byte[]> log = test.openLog(ballots);
     log.set(AT, entry);
-    test.write(out.resolve(name), log);
+    test.write(out.resolve(prefix + name), log);
     spoiled(name, (long) AT);
   }
 
   private void edited(String name, long position, Consumer<List<byte[]>> edit) throws IOException {
     List<byte[]> log = new ArrayList<>(whole);
     edit.accept(log);
-    test.write(out.resolve(name), log);
+    test.write(out.resolve(prefix + name), log);
     spoiled(name, position);
   }
 
   private void damaged(String name, Long position, FileChange change) throws IOException {
-    change.apply(test.write(out.resolve(name), whole));
+    change.apply(test.write(out.resolve(prefix + name), whole));
     spoiled(name, position);
   }
 
@@ -265,11 +276,11 @@ public final class SpoiledRecords {
         new Manifest.Draft(
             test.manifest.definition(),
             Merkle.root(keys.stream().map(key -> Merkle.leaf(key.bytes())).toList()).bytes(),
-            authorities().mapToObj(test.manifest::tableRoot).toList());
+            test.manifest.draft().parts());
     Manifest signed =
         draft.seal(authorities().mapToObj(j -> draft.sign(j, test.secrets(j))).toList());
-    test.write(out.resolve(name), signed, List.of(signed.encode()), 1, 2, 3);
-    Files.write(out.resolve(name).resolve("roll"), roll);
+    test.write(out.resolve(prefix + name), signed, List.of(signed.encode()), 1, 2, 3);
+    Files.write(out.resolve(prefix + name).resolve("roll"), roll);
     spoiled(name, null);
   }
 
@@ -282,25 +293,5 @@ public final class SpoiledRecords {
     first.forEach(opening -> log.add(test.sign(opening)));
     then.forEach(opening -> log.add(test.sign(opening)));
     return log;
-  }
-
-  /** The ballot with one bit changed, {@code offset} bytes into the place that holds the field. */
-  private StandbyBallot flippedIn(byte[] entry, byte[] field, int offset) {
-    int at =
-        IntStream.rangeClosed(0, entry.length - field.length)
-            .filter(i -> Arrays.equals(entry, i, i + field.length, field, 0, field.length))
-            .findFirst()
-            .orElseThrow();
-    return StandbyBallot.decode(test.manifest.parameters(), flipped(entry, at + offset));
-  }
-
-  private static Scalar bumped(Scalar value) {
-    return value.add(Scalar.ONE);
-  }
-
-  private static List<Scalar> bumped(List<Scalar> values, int index) {
-    List<Scalar> changed = new ArrayList<>(values);
-    changed.set(index, bumped(values.get(index)));
-    return changed;
   }
 }

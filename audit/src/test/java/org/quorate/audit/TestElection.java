@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.definition.Definition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,12 +40,18 @@ final class TestElection {
   final Manifest manifest;
 
   TestElection(Path folder, int members) throws IOException {
+    this(folder, members, Definition.VERSION);
+  }
+
+  /** In any version its ballots have several lanes. */
+  TestElection(Path folder, int members, int version) throws IOException {
     this(
         LocalElection.offline(AUTHORITIES, 4)
+            .version(version)
             .members(members)
             .questions(QUESTIONS)
             .threshold(4)
-            .answersPerLane(10)
+            .answersPerLane(version < 3 ? 10 : 2)
             .create(folder));
   }
 
@@ -87,14 +94,20 @@ final class TestElection {
    * New ballots of the members from {@code from} up to {@code to}, with some authorities absent.
    */
   List<byte[]> ballots(int from, int to, Integer... absent) {
+    return cast(
+        keys(from, to),
+        IntStream.range(from, to).mapToObj(TestElection::answers).toList(),
+        Set.of(absent));
+  }
+
+  byte[] ballot(int member, boolean[] answers, Set<Integer> absent) {
+    return cast(keys(member, member + 1), List.of(answers), absent).getFirst();
+  }
+
+  private List<byte[]> cast(List<MemberKey> keys, List<boolean[]> answers, Set<Integer> absent) {
     LocalCaster.Outage outage =
-        new LocalCaster.Outage(
-            Set.of(absent), member -> election.folder().standbyProofs(member, Set.of(absent)));
-    return new LocalCaster(manifest, election.folder(), allSecrets())
-        .cast(
-            keys(from, to),
-            IntStream.range(from, to).mapToObj(TestElection::answers).toList(),
-            outage);
+        new LocalCaster.Outage(absent, member -> election.folder().standbyProofs(member, absent));
+    return new LocalCaster(manifest, election.folder(), allSecrets()).cast(keys, answers, outage);
   }
 
   /** The manifest and the ballots. */
