@@ -38,7 +38,8 @@ class MirrorAndMonitorTest {
 
   @BeforeAll
   static void setUp(@TempDir Path secrets) throws IOException {
-    test = new TestElection(secrets, 50);
+    // Version 2 has more files to copy.
+    test = new TestElection(secrets, 50, 2);
   }
 
   private Path record(String name, String branch, int size, int... signers) throws IOException {

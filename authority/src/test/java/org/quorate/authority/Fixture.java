@@ -1,5 +1,6 @@
 package org.quorate.authority;
 
+import java.util.function.UnaryOperator;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -35,10 +36,20 @@ public final class Fixture {
 
   /** For tests that open no socket: its addresses are only names. */
   public Fixture(Path folder, int members) throws IOException {
-    this(folder, members, Stream.iterate(1, n -> n + 1).map(n -> "node:" + n).iterator()::next);
+    this(folder, election -> election.members(members));
+  }
+
+  public Fixture(Path folder, UnaryOperator<LocalElection.Builder> settings) throws IOException {
+    this(folder, settings, Stream.iterate(1, n -> n + 1).map(n -> "node:" + n).iterator()::next);
   }
 
   public Fixture(Path folder, int members, Supplier<String> addresses) throws IOException {
+    this(folder, election -> election.members(members), addresses);
+  }
+
+  private Fixture(
+      Path folder, UnaryOperator<LocalElection.Builder> settings, Supplier<String> addresses)
+      throws IOException {
     Group.warmUp();
     List<String> free = Stream.generate(addresses).limit(17).toList();
     List<AuthorityAddresses> authorities = new ArrayList<>();
@@ -49,8 +60,7 @@ public final class Fixture {
             .mapToObj(r -> ReplicaAddresses.single(free.get(9 + r), free.get(13 + r)))
             .toList();
     election =
-        LocalElection.builder(authorities, replicas)
-            .members(members)
+        settings.apply(LocalElection.builder(authorities, replicas))
             .questions(QUESTIONS)
             .opens(OPENS)
             .closes(CLOSES)

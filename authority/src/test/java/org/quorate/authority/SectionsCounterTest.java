@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
 import org.quorate.net.Handler;
-import org.quorate.net.Json;
+import org.quorate.base.Json;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Sections;

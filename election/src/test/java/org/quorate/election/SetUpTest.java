@@ -1,5 +1,11 @@
 package org.quorate.election;
 
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.lab.fixture.memory.Federation;
+import org.quorate.group.Point;
+import java.util.TreeSet;
+import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -32,8 +38,17 @@ class SetUpTest {
 
   @BeforeEach
   void create() throws IOException {
-    election = LocalElection.offline(3, 4).members(MEMBERS).questions(2).create(root);
+    create(root, 3);
+  }
+
+  private void create(Path folder, int version) throws IOException {
+    election =
+        LocalElection.offline(3, 4).version(version).members(MEMBERS).questions(2).create(folder);
     dir = election.electionDir();
+  }
+
+  private void useVersion2() throws IOException {
+    create(root.resolve("version-2"), 2);
   }
 
   private SetUp beforeAssembly() throws IOException {
@@ -53,8 +68,9 @@ class SetUpTest {
   }
 
   @Test
-  void everyMemberFindsHerKeyAndHerStandbyMasksUnderTheManifest() {
-    LocalElection elsewhere = LocalElection.open(root);
+  void everyMemberFindsHerKeyAndHerStandbyMasksUnderTheManifest() throws IOException {
+    useVersion2();
+    LocalElection elsewhere = LocalElection.open(root.resolve("version-2"));
     ElectionFolder folder = elsewhere.folder();
     Definition definition = folder.definition();
     for (MemberKey key :
@@ -75,6 +91,7 @@ class SetUpTest {
 
   @Test
   void nobodySignsWhileATableIsWithheld() throws IOException {
+    useVersion2();
     SetUp setUp = beforeAssembly();
     Files.delete(dir.resolve("tables/2"));
     assertRefused("from authority 2", () -> setUp.sign(election.authorityKeys(1)));
@@ -82,6 +99,7 @@ class SetUpTest {
 
   @Test
   void nobodySignsATableThatIsCutShort() throws IOException {
+    useVersion2();
     SetUp setUp = beforeAssembly();
     Files.write(
         dir.resolve("tables/2"),
@@ -91,9 +109,62 @@ class SetUpTest {
 
   @Test
   void nobodySignsATableThatChangedOnTheWay() throws IOException {
+    useVersion2();
     SetUp setUp = beforeAssembly();
     setEntry("tables/3", MEMBERS - 1, new byte[32]);
     assertRefused("not the table that authority 3", () -> setUp.sign(election.authorityKeys(1)));
+  }
+
+  @Test
+  void anElectionOfVersion3HasNoTables() {
+    assertEquals(List.of("manifest", "policy", "roll"), election.folder().fileNames());
+    assertFalse(Files.exists(dir.resolve("tables")));
+  }
+
+  @Test
+  void nobodySignsWhileAnEscrowKeyIsWithheld() throws IOException {
+    SetUp setUp = beforeAssembly();
+    Files.delete(dir.resolve("escrow-keys/2"));
+    assertRefused("from authority 2", () -> setUp.sign(election.authorityKeys(1)));
+  }
+
+  /** The key is proven, but it is the one that authority 1 would have as number 3. */
+  @Test
+  void nobodySignsAnEscrowKeyThatAnotherPutInPlace() throws IOException {
+    SetUp setUp = beforeAssembly();
+    byte[] rollRoot = setUp.check().rollRoot();
+    EscrowKeyFile.write(dir, setUp.definition(), rollRoot, 3, election.authorityKeys(1).secrets());
+    assertRefused("not the escrow key that authority 3", () -> setUp.sign(election.authorityKeys(2)));
+  }
+
+  @Test
+  void nobodySignsARollThatChangedAfterTheAuthoritiesSawIt() throws IOException {
+    SetUp setUp = beforeAssembly();
+    setEntry("roll", 5, Point.BASE.encode());
+    assertRefused("this definition and roll", () -> setUp.sign(election.authorityKeys(2)));
+  }
+
+  @Test
+  void aStepThatIsRunAgainGivesTheSameFile() throws IOException {
+    byte[] first = Files.readAllBytes(dir.resolve("escrow-keys/2"));
+    Path again = beforeAssembly().publishPart(election.authorityKeys(2)).getFirst();
+    assertArrayEquals(first, Files.readAllBytes(again));
+  }
+
+  @Test
+  void membersAreShuffledWithinTheirBand() {
+    // The regions' bands have 4, 3, 3, 2 and 2 members.
+    int[] bands = {4, 0, 1, 2, 3, 0, 1, 2, 0, 3, 4, 2, 1, 0};
+    Parameters parameters = Rehearsal.standard(Federation.LAYOUT, Federation.REGIONS);
+    Set<Integer> placesOfOneRow = new TreeSet<>();
+    for (byte seed = 0; seed < 40; seed++) {
+      int[] order = CredentialSeed.rollOrder(new byte[] {seed}, Federation.REGIONS, row -> bands[row]);
+      assertArrayEquals(bands, Arrays.stream(order).map(parameters::band).toArray());
+      assertEquals(bands.length, Arrays.stream(order).distinct().count());
+      placesOfOneRow.add(order[2]);
+    }
+    assertEquals(Set.of(4, 5, 6), placesOfOneRow);
+    assertRefused("too many", () -> CredentialSeed.rollOrder(new byte[1], Federation.REGIONS, _ -> 0));
   }
 
   @Test
@@ -136,6 +207,7 @@ class SetUpTest {
 
   @Test
   void aNodeRefusesAChangedFileDespiteItsCache() throws IOException {
+    useVersion2();
     setEntry("tables/1", 70, new byte[32]);
     Files.setLastModifiedTime(dir.resolve("tables/1"), FileTime.fromMillis(0));
     assertRefused("tables/1 does not match", () -> ElectionFolder.open(dir));
