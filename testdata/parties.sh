@@ -111,6 +111,16 @@ unpack() {
   grep -qF "$(<members/12/code)" registrar/again.csv
 }
 
+# An upgrade finds each folder where it was. A stamp states its own birth time, which unpacking changed.
+restamp() {
+  local stamp born text
+  for stamp in replica-*/data/sequencer/stamp; do
+    born=$(stat -c %.3W "$stamp" | tr -d .)
+    text=$(sed -E "s/[0-9]{13}/$born/g" "$stamp")
+    echo "$text" >"$stamp"
+  done
+}
+
 # exits_with STATUS COMMAND...
 exits_with() {
   local status=0

@@ -1,12 +1,9 @@
 package org.quorate.audit;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import org.quorate.protocol.tally.GroupCount;
-import java.nio.file.Files;
-import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -16,7 +13,9 @@ import com.sun.net.httpserver.SimpleFileServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.protocol.tally.GroupCount;
 
 class AuditTest {
   @TempDir static Path records;
@@ -80,7 +80,8 @@ class AuditTest {
   @TestFactory
   Stream<DynamicTest> aWebServerGivesTheSameVerdicts() {
     return DynamicTest.stream(
-        verdicts.keySet().stream().filter(name -> name.matches("valid|file-.*|version-2-(valid|file-table.*)")),
+        verdicts.keySet().stream()
+            .filter(name -> name.matches("valid|file-.*|version-2-(valid|file-table.*)")),
         name -> name,
         name -> expect(name, overHttp(name)));
   }
@@ -118,7 +119,8 @@ class AuditTest {
     int sealer = sealing.escrowBySealer().indexOf(60L) + 1;
     assertTrue(List.of(1, 3, 4, 6).contains(sealer), sealing::toString);
     assertTrue(report.json().contains("\"escrow_by_authority\":[0,20,0,0,20,0,20]"));
-    assertTrue(report.text().matches("(?s).*% +60 +0  " + sealer + "\\. Authority.*"), report::text);
+    assertTrue(
+        report.text().matches("(?s).*% +60 +0  " + sealer + "\\. Authority.*"), report::text);
   }
 
   @Test

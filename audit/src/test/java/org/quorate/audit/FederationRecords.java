@@ -28,7 +28,8 @@ final class FederationRecords {
   }
 
   private static void regions(Path out, Map<String, Verdict> verdicts) throws IOException {
-    TestElection test = election(out.resolve(".secrets/regions"), Federation.LAYOUT, Federation.REGIONS);
+    TestElection test =
+        election(out.resolve(".secrets/regions"), Federation.LAYOUT, Federation.REGIONS);
     // Member 3 loses her code, and votes with spare 14.
     List<byte[]> entries = new ArrayList<>(List.of(test.election.amendment(3, 14)));
     for (int voter : Federation.VOTERS) {

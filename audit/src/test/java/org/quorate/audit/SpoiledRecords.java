@@ -1,8 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.scheme.TallyScheme;
-import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.ballot.Ballot;
 import static org.quorate.audit.TestElection.flip;
 import static org.quorate.audit.TestElection.flipped;
 
@@ -18,13 +15,11 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.quorate.base.Json;
-import org.quorate.group.Scalar;
-import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.lab.fixture.memory.WrongOpenings;
-import org.quorate.protocol.ballot.FreshSlot;
-import org.quorate.protocol.ballot.Responses;
+import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.standby.StandbyBallot;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -35,14 +30,16 @@ import org.quorate.tlog.Merkle;
  * them.
  *
  * <p>{@code main FOLDER} writes each to {@code FOLDER/NAME/}, and the verdicts, which come from how
- * each was made and not from an audit, to {@code FOLDER/expected.json}. The names of version
- * 2's records begin with {@code version-2-}.
+ * each was made and not from an audit, to {@code FOLDER/expected.json}. The names of version 2's
+ * records begin with {@code version-2-}.
  */
 public final class SpoiledRecords {
   /** More than a bundle, so that there are full and partial tiles at two levels. */
   static final int VOTERS = 270;
 
-  /** The first members vote while three authorities are down, so they use escrow or standby slots. */
+  /**
+   * The first members vote while three authorities are down, so they use escrow or standby slots.
+   */
   private static final int IN_OUTAGE = 20;
 
   /** The member whose ballot is spoiled, and its position. */

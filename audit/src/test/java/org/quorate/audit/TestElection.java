@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.definition.Definition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +14,7 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.roll.MemberKey;

@@ -1,6 +1,5 @@
 package org.quorate.authority;
 
-import java.util.function.UnaryOperator;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.authority.identity.Authority;
@@ -60,7 +60,8 @@ public final class Fixture {
             .mapToObj(r -> ReplicaAddresses.single(free.get(9 + r), free.get(13 + r)))
             .toList();
     election =
-        settings.apply(LocalElection.builder(authorities, replicas))
+        settings
+            .apply(LocalElection.builder(authorities, replicas))
             .questions(QUESTIONS)
             .opens(OPENS)
             .closes(CLOSES)

@@ -16,10 +16,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.Json;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
 import org.quorate.net.Handler;
-import org.quorate.base.Json;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Sections;
@@ -57,7 +57,8 @@ class SectionsCounterTest {
                 .mapToObj(s -> new Sections.Band(s, WEIGHT, 2, 0, false))
                 .toList(),
             0);
-    fixture = new Fixture(shared, election -> election.version(3).sections(sections).answersPerLane(1));
+    fixture =
+        new Fixture(shared, election -> election.version(3).sections(sections).answersPerLane(1));
     ballots = fixture.ballots(0, BALLOTS);
   }
 
@@ -70,7 +71,9 @@ class SectionsCounterTest {
   @Test
   void countersAndAShardMergeAlikeAndOpenEveryPart() throws IOException {
     serve(board);
-    nodes.add(AuthorityNode.start(config(1, "shard").withPart(new AuthorityPart.Shard("shard:1")), network));
+    nodes.add(
+        AuthorityNode.start(
+            config(1, "shard").withPart(new AuthorityPart.Shard("shard:1")), network));
     AtomicInteger counted = new AtomicInteger();
     Handler shard = network.handlers.get("shard:1");
     network.handlers.put(
@@ -121,7 +124,10 @@ class SectionsCounterTest {
   }
 
   private void serve(Handler handler) {
-    fixture.definition.replicas().forEach(r -> network.handlers.put(r.workers().getFirst().address(), handler));
+    fixture
+        .definition
+        .replicas()
+        .forEach(r -> network.handlers.put(r.workers().getFirst().address(), handler));
   }
 
   private AuthorityNode.Config config(int authority, String name) {

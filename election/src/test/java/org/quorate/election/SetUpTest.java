@@ -1,11 +1,5 @@
 package org.quorate.election;
 
-import org.quorate.protocol.definition.Parameters;
-import org.quorate.lab.fixture.memory.Rehearsal;
-import org.quorate.lab.fixture.memory.Federation;
-import org.quorate.group.Point;
-import java.util.TreeSet;
-import java.util.Set;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -19,13 +13,19 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.group.Point;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.memory.Federation;
+import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.standby.StandbyTable;
 
@@ -134,7 +134,8 @@ class SetUpTest {
     SetUp setUp = beforeAssembly();
     byte[] rollRoot = setUp.check().rollRoot();
     EscrowKeyFile.write(dir, setUp.definition(), rollRoot, 3, election.authorityKeys(1).secrets());
-    assertRefused("not the escrow key that authority 3", () -> setUp.sign(election.authorityKeys(2)));
+    assertRefused(
+        "not the escrow key that authority 3", () -> setUp.sign(election.authorityKeys(2)));
   }
 
   @Test
@@ -158,13 +159,15 @@ class SetUpTest {
     Parameters parameters = Rehearsal.standard(Federation.LAYOUT, Federation.REGIONS);
     Set<Integer> placesOfOneRow = new TreeSet<>();
     for (byte seed = 0; seed < 40; seed++) {
-      int[] order = CredentialSeed.rollOrder(new byte[] {seed}, Federation.REGIONS, row -> bands[row]);
+      int[] order =
+          CredentialSeed.rollOrder(new byte[] {seed}, Federation.REGIONS, row -> bands[row]);
       assertArrayEquals(bands, Arrays.stream(order).map(parameters::band).toArray());
       assertEquals(bands.length, Arrays.stream(order).distinct().count());
       placesOfOneRow.add(order[2]);
     }
     assertEquals(Set.of(4, 5, 6), placesOfOneRow);
-    assertRefused("too many", () -> CredentialSeed.rollOrder(new byte[1], Federation.REGIONS, _ -> 0));
+    assertRefused(
+        "too many", () -> CredentialSeed.rollOrder(new byte[1], Federation.REGIONS, _ -> 0));
   }
 
   @Test

@@ -83,6 +83,7 @@ final class Decoders extends Samples {
     entries();
     targets.addAll(new CastingDecoders().targets);
     targets.addAll(new EscrowDecoders().targets);
+    targets.addAll(new TallyDecoders().targets);
     targets.addAll(new BoardDecoders().targets);
     targets.addAll(FileDecoders.targets(manifest, noise(32)));
     questions();

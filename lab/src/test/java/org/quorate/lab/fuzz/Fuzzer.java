@@ -11,7 +11,7 @@ public final class Fuzzer {
   private Fuzzer() {}
 
   public static void fuzzerTestOneInput(byte[] data) {
-    int pick = data.length == 0 ? -1 : data[0];
+    int pick = data.length == 0 ? -1 : Byte.toUnsignedInt(data[0]);
     if (pick >= 0 && pick < Decoders.ALL.size()) {
       var _ = Decoders.ALL.get(pick).run(Arrays.copyOfRange(data, 1, data.length));
     }

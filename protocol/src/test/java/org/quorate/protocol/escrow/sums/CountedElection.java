@@ -56,6 +56,11 @@ final class CountedElection {
     votes.add(new Vote(member, answers));
   }
 
+  void clear() {
+    ballots.clear();
+    votes.clear();
+  }
+
   /** The weighted count of each answer, over some sections. */
   List<Long> expected(IntPredicate sections) {
     Parameters parameters = manifest.parameters();
