@@ -1,0 +1,208 @@
+package org.quorate.protocol.escrow;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.protocol.escrow.Sitting.ELECTION;
+import static org.quorate.protocol.escrow.Sitting.MANIFEST;
+import static org.quorate.protocol.escrow.Sitting.NONE;
+import static org.quorate.protocol.escrow.Sitting.ONE;
+import static org.quorate.protocol.escrow.Sitting.SEALER;
+import static org.quorate.protocol.escrow.Sitting.SHAPE;
+import static org.quorate.protocol.escrow.Sitting.THREE;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.group.Entropy;
+import org.quorate.group.Point;
+import org.quorate.group.Scalar;
+import org.quorate.lab.fixture.memory.Tape;
+import org.quorate.protocol.batch.Refusal;
+import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.encoding.Sizes;
+import org.quorate.protocol.masking.Authentic;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.CommitReply;
+import org.quorate.protocol.masking.SealReply;
+import org.quorate.protocol.masking.Sealer;
+import org.quorate.protocol.masking.SealerSession;
+import org.quorate.protocol.masking.TrialOrder;
+import org.quorate.protocol.scheme.BallotScheme;
+
+/** What a sealer gives out, and to whom. */
+class EscrowSealerTest {
+  @Test
+  void racingCommitsYieldKOrASealAndNeverBoth() throws Exception {
+    try (ExecutorService pool = Executors.newFixedThreadPool(2)) {
+      for (int round = 0; round < 20; round++) {
+        Sitting sitting = new Sitting(ONE);
+        byte[] honest = sitting.commit();
+        CyclicBarrier start = new CyclicBarrier(2);
+        List<Callable<Result<CommitReply>>> racers = new ArrayList<>();
+        for (byte[] request : List.of(honest, withWrongResidue(sitting, honest))) {
+          Sealer.Call call = sitting.call(request);
+          racers.add(
+              () -> {
+                start.await();
+                return sitting.sealer.commit(List.of(call)).getFirst();
+              });
+        }
+        List<CommitReply> replies = new ArrayList<>();
+        for (Future<Result<CommitReply>> raced : pool.invokeAll(racers)) {
+          if (raced.get().ok()) {
+            replies.add(raced.get().value());
+          }
+        }
+        assertEquals(1, replies.size());
+        assertEquals(
+            replies.getFirst() instanceof CommitReply.Mismatch, sitting.opened.session().ended());
+      }
+    }
+  }
+
+  @Test
+  void inOneBatchOnlyTheFirstCommitAndTheFirstResponseAreAnswered() {
+    Sitting sitting = new Sitting(THREE);
+    byte[] honest = sitting.commit();
+    Sealer.Call forK = sitting.call(withWrongResidue(sitting, honest));
+    List<Result<CommitReply>> commits = sitting.sealer.commit(List.of(sitting.call(honest), forK));
+    assertEquals(Refusal.WRONG_STEP, commits.get(1).refusal());
+    Sealer.Call response = sitting.call(sitting.respond(commits.getFirst().value()).value());
+    List<Result<SealReply>> seals = sitting.sealer.respond(List.of(response, response));
+    assertEquals(Refusal.WRONG_STEP, seals.get(1).refusal());
+    assertTrue(sitting.finish(seals.getFirst().value()).ok());
+    assertEquals(Refusal.WRONG_STEP, sitting.sealer.commit(List.of(forK)).getFirst().refusal());
+  }
+
+  @Test
+  void onceKIsOutThereIsNoSeal() {
+    Sitting sitting = new Sitting(NONE);
+    byte[] honest = sitting.commit();
+    assertInstanceOf(
+        CommitReply.Mismatch.class, sitting.sendCommit(withWrongResidue(sitting, honest)).value());
+    assertEquals(Refusal.WRONG_STEP, sitting.sendCommit(honest).refusal());
+    byte[] response =
+        sitting.request(CastingRequest.Step.RESPOND, Sitting.body(new Sitting(NONE).response()));
+    assertEquals(Refusal.WRONG_STEP, sitting.sendResponse(response).refusal());
+  }
+
+  /** The fields are f_0, z1, c and salt. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6, 8, 9})
+  void aSpoiledResponseGetsNothingBackAndNoSecondTry(int field) {
+    Sitting sitting = new Sitting(ONE);
+    byte[] honest = sitting.response();
+    byte[] body = Sitting.body(honest);
+    body[field * Sizes.SCALAR] ^= 1;
+    assertEquals(
+        Refusal.INVALID,
+        sitting.sendResponse(sitting.request(CastingRequest.Step.RESPOND, body)).refusal());
+    assertEquals(Refusal.WRONG_STEP, sitting.sendResponse(honest).refusal());
+  }
+
+  @Test
+  void aResponseHasALinkExactlyIfItsCommitHadAnEscrowSlot() {
+    for (List<Set<Integer>> pair : List.of(List.of(NONE, ONE), List.of(ONE, NONE))) {
+      Sitting sitting = new Sitting(pair.getFirst());
+      byte[] honest = sitting.response();
+      byte[] otherForm = Sitting.body(new Sitting(pair.getLast()).response());
+      assertEquals(
+          Refusal.MALFORMED,
+          sitting.sendResponse(sitting.request(CastingRequest.Step.RESPOND, otherForm)).refusal());
+      assertTrue(sitting.finish(sitting.sendResponse(honest).value()).ok());
+    }
+  }
+
+  @Test
+  void aPointThatIsNotCanonicalChangesNothing() {
+    Sitting sitting = new Sitting(ONE);
+    byte[] commit = sitting.commit();
+    byte[] body = Sitting.body(commit);
+    // The last ciphertext comes before Residue, X~, Y~, Z~ and hc. No encoding is odd.
+    body[body.length - 6 * Sizes.POINT] |= 1;
+    assertEquals(
+        Refusal.MALFORMED,
+        sitting.sendCommit(sitting.request(CastingRequest.Step.COMMIT, body)).refusal());
+    byte[] response = sitting.respond(sitting.sendCommit(commit).value()).value();
+    body = Sitting.body(response);
+    body[body.length - (2 + SHAPE.lanes()) * Sizes.POINT] |= 1;
+    assertEquals(
+        Refusal.MALFORMED,
+        sitting.sendResponse(sitting.request(CastingRequest.Step.RESPOND, body)).refusal());
+    assertTrue(sitting.finish(sitting.sendResponse(response).value()).ok());
+  }
+
+  /** One key file and one series of requests, twice: nothing that the sealer draws repeats. */
+  @Test
+  void noSecretOfASessionFollowsFromTheSealersKeyFile() {
+    Sitting sitting = new Sitting(ONE);
+    EscrowCommit commit = EscrowCommit.decode(SHAPE, Sitting.body(sitting.commit()));
+    List<Scalar> secrets = new ArrayList<>();
+    for (int run = 0; run < 2; run++) {
+      Sealer sealer = BallotScheme.of(MANIFEST).sealer(SEALER, ELECTION, ELECTION.secrets(SEALER));
+      SealerSession session =
+          sealer.open(List.of(Sitting.authentic(sitting.openRequest))).getFirst().value().session();
+      SealerSession.BeforeCommit drawn = session.takeForCommit();
+      secrets.addAll(List.of(drawn.k(), drawn.seed()));
+    }
+    assertEquals(4, Set.copyOf(secrets).size());
+
+    // The seed of the rest must not follow from k either, or from anything in her commit.
+    Set<Point> added = new HashSet<>();
+    Scalar k = sitting.opened.session().takeForCommit().k();
+    for (int run = 0; run < 2; run++) {
+      byte[] tape = Entropy.bytes(2 * Tape.SCALAR_BYTES);
+      System.arraycopy(Arrays.copyOf(k.encode(), Tape.SCALAR_BYTES), 0, tape, 0, Tape.SCALAR_BYTES);
+      Sealer sealer =
+          BallotScheme.of(MANIFEST)
+              .sealer(SEALER, ELECTION, ELECTION.secrets(SEALER), new Tape(tape));
+      Sealer.Opened opened =
+          sealer.open(List.of(Sitting.authentic(sitting.openRequest))).getFirst().value();
+      Authentic request =
+          Sitting.authentic(sitting.request(CastingRequest.Step.COMMIT, commit.encode()));
+      EscrowCommitReply reply =
+          (EscrowCommitReply)
+              sealer.commit(List.of(new Sealer.Call(opened.session(), request))).getFirst().value();
+      Stream.of(
+              opened.reply().blinders(),
+              reply.shares().ciphertexts(),
+              reply.first(),
+              List.of(reply.checkCom()),
+              reply.o(),
+              reply.checkLink())
+          .flatMap(points -> Sitting.points(points).stream())
+          .forEach(point -> assertTrue(added.add(point)));
+    }
+  }
+
+  @Test
+  void aTrialOrderFindsAMaskThatNoMemberCouldUse() {
+    TrialOrder trial = BallotScheme.of(MANIFEST).trialOrder(SEALER);
+    assertTrue(trial.isGood(3, Sitting.note(3, trial.job(), mask -> mask)));
+    assertFalse(
+        trial.isGood(
+            3, Sitting.note(3, trial.job(), mask -> Sitting.shifted(mask, 2, Scalar.ONE))));
+    assertFalse(trial.isGood(4, Sitting.note(3, trial.job(), mask -> mask)));
+  }
+
+  private static byte[] withWrongResidue(Sitting sitting, byte[] commit) {
+    EscrowCommit c = EscrowCommit.decode(SHAPE, Sitting.body(commit));
+    EscrowCommit wrong =
+        new EscrowCommit(
+            c.slots(), c.veilHash(), c.shares(), Point.BASE.encode(), c.first(), c.challengeHash());
+    return sitting.request(CastingRequest.Step.COMMIT, wrong.encode());
+  }
+}
