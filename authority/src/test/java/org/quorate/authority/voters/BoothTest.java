@@ -26,20 +26,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.voters.Cluster.Call;
 import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer;
 import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Verdict;
 import org.quorate.group.Scalar;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.ballot.Slot;
-import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.masking.CommitReply;
-import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskJob;
-import org.quorate.protocol.roll.StandbyProofs;
-import org.quorate.protocol.standby.StandbySealReply;
 
 /** Voters in a booth against faulty authorities. */
 class BoothTest extends ClientFixture {
@@ -92,7 +87,7 @@ class BoothTest extends ClientFixture {
   @Test
   void oneMembersTroubleIsNotHeldAgainstAnAuthorityByAnother() {
     cluster.conduct = Cluster.without(Set.of(1, 4, 7));
-    assertEquals(Set.of(1, 4, 7), slots(cast(0).ballot(), Slot.Kind.STANDBY));
+    assertEquals(Set.of(1, 4, 7), absent(cast(0).ballot()));
     cluster.conduct = Cluster.HONEST;
     cluster.awaitSilent(Set.of());
     assertAllFresh(cast(1).ballot());
@@ -103,7 +98,7 @@ class BoothTest extends ClientFixture {
     cluster.conduct = (call, honest) -> call.isTo(Set.of(3)) ? Cluster.silent() : honest.get();
     cluster.awaitSilent(Set.of(3));
     for (int member = 0; member < 20; member++) {
-      assertEquals(Set.of(3), slots(cast(member).ballot(), Slot.Kind.STANDBY));
+      assertEquals(Set.of(3), absent(cast(member).ballot()));
     }
     assertTrue(hers().filter(call -> call.isTo(Set.of(3))).count() <= 1);
   }
@@ -117,7 +112,7 @@ class BoothTest extends ClientFixture {
   }
 
   @Test
-  void slownessOnAllHerLinksPutsNobodyOnStandby() {
+  void slownessOnAllHerLinksLeavesNoMaskOut() {
     cluster.conduct =
         (call, honest) -> {
           long millis = call.from() == 0 && call.toAuthority() ? 750 + 100L * call.node() : 0;
@@ -145,30 +140,6 @@ class BoothTest extends ClientFixture {
     release.complete(true);
     assertInstanceOf(Verdict.Receipt.class, verdict.join());
     assertEquals(1, hers("/open").stream().filter(call -> call.node() == 1).count());
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {Parties.WRONG_ENTRY, Parties.UNDECODABLE_ENTRY})
-  void aWrongTableEntryLeadsToAClearSlot(int member) {
-    cluster.conduct = Cluster.without(Set.of(2, 3));
-    byte[] ballot = cast(member).ballot();
-    assertEquals(Set.of(2), slots(ballot, Slot.Kind.CLEAR));
-    assertEquals(Set.of(3), slots(ballot, Slot.Kind.STANDBY));
-  }
-
-  @Test
-  void anotherMembersTableEntryMakesNoSlotClear() {
-    byte[] others =
-        new StandbyProofs(0, parties.folder.standbyProofs(1, Set.of(3)).items()).encode();
-    cluster.conduct =
-        (call, honest) ->
-            call.is("/open") && call.node() == 1
-                ? meddle(honest, real -> new Delivery(real.openReply(), real.notes(), others))
-                : Cluster.without(Set.of(3)).answer(call, honest);
-    cluster.awaitSilent(Set.of(3));
-    byte[] ballot = receipt(arriveAt(1, 0, Duration.ofMillis(250), Observer.NONE));
-    assertEquals(Set.of(3), slots(ballot, Slot.Kind.STANDBY));
-    assertEquals(1, count("lies_caught"));
   }
 
   @Test
@@ -203,9 +174,7 @@ class BoothTest extends ClientFixture {
   void theCloseIsProvenByTheBoardWhenAuthoritiesRefuseOrAreGone(boolean early, @TempDir Path folder)
       throws IOException {
     Parties closed =
-        early
-            ? parties
-            : new Parties(folder, Definition.VERSION, Instant.parse("2020-01-01T00:00:00Z"));
+        early ? parties : new Parties(folder, version(), Instant.parse("2020-01-01T00:00:00Z"));
     try (Cluster nodes = new Cluster(closed, capacity());
         VotingClient late = new VotingClient(closed.manifest, nodes.from(0), 1)) {
       nodes.board.close();
@@ -256,10 +225,10 @@ class BoothTest extends ClientFixture {
   }
 
   private Response spoil(Response honest) {
-    StandbySealReply r = StandbySealReply.decode(parameters, honest.body());
-    Scalar u = r.u().add(Scalar.ONE);
-    return Response.ok(
-        new StandbySealReply(r.responses(), u, r.tau(), r.delta(), r.seal()).encode());
+    // In every version the scalar before the seal is one that only her own check reads.
+    byte[] spoiled = honest.body().clone();
+    spoiled[spoiled.length - Sizes.SIGNATURE - Sizes.SCALAR] ^= 1;
+    return Response.ok(spoiled);
   }
 
   private int memberOf(Call call) {

@@ -21,9 +21,10 @@ import org.quorate.net.Response;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.Delivery;
-import org.quorate.protocol.standby.StandbyBallot;
+import org.quorate.protocol.scheme.BallotScheme;
 
 /** A fresh cluster for each test. The time limit only catches a voter who is stuck. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -35,7 +36,7 @@ abstract class ClusterFixture {
 
   @BeforeAll
   void makeElection(@TempDir Path folder) throws IOException {
-    parties = new Parties(folder, Definition.VERSION);
+    parties = new Parties(folder, version());
     parameters = parties.parameters;
   }
 
@@ -47,6 +48,10 @@ abstract class ClusterFixture {
   @AfterEach
   void stopCluster() {
     cluster.close();
+  }
+
+  int version() {
+    return Definition.VERSION;
   }
 
   CastingServer.Capacity capacity() {
@@ -88,10 +93,16 @@ abstract class ClusterFixture {
   }
 
   Set<Integer> slots(byte[] ballot, Slot.Kind kind) {
-    List<Slot> slots = StandbyBallot.decode(parameters, ballot).slots();
+    List<Slot> slots = BallotScheme.of(parties.manifest).decode(ballot).slots();
     return Parties.ALL.stream()
         .filter(j -> slots.get(j - 1).kind() == kind)
         .collect(Collectors.toSet());
+  }
+
+  /** The slots that stand in for missing masks in this version. */
+  Set<Integer> absent(byte[] ballot) {
+    return slots(
+        ballot, parameters.scheme() == Scheme.ESCROW ? Slot.Kind.ESCROW : Slot.Kind.STANDBY);
   }
 
   void assertAllFresh(byte[] ballot) {

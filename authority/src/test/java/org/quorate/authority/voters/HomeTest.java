@@ -32,14 +32,13 @@ import org.quorate.client.member.Observer;
 import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.posting.LookUps;
-import org.quorate.lab.fixture.memory.Coalition;
+import org.quorate.lab.fixture.memory.EscrowCoalition;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Hold;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
@@ -126,7 +125,7 @@ class HomeTest extends ClientFixture {
           }
           return call.isTo(silent) ? Cluster.silent() : honest.get();
         };
-    assertEquals(silent, slots(receipt(arriveAt(1, 0)), Slot.Kind.STANDBY));
+    assertEquals(silent, absent(receipt(arriveAt(1, 0))));
     assertTrue(
         hers().filter(call -> call.isTo(silent)).allMatch(call -> call.request().hold().hasLeft()));
   }
@@ -164,7 +163,7 @@ class HomeTest extends ClientFixture {
     visit.greeted().join();
     cluster.conduct = Cluster.without(Set.of(4));
     cluster.awaitSilent(Set.of(4));
-    assertEquals(Set.of(4), slots(receipt(visit), Slot.Kind.STANDBY));
+    assertEquals(Set.of(4), absent(receipt(visit)));
   }
 
   @Test
@@ -293,7 +292,7 @@ class HomeTest extends ClientFixture {
         BallotScheme.of(parties.manifest).verifier(parties.folder).verify(List.of(ballot));
     Map<Integer, AuthoritySecrets> secrets = new TreeMap<>();
     Parties.ALL.forEach(j -> secrets.put(j, parties.secrets(j)));
-    return new Coalition(parties.manifest, secrets, verified.getFirst().value())
+    return new EscrowCoalition(parties.manifest, secrets, verified.getFirst().value())
         .read()
         .orElseThrow();
   }

@@ -34,8 +34,8 @@ import org.quorate.tlog.HeadSigner;
 
 /**
  * An election of seven authorities and seven replicas, with all their secrets. Authority j is at
- * {@code aJ:1} and replica r at {@code rR:1}. Authority 7 has a second server. Authority 2's table
- * is wrong for two members.
+ * {@code aJ:1} and replica r at {@code rR:1}. Authority 7 has a second server. In versions 1 and 2,
+ * authority 2's table is wrong for two members.
  */
 final class Parties {
   static final int MEMBERS = 200;

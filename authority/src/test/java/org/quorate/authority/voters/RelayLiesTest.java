@@ -1,165 +1,22 @@
 package org.quorate.authority.voters;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.authority.Fixture.eventually;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
-import org.quorate.client.member.Verdict;
-import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Response;
-import org.quorate.protocol.ballot.Slot;
-import org.quorate.protocol.masking.Delivery;
-import org.quorate.protocol.masking.RelayFrame;
 
 /** What a sealer, as her relay, and other authorities' reports cannot make a member do. */
 class RelayLiesTest extends ClientFixture {
-  enum Meddling {
-    DROP,
-    SWAP,
-    SPOIL,
-    CUT
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aMissingOrUnreadableNoteBlamesNobodyAndAHelperFetchesItForTheSameSession(Meddling how) {
-    UnaryOperator<Delivery> change =
-        real -> {
-          SortedMap<Integer, byte[]> notes = new TreeMap<>(real.notes());
-          SortedMap<Integer, byte[]> others = notes.tailMap(2);
-          switch (how) {
-            case DROP -> others.clear();
-            case SWAP -> others.replaceAll((j, _) -> real.notes().get(1 + j % 7));
-            case SPOIL -> others.forEach((j, note) -> note[j * 181] ^= 1);
-            case CUT -> others.replaceAll((j, _) -> new byte[j]);
-          }
-          return Altered.notes(real, notes);
-        };
-    cluster.conduct = (call, honest) -> call.is("/open") ? meddle(honest, change) : honest.get();
-    assertAllFresh(receipt(arriveAt(1, 0, Duration.ofMillis(500), Observer.NONE)));
-    assertEquals(1, count("opens"));
-    assertEquals(1, count("fetches"));
-    assertEquals(0, count("lies_caught"));
-  }
-
-  /** The sealer may also claim that the session goes without them, and give the proofs. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLyingSealerAndASlowLinkPutNoSlotOnStandby(boolean givesProofs) {
-    List<Integer> withheld = List.of(5, 6, 7);
-    byte[] proofs = givesProofs ? parties.folder.standbyProofs(0, withheld).encode() : new byte[0];
-    Executor slowLink = CompletableFuture.delayedExecutor(450, TimeUnit.MILLISECONDS);
-    cluster.conduct =
-        (call, honest) -> {
-          if (call.is("/relay")) {
-            return call.node() <= 3 ? cluster.giveMasks(call, withheld, m -> m) : honest.get();
-          }
-          if (call.from() != 0 || call.isTo(Set.of(1))) {
-            return call.is("/open")
-                ? meddle(honest, d -> new Delivery(d.openReply(), d.notes().headMap(5), proofs))
-                : honest.get();
-          }
-          return honest.get().thenApplyAsync(reply -> reply, slowLink);
-        };
-    assertAllFresh(receipt(arriveAt(1, 0)));
-    assertEquals(0, count("standby_slots"));
-  }
-
-  @Test
-  void threeLiarsWhoAllSayThatTheyLackAMaskAreNotEnough() {
-    cluster.conduct =
-        (call, honest) -> {
-          if (call.node() > 3 || !call.toAuthority()) {
-            return honest.get();
-          }
-          return call.is("/relay")
-              ? cluster.giveMasks(call, List.of(7), m -> m)
-              : call.is("/open")
-                  ? meddle(honest, real -> Altered.notes(real, real.notes().headMap(7)))
-                  : call.is("/mask")
-                      ? Response.ok(
-                              new Delivery(new byte[0], new TreeMap<>(), new byte[0]).encode())
-                          .now()
-                      : honest.get();
-        };
-    assertAllFresh(receipt(arriveAt(1, 0)));
-  }
-
-  /** Neither liar is named by t authorities, and no honest sealer has both their masks. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void twoLiarsWhoWithholdFromDifferentSealersDoNotStopCasting(boolean refusing) {
-    cluster.conduct =
-        (call, honest) -> {
-          boolean withholds =
-              call.isTo(Set.of(6, 7))
-                  && (call.from() == 0 || call.node() == (call.from() <= 3 ? 6 : 7));
-          if (!withholds) {
-            return honest.get();
-          }
-          return !refusing
-              ? Cluster.silent()
-              : call.is("/relay")
-                      && RelayFrame.decode(parameters, call.request().body()).jobs().isEmpty()
-                  ? honest.get()
-                  : Cluster.dead();
-        };
-    IntStream.rangeClosed(1, 5)
-        .mapToObj(sealer -> arriveAt(sealer, sealer).cast(Parties.answers()))
-        .toList()
-        .forEach(
-            verdict -> {
-              byte[] ballot = assertInstanceOf(Verdict.Receipt.class, verdict.join()).ballot();
-              assertTrue(slots(ballot, Slot.Kind.FRESH).containsAll(List.of(1, 2, 3, 4, 5)));
-            });
-  }
-
-  @Test
-  void anAuthorityThatWrapsRubbishDisqualifiesNoSealer() {
-    cluster.conduct =
-        (call, honest) ->
-            !call.isTo(Set.of(5))
-                ? honest.get()
-                : call.is("/relay")
-                    ? cluster.giveNotes(call, List.of(), _ -> new byte[1200])
-                    : Cluster.dead();
-    byte[] ballot = receipt(arriveAt(1, 0, Duration.ofMillis(500), Observer.NONE));
-    assertEquals(Set.of(5), slots(ballot, Slot.Kind.STANDBY));
-    assertTrue(hers("/open").stream().allMatch(call -> call.node() == 1));
-    assertEquals(0, count("lies_caught"));
-  }
-
-  @Test
-  void threeReportsAreNotEnoughAndFourSpareHerTheFetch() {
-    cutOffSeventhFrom(3);
-    assertAllFresh(receipt(arriveAt(1, 0)));
-
-    cutOffSeventhFrom(4);
-    cluster.calls.clear();
-    byte[] ballot = receipt(arriveAt(1, 1, PATIENT, Observer.NONE));
-    assertEquals(Set.of(7), slots(ballot, Slot.Kind.STANDBY));
-    assertEquals(List.of(), hers("/mask"));
-  }
-
   @Test
   void aValidNoteOverridesAllReports() {
     cluster.conduct =
@@ -180,7 +37,7 @@ class RelayLiesTest extends ClientFixture {
                     : call.is("/relay")
                         ? cluster.giveMasks(call, List.of(7), Parties::spoiled)
                         : Cluster.dead();
-    assertEquals(Set.of(1, 2, 3), slots(receipt(arriveAt(4, 0)), Slot.Kind.STANDBY));
+    assertEquals(Set.of(1, 2, 3), absent(receipt(arriveAt(4, 0))));
   }
 
   @ParameterizedTest
@@ -225,15 +82,18 @@ class RelayLiesTest extends ClientFixture {
     assertTrue(client.forks().getFirst().isFork());
   }
 
-  private void cutOffSeventhFrom(int authorities) {
+  @Test
+  void anAuthorityThatWrapsRubbishDisqualifiesNoSealer() {
     cluster.conduct =
         (call, honest) ->
-            call.isTo(Set.of(7)) && call.from() > 0 && call.from() <= authorities
-                ? Cluster.dead()
-                : honest.get();
-    for (int j = 1; j <= authorities; j++) {
-      int reporter = j;
-      eventually("its report", () -> cluster.line(reporter).silent().equals(List.of(7)));
-    }
+            !call.isTo(Set.of(5))
+                ? honest.get()
+                : call.is("/relay")
+                    ? cluster.giveNotes(call, List.of(), _ -> new byte[1200])
+                    : Cluster.dead();
+    byte[] ballot = receipt(arriveAt(1, 0, Duration.ofMillis(500), Observer.NONE));
+    assertEquals(Set.of(5), absent(ballot));
+    assertTrue(hers("/open").stream().allMatch(call -> call.node() == 1));
+    assertEquals(0, count("lies_caught"));
   }
 }

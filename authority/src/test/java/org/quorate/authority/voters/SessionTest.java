@@ -1,7 +1,6 @@
 package org.quorate.authority.voters;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -27,21 +26,18 @@ import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.net.Caller;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.escrow.EscrowCommitReply;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskOrder;
 import org.quorate.protocol.masking.MaskReply;
-import org.quorate.protocol.roll.StandbyProofs;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.standby.FirstMove;
-import org.quorate.protocol.standby.StandbyCommitReply;
 
 /** A session's rules, with time in the test's hands. Authority 1 is the sealer. */
 class SessionTest extends ClusterFixture {
   private static final int CAPACITY = 16;
   private static final int SESSIONS_PER_MEMBER = 4;
-  private static final int REQUEST_BURST = 40;
+  static final int REQUEST_BURST = 40;
 
   @Override
   CastingServer.Capacity capacity() {
@@ -114,7 +110,7 @@ class SessionTest extends ClusterFixture {
 
       List<byte[]> replies = accepted("/commit", commits);
       assertEquals(1, replies.size());
-      if (commitReply(replies.getFirst()) instanceof StandbyCommitReply) {
+      if (!(commitReply(replies.getFirst()) instanceof CommitReply.Mismatch)) {
         byte[] response = honest.respondRequest(replies.getFirst());
         commits.forEach(commit -> assertEquals(404, status("/commit", commit)));
         List<byte[]> seals = accepted("/respond", Collections.nCopies(8, response));
@@ -137,40 +133,12 @@ class SessionTest extends ClusterFixture {
   @Test
   void aSpoiledResponseGetsNothingBackAndNoSecondTry() {
     Attempt voter = attempt(3);
-    var real =
-        (StandbyCommitReply) commitReply(voter.ask("/commit", voter.commitRequest(open(voter))));
-    FirstMove other =
-        new FirstMove(Point.BASE.encode(), real.first().x(), real.first().y(), real.first().z());
-    byte[] spoiled = voter.respondRequest(new StandbyCommitReply(other, real.n()).encode());
+    CommitReply real = commitReply(voter.ask("/commit", voter.commitRequest(open(voter))));
+    byte[] spoiled = voter.respondRequest(withOtherChallenge(real).encode());
     Response reply = post(1, "/respond", spoiled);
     assertEquals(422, reply.status());
     assertEquals(Response.TEXT, reply.type());
     assertEquals(404, status("/respond", spoiled));
-  }
-
-  @Test
-  void sheCannotPutASlotOnStandbyOnceSheHasReadHerMasks() {
-    Attempt voter = attempt(3);
-    Map<Integer, MaskNote> notes = voter.takeOpen(open(voter));
-    notes.remove(5);
-    voter.goWithout(parties.folder.standbyProofs(3, List.of(5)));
-    assertEquals(422, status("/commit", voter.commitRequest(notes)));
-  }
-
-  @Test
-  void theSlotsThatHerOpenDidNotWantAreOnStandbyWhateverSheFetches() {
-    List<Integer> wanted = List.of(1, 2, 3, 4, 6, 7);
-    Attempt fickle = attempt(3);
-    var notes =
-        fickle.takeOpen(fickle.ask("/open", fickle.openRequest(fickle.order(wanted), null)));
-    notes.putAll(fickle.takeFetched(post(5, "/mask", fickle.fetchRequest(5, List.of(5))).body()));
-    assertEquals(422, status("/commit", fickle.commitRequest(notes)));
-
-    Attempt voter = attempt(3);
-    byte[] opened = voter.ask("/open", voter.openRequest(voter.order(wanted), null));
-    Map<Integer, MaskNote> six = voter.takeOpen(opened);
-    voter.goWithout(StandbyProofs.decode(delivery(opened).standby()));
-    assertEquals(Set.of(5), slots(voter.finishWith(six), Slot.Kind.STANDBY));
   }
 
   @Test
@@ -199,21 +167,10 @@ class SessionTest extends ClusterFixture {
 
   private void assertRefusals(String path, byte[] request) {
     assertEquals(403, status(path, forged(request)));
-    assertEquals(400, status("/mask", request));
+    assertEquals(400, status(path.equals("/open") ? "/commit" : "/open", request));
     assertEquals(400, post(2, path, request).status());
     assertEquals(400, status(path, Arrays.copyOf(request, 80)));
     assertEquals(400, status(path, new byte[0]));
-  }
-
-  @Test
-  void noMaskIsHandedOutTwice() {
-    Attempt voter = attempt(3);
-    voter.takeOpen(open(voter));
-    byte[] request = voter.fetchRequest(1, List.of(2));
-    MaskReply first = mask(voter.takeFetched(voter.ask("/mask", request)), 2);
-    MaskReply second = mask(voter.takeFetched(voter.ask("/mask", request)), 2);
-    assertFalse(Arrays.equals(first.serial(), second.serial()));
-    assertTrue(Collections.disjoint(first.mask(), second.mask()));
   }
 
   @Test
@@ -243,19 +200,16 @@ class SessionTest extends ClusterFixture {
   }
 
   @Test
-  void aHotCredentialIsHeldToItsRateWhileOthersVote() {
-    Attempt hot = attempt(9);
-    hot.takeOpen(open(hot));
-    byte[] request = hot.fetchRequest(2, List.of(2));
-    var flood = IntStream.range(0, 1000).mapToObj(_ -> send(2, "/mask", request)).toList();
+  void aHotCredentialsOpensAreHeldToItsRateWhileOthersVote() {
+    Map<Integer, Long> statuses = new TreeMap<>();
+    for (int i = 0; i < 2 * REQUEST_BURST; i++) {
+      statuses.merge(status("/open", attempt(9).openRequest()), 1L, Long::sum);
+    }
+    assertEquals(Map.of(200, (long) REQUEST_BURST, 429, (long) REQUEST_BURST), statuses);
     Attempt honest = attempt(3);
     honest.finishFrom(open(honest));
-
-    Map<Integer, Long> statuses = statuses(flood);
-    assertEquals(Set.of(200, 429), statuses.keySet());
-    assertEquals(REQUEST_BURST, statuses.get(200));
     cluster.pass(Duration.ofSeconds(1));
-    assertEquals(200, post(2, "/mask", request).status());
+    open(attempt(9));
   }
 
   @Test
@@ -276,7 +230,7 @@ class SessionTest extends ClusterFixture {
   }
 
   /** On another connection than an attempt's. */
-  private CompletableFuture<Response> send(int to, String path, byte[] body) {
+  CompletableFuture<Response> send(int to, String path, byte[] body) {
     return cluster.handle(to, new Request("POST", path, body, Map.of(), new Caller(99, null)));
   }
 
@@ -286,7 +240,7 @@ class SessionTest extends ClusterFixture {
     return changed;
   }
 
-  private MaskReply mask(Map<Integer, MaskNote> notes, int authority) {
+  MaskReply mask(Map<Integer, MaskNote> notes, int authority) {
     return MaskReply.decode(
         parameters.allPapers(), Objects.requireNonNull(notes.get(authority)).mask());
   }
@@ -300,13 +254,20 @@ class SessionTest extends ClusterFixture {
         .toList();
   }
 
-  private static Map<Integer, Long> statuses(List<CompletableFuture<Response>> replies) {
+  static Map<Integer, Long> statuses(List<CompletableFuture<Response>> replies) {
     return replies.stream()
         .collect(Collectors.groupingBy(reply -> reply.join().status(), Collectors.counting()));
   }
 
-  private CommitReply commitReply(byte[] bytes) {
-    return StandbyCommitReply.decode(bytes);
+  /** The reply to a commit whose slots are all fresh. */
+  CommitReply commitReply(byte[] bytes) {
+    return EscrowCommitReply.decode(parameters.allPapers(), 0, bytes);
+  }
+
+  CommitReply withOtherChallenge(CommitReply reply) {
+    EscrowCommitReply real = (EscrowCommitReply) reply;
+    List<byte[]> first = List.of(real.first().get(0), real.first().get(1), Point.BASE.encode());
+    return new EscrowCommitReply(real.shares(), first, real.checkCom(), real.o(), real.checkLink());
   }
 
   private static byte[] forged(byte[] request) {

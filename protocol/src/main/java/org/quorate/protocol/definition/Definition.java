@@ -44,7 +44,7 @@ public record Definition(
     Terms terms) {
 
   /** The version of every new definition. */
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /** The latest version that this release reads. */
   public static final int LATEST_VERSION = Format.DEFINITION_VERSION;

@@ -9,12 +9,10 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
-import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.Parallel;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
@@ -26,20 +24,18 @@ import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.roll.Roll;
-import org.quorate.protocol.standby.StandbyTable;
 
 /**
  * Makes a plan's election on many hosts at once. The first host with a node makes the keys. Each
- * host computes a slice: the roll's and the tables' entries for a range of members. The first host
- * joins the slices, and checks and signs as any set-up does.
+ * host computes a slice: the roll's entries for a range of members. The first host joins the
+ * slices, and checks and signs as any set-up does.
  *
- * <p>A slice's file holds its part of each column in turn, and then the definition's hash.
+ * <p>A slice's file holds its part of the roll, and then the definition's hash.
  */
 final class SharedSetUp {
   /** The first host pays for each slice that it fetches, and more would save only seconds. */
   private static final int MAX_SLICES = 128;
 
-  private static final int COLUMNS = Workload.AUTHORITIES + 1;
   private static final int CHUNK_MEMBERS = 512;
 
   private final Plan plan;
@@ -75,14 +71,14 @@ final class SharedSetUp {
     LocalElection begun =
         plan.layout().beginElection(workload, workload.questionTexts(), unfinished);
     Definition definition = SetUp.readDefinition(begun.electionDir());
-    out.println("Making the roll and the tables on " + makers.size() + " hosts");
+    out.println("Making the roll on " + makers.size() + " hosts");
     makeSlice(makers.getFirst());
     MemorySegment[] slices = new MemorySegment[makers.size()];
     try (Arena arena = Arena.ofShared()) {
       for (int i = 0; i < slices.length; i++) {
         slices[i] = fetchSlice(makers.get(i), definition, arena);
       }
-      begun.finish((j, from, to) -> join(slices, definition, j, from, to), Progress.to(out));
+      begun.finish((_, from, to) -> join(slices, definition, from, to), Progress.to(out));
     }
     Folders.delete(unfinished.resolve("slices"));
     Files.move(unfinished, election);
@@ -106,7 +102,7 @@ final class SharedSetUp {
             makeSlice(host);
             return true;
           } catch (IOException | RuntimeException e) {
-            out.println("Could not compute this host's part of the tables: " + e);
+            out.println("Could not compute this host's part of the roll: " + e);
             throw e;
           }
         });
@@ -115,12 +111,7 @@ final class SharedSetUp {
   /** In the order of fetching. The seed is written last, so the rest are whole once it is there. */
   private List<Path> inputs() {
     LocalElection names = LocalElection.open(draft);
-    List<Path> files = new ArrayList<>();
-    files.add(names.credentialSeedFile());
-    files.add(names.electionDir().resolve("definition"));
-    IntStream.rangeClosed(1, Workload.AUTHORITIES)
-        .forEach(j -> files.add(names.authorityKeyFile(j)));
-    return files;
+    return List.of(names.credentialSeedFile(), names.electionDir().resolve("definition"));
   }
 
   private Path sliceFile(Host host) {
@@ -131,15 +122,14 @@ final class SharedSetUp {
     return (int) ((long) definition.rollSize() * slice / makers.size());
   }
 
-  private static long offset(int column, int members, int index) {
-    return ((long) column * members + index) * Point.BYTES;
+  private static long offset(int index) {
+    return (long) index * Point.BYTES;
   }
 
   private void makeSlice(Host host) throws IOException {
     LocalElection begun = LocalElection.open(data.resolve(draft));
     Definition definition = SetUp.readDefinition(begun.electionDir());
-    List<AuthorityKeyring> keys =
-        IntStream.range(1, COLUMNS).mapToObj(begun::authorityKeys).toList();
+
     int first = firstMember(makers.indexOf(host), definition);
     int members = firstMember(makers.indexOf(host) + 1, definition) - first;
     Group.warmUp();
@@ -149,16 +139,9 @@ final class SharedSetUp {
           CHUNK_MEMBERS,
           (from, to) -> {
             int[] range = IntStream.range(first + from, first + to).toArray();
-            byte[] roll = Roll.keys(definition, begun.credentials().credentials(range));
-            file.write(offset(0, members, from), roll);
-            for (int j = 1; j < COLUMNS; j++) {
-              file.write(
-                  offset(j, members, from),
-                  StandbyTable.entries(
-                      definition, j, keys.get(j - 1).secrets(), first + from, roll));
-            }
+            file.write(offset(from), Roll.keys(definition, begun.credentials().credentials(range)));
           });
-      file.write(offset(COLUMNS, members, 0), definition.hash());
+      file.write(offset(members), definition.hash());
       file.commit();
     }
   }
@@ -171,13 +154,13 @@ final class SharedSetUp {
       byte[] hash = definition.hash();
       if (slice.asSlice(file.size() - hash.length).mismatch(MemorySegment.ofArray(hash)) >= 0) {
         throw new IOException(
-            host.name() + " computed tables for keys from before a restart; make a new plan");
+            host.name() + " computed its slice for keys from before a restart; make a new plan");
       }
       return slice;
     }
   }
 
-  private byte[] join(MemorySegment[] slices, Definition definition, int column, int from, int to) {
+  private byte[] join(MemorySegment[] slices, Definition definition, int from, int to) {
     byte[] entries = new byte[(to - from) * Point.BYTES];
     for (int i = 0; i < slices.length; i++) {
       int first = firstMember(i, definition);
@@ -188,7 +171,7 @@ final class SharedSetUp {
         MemorySegment.copy(
             slices[i],
             ValueLayout.JAVA_BYTE,
-            offset(column, next - first, start - first),
+            offset(start - first),
             entries,
             (start - from) * Point.BYTES,
             (end - start) * Point.BYTES);

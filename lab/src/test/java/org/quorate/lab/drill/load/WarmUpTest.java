@@ -10,18 +10,18 @@ import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.escrow.EscrowBallot;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.standby.StandbyBallot;
 
 class WarmUpTest {
   @ParameterizedTest
   @CsvSource({"99999,0", "100000,200", "500000,1000", "4200000,6000"})
   void aSmallElectionGetsNoTimeAndALargeOneAtMostSixSeconds(int members, int millis) {
-    assertEquals(Duration.ofMillis(millis), WarmUp.time(new Parameters(7, 4, 18, 10, members)));
+    assertEquals(Duration.ofMillis(millis), WarmUp.time(new Parameters(7, 4, 18, 2, members)));
   }
 
   @ParameterizedTest
-  @CsvSource({"7,4,18,10", "2,2,1,1", "5,5,3,1"})
+  @CsvSource({"7,4,18,2", "2,2,1,1", "5,5,3,1"})
   void itsBallotsAreValidAndOfTheRealShapeWithAndWithoutAnOutage(
       int n, int t, int questions, int perLane) {
     Parameters real = new Parameters(n, t, questions, perLane, 500_000);
@@ -34,7 +34,7 @@ class WarmUpTest {
         var _ = result.value();
       }
       for (byte[] ballot : ballots) {
-        List<Slot> slots = StandbyBallot.decode(real, ballot).slots();
+        List<Slot> slots = EscrowBallot.decode(real, ballot).slots();
         long fresh = slots.stream().filter(Slot::isFresh).count();
         assertEquals(round % 2 == 0 ? n : n - real.maxStandby(), fresh);
       }

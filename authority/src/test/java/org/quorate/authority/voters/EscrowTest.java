@@ -1,0 +1,179 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.authority.voters.Cluster.Call;
+import org.quorate.client.casting.Visit;
+import org.quorate.client.member.Observer;
+import org.quorate.client.member.Verdict;
+import org.quorate.lab.fixture.memory.Altered;
+import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
+import org.quorate.protocol.ballot.FreshSlot;
+import org.quorate.protocol.escrow.EscrowCommit;
+import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.masking.WrapKey;
+
+/** A member of an election of version 3, among authorities that are slow or lie. */
+class EscrowTest extends ClientFixture {
+  @Test
+  void sheCastsWithThreeAuthoritiesPausedAndAsksNobodyElse() {
+    cluster.conduct =
+        (call, honest) -> call.isTo(Set.of(2, 4, 6)) ? Cluster.silent() : honest.get();
+    assertEquals(Set.of(2, 4, 6), absent(receipt(patientlyAt(1))));
+    assertEquals(1, count("opens"));
+    assertEquals(3, count("standby_slots"));
+    assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
+  }
+
+  @Test
+  void noServerFetchesMasksForAnothersSession() {
+    assertEquals(404, status("/mask", attempt(3).openRequest()));
+  }
+
+  /** The honest three answer no order until she has found out the liars. */
+  @Test
+  void threeFastLiarsWithUselessNotesAndThreeSlowHonestAuthoritiesDoNotStopHer() {
+    CompletableFuture<Boolean> openedAgain = new CompletableFuture<>();
+    cluster.conduct =
+        (call, honest) -> {
+          if (call.is("/open") && hers("/open").size() > 1) {
+            openedAgain.complete(true);
+          }
+          return !call.is("/relay")
+              ? honest.get()
+              : call.isTo(Set.of(5, 6, 7))
+                  ? cluster.giveNotes(call, List.of(), _ -> new byte[1200])
+                  : openedAgain.thenCompose(_ -> honest.get());
+        };
+    assertEquals(Set.of(5, 6, 7), absent(receipt(patientlyAt(1))));
+    assertEquals(List.of(Parties.ALL, List.of(1, 2, 3, 4)), opens(open -> open.order().wanted()));
+    assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
+    assertEquals(0, count("lies_caught"));
+  }
+
+  @Test
+  void notesThatALyingSealerSpoiledAreHeldAgainstNobodyAtTheNext() {
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/open") && call.node() == 1
+                ? meddle(
+                    honest,
+                    real -> {
+                      SortedMap<Integer, byte[]> notes = new TreeMap<>(real.notes().headMap(5));
+                      notes.tailMap(2).replaceAll((_, _) -> new byte[1200]);
+                      return Altered.notes(real, notes);
+                    })
+                : honest.get();
+    assertAllFresh(receipt(patientlyAt(1)));
+    assertEquals(
+        List.of(Parties.ALL, List.of(1, 5, 6, 7), Parties.ALL),
+        opens(open -> open.order().wanted()));
+  }
+
+  /** What ends her first session after its commit has left her device. */
+  enum Ending {
+    CHANGED_ANSWERS,
+    TIME_OUT,
+    NO_SUCH_SESSION,
+    /** She still holds the first place while she takes a second. */
+    SPARE_SESSION
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void masksServeOneCommit(Ending ending) {
+    AtomicBoolean first = new AtomicBoolean(ending != Ending.CHANGED_ANSWERS);
+    cluster.conduct =
+        (call, honest) -> {
+          if (!call.is("/commit") || !first.getAndSet(false)) {
+            return honest.get();
+          }
+          return switch (ending) {
+            case NO_SUCH_SESSION -> Response.text(404, "expired").now();
+            case TIME_OUT -> CompletableFuture.failedFuture(new Unreachable("timed out", true));
+            default -> Cluster.silent();
+          };
+        };
+    Visit visit = patientlyAt(1);
+    if (ending == Ending.CHANGED_ANSWERS) {
+      visit.review(new boolean[3]).join();
+    }
+    receipt(visit);
+
+    List<WrapKey> keys = opens(open -> Objects.requireNonNull(open.order().key()));
+    assertEquals(2, keys.size());
+    assertEquals(2, distinct(keys.stream().map(WrapKey::group)));
+    assertEquals(2, distinct(keys.stream().map(WrapKey::kem)));
+    assertEquals(2, hers("/commit").size());
+    assertEquals(14, distinct(hers("/commit").stream().flatMap(this::commitments)));
+  }
+
+  /** Her sealer answers her second open with its answer to her first. */
+  @Test
+  void aReplayedDeliveryDoesNotOpen() {
+    AtomicReference<Delivery> first = new AtomicReference<>();
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/open") && call.node() == 1
+                ? meddle(
+                    honest,
+                    real -> Objects.requireNonNullElse(first.compareAndExchange(null, real), real))
+                : honest.get();
+    Visit visit = patientlyAt(1);
+    visit.review(new boolean[3]).join();
+    assertInstanceOf(Verdict.Receipt.class, visit.cast(Parties.answers()).join());
+    assertEquals(2, hers("/open").stream().filter(call -> call.node() == 1).count());
+    assertEquals(1, hers("/commit").stream().filter(call -> call.node() == 1).count());
+  }
+
+  @Test
+  void theTrialOrderKeepsALiarsWrongMasksFromHer() {
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/relay") && call.isTo(Set.of(5))
+                ? cluster.giveMasks(call, List.of(), Parties::spoiled)
+                : honest.get();
+    cluster.doChores();
+    cluster.awaitSilent(Set.of(5));
+    assertEquals(Set.of(5), absent(receipt(patientlyAt(1))));
+    assertEquals(1, count("opens"));
+  }
+
+  private Visit patientlyAt(int sealer) {
+    return arriveAt(sealer, 0, PATIENT, Observer.NONE);
+  }
+
+  private <T> List<T> opens(Function<OpenRequest, T> part) {
+    return hers("/open").stream()
+        .map(call -> OpenRequest.of(parameters, decode(call)))
+        .map(part)
+        .toList();
+  }
+
+  private Stream<byte[]> commitments(Call commit) {
+    return EscrowCommit.decode(parameters.shape(0), decode(commit).body()).slots().stream()
+        .map(slot -> ((FreshSlot) slot).commitment());
+  }
+
+  private static long distinct(Stream<byte[]> values) {
+    return values.map(HexFormat.of()::formatHex).distinct().count();
+  }
+}

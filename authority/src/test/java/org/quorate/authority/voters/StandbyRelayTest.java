@@ -1,0 +1,105 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.authority.Attempt;
+import org.quorate.net.Request;
+import org.quorate.net.Unreachable;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.roll.StandbyProofs;
+
+/** The same in an election of version 2, and its witnesses and helpers. */
+class StandbyRelayTest extends RelayTest {
+  @Override
+  int version() {
+    return 2;
+  }
+
+  @Test
+  void aStalledAuthorityHoldsUpVotersOnlyUntilTheirNotesNameIt() {
+    cluster.conduct = (call, honest) -> call.isTo(Set.of(4)) ? Cluster.silent() : honest.get();
+    Attempt voter = attempt(4);
+    byte[] reply = open(voter);
+    Map<Integer, MaskNote> notes = voter.takeOpen(reply);
+
+    assertEquals(Set.of(1, 2, 3, 5, 6, 7), notes.keySet());
+    assertTrue(notes.values().stream().filter(note -> note.silent().contains(4)).count() >= 4);
+    voter.goWithout(StandbyProofs.decode(delivery(reply).standby()));
+    assertEquals(Set.of(4), slots(voter.finishWith(notes), Slot.Kind.STANDBY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"connection timed out", "No route to host", "Network is unreachable"})
+  void sheWhoWaitsThroughAnOutageGetsEveryMaskThoughSomeLinksReturnLater(String failure) {
+    cluster.await(Duration.ofSeconds(1));
+    IntFunction<Cluster.Conduct> cutFrom =
+        first ->
+            (call, honest) ->
+                call.node() >= first
+                    ? CompletableFuture.failedFuture(new Unreachable(failure, false))
+                    : honest.get();
+    cluster.conduct = cutFrom.apply(1);
+    Attempt voter = attempt(3);
+    var reply = cluster.handle(1, Request.post("/open", voter.openRequest()));
+    cluster.await(LONG);
+    cluster.conduct = cutFrom.apply(6);
+    cluster.await(Duration.ofSeconds(1));
+    cluster.conduct = Cluster.HONEST;
+    assertEquals(Set.copyOf(Parties.ALL), delivery(reply.join().body()).notes().keySet());
+  }
+
+  @Test
+  void anAuthorityThatOnlyThisSealerCannotReachIsFetchedByAHelperForTheSameSession() {
+    cluster.conduct =
+        (call, honest) -> call.from() == 1 && call.isTo(Set.of(6)) ? Cluster.dead() : honest.get();
+    Attempt voter = attempt(3);
+    byte[] reply = open(voter);
+    Map<Integer, MaskNote> notes = voter.takeOpen(reply);
+    assertFalse(notes.containsKey(6));
+    assertEquals(0, delivery(reply).standby().length);
+
+    notes.putAll(voter.takeFetched(post(2, "/mask", voter.fetchRequest(2, List.of(6))).body()));
+    assertAllFresh(voter.finishWith(notes));
+  }
+
+  enum BadNote {
+    WRONG_MASK,
+    RUBBISH,
+    EMPTY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theTrialOrderFindsACrudeLiarBeforeAnyMemberDoes(BadNote bad) {
+    cluster.conduct =
+        (call, honest) ->
+            !call.isTo(Set.of(5))
+                ? honest.get()
+                : switch (bad) {
+                  case WRONG_MASK -> cluster.giveMasks(call, List.of(), Parties::spoiled);
+                  case RUBBISH -> cluster.giveNotes(call, List.of(), _ -> new byte[1200]);
+                  case EMPTY -> cluster.giveNotes(call, List.of(), _ -> new byte[0]);
+                };
+    cluster.doChores();
+    cluster.awaitSilent(Set.of(5));
+
+    Attempt voter = attempt(3);
+    byte[] reply = open(voter);
+    Map<Integer, MaskNote> notes = voter.takeOpen(reply);
+    voter.goWithout(StandbyProofs.decode(delivery(reply).standby()));
+    assertEquals(Set.of(5), slots(voter.finishWith(notes), Slot.Kind.STANDBY));
+  }
+}
