@@ -53,3 +53,19 @@ counts from now if the deadline has passed, or a longer outage could not be brid
 | **A signed and dated hold, in that folder and sent to her counter** | Chosen. A replay is older, and changes nothing. |
 
 Without a hold every signature stands, so an extension that was signed under 0.3.0 still wins after an outage.
+
+## One place for the hold
+
+In release 0.5.0 one operator's hold lay in five files, and their dates said which was the latest. Each rule about a wrong clock left another case, the last being [B335](bugs/B335.md).
+Dates were needed only because the command could write a copy that the counter would find later. So now there is one file, beside the counter's keys. The command asks the counter to replace it, or replaces it itself, or fails.
+
+| question | answer, and what was weighed against it |
+|---|---|
+| How does the command know that its keys are the counter's, and not a laptop's copy? | Only a counter creates the file. Writing beside any keys would report a hold that nothing reads. |
+| Does a command that cannot store the hold still sign? | Yes, and it exits with 1. An operator whose machine is dead may be the fourth signer. |
+| What orders two requests? | A number, which must be the next. With none, a request that timed out could reach a slow counter after a newer one. |
+| Why is it not signed? | The folder is private, and the request comes under the authority's TLS key. A checksum finds damage. |
+| What of keys from a pipe, or on a read-only disk? | The file is then in the data folder, and only the running counter can change it. |
+| What if the file is lost? | Every deadline that the counter holds its own signature on stands, which delays the close and never hastens it. With the data folder lost too, it knows only what the other counters agree on, as before. |
+
+The migration makes 0.5.0's choice among the five files once. If that was B335's wrong choice, the next `extend` mends it, with the counter up or down.

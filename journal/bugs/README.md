@@ -282,7 +282,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B332](B332.md) | Authorities are healthy while the sequencers order nothing | fixed |
 | [B333](B333.md) | `status` denies the openings of a finished count | fixed |
 | [B334](B334.md) | With the board off, `status` forgets an extension and the close | fixed |
-| [B335](B335.md) | A hold that is copied in loses to one that a fast clock dated | partly fixed |
+| [B335](B335.md) | A hold that is copied in loses to one that a fast clock dated | fixed |
 | [B336](B336.md) | `extend` takes another election's deadline from its counter | fixed |
 | [B337](B337.md) | A counter that is killed just after an extension forgets it | fixed |
 | [B350](B350.md) | One matching name confirms every row of a list | fixed |
@@ -321,6 +321,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B434](B434.md) | A damaged manifest or checkpoint in its own copy stops `mirror --follow` | fixed |
 | [B500](B500.md) | A restore loses a revocation, and one person casts two ballots | fixed |
 | [B501](B501.md) | A revoked code's ballot is taken for that of the newcomer who has its id | fixed |
+| [B502](B502.md) | A sibling shows a signature on the close that its author has taken back | fixed |
 | [B503](B503.md) | One stray 404 gives "The record is NOT valid" | fixed |
 | [B504](B504.md) | `monitor --page` says DIFFERS of an untouched site | fixed |
 | [B505](B505.md) | A code among right-to-left words shows its groups in another order | fixed |

@@ -16,16 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Json;
-import org.quorate.base.testing.KnownBug;
-import org.quorate.client.health.ClosingState;
 import org.quorate.client.health.CountedDeadline;
 import org.quorate.election.ExtensionFiles;
-import org.quorate.election.HoldFile;
+import org.quorate.election.OperatorHold;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.entries.CloseHold;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 
@@ -35,36 +32,15 @@ class LaterDeadlinesTest extends OneAuthority {
     return new ExtensionFiles(fixture.manifest, fixture.election.electionDir());
   }
 
-  private CloseHold hold(int order, Instant until) {
-    Instant givenAt = Fixture.OPENS.plusSeconds(order);
-    return CloseHold.sign(fixture.manifest, 1, fixture.authority(1).secrets(), givenAt, until);
-  }
-
   private int post(int authority, Instant deadline) {
     byte[] signature = fixture.election.extension(authority, deadline).encode();
     return ask(Request.post("/extension/signatures", signature)).status();
-  }
-
-  private int post(CloseHold hold) {
-    return ask(Request.post(ClosingState.HOLD, hold.encode())).status();
-  }
-
-  private void passTheDeadline() {
-    clock.now = OVER;
-    board.now = OVER;
-    connect(4);
   }
 
   private boolean boardHas(int authority, Instant deadline) {
     return board.extensionSignatures.stream()
         .map(bytes -> ExtensionSignature.decode(fixture.manifest, bytes))
         .anyMatch(one -> one.authority() == authority && one.deadline().equals(deadline));
-  }
-
-  private void assertHoldsTheClose() {
-    awaitMoreRounds();
-    assertEquals(0, board.saidWilling.size(), "times that it was willing to close");
-    assertEquals(0, board.closeSignatures.size(), "signatures on the close");
   }
 
   private Path stored(String name) {
@@ -76,12 +52,12 @@ class LaterDeadlinesTest extends OneAuthority {
   void aSignatureThatItNoLongerStandsByStillReachesTheBoard(boolean withdraws) throws IOException {
     connect(0);
     node.close();
-    Instant next = withdraws ? CloseHold.NONE : LATER.plusSeconds(3600);
+    Instant next = withdraws ? OperatorHold.NONE : LATER.plusSeconds(3600);
     written().write(fixture.election.extension(1, LATER));
     if (!withdraws) {
       written().write(fixture.election.extension(1, next));
     }
-    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1).write(hold(1, next));
+    holdFile().write(OperatorHold.UNSET.next(next));
     start();
     passTheDeadline();
     awaitMoreRounds();
@@ -94,19 +70,19 @@ class LaterDeadlinesTest extends OneAuthority {
     connect(0);
     // Once it has signed a time, it keeps the liar's part even before the others have come.
     List<Integer> before = itHasSigned ? List.of(1, 5) : List.of(2, 3, 4, 5);
-    assertEquals(200, post(hold(0, itHasSigned ? LATER : CloseHold.NONE)));
+    assertEquals(200, hold(itHasSigned ? LATER : OperatorHold.NONE));
     before.forEach(j -> assertEquals(200, post(j, LATER)));
     for (int i = 1; i <= 20; i++) {
       assertEquals(200, post(5, LATER.plusSeconds(i)));
     }
     List.of(2, 3).forEach(j -> assertEquals(200, post(j, LATER)));
-    assertEquals(200, post(hold(1, CloseHold.NONE)));
+    assertEquals(200, hold(OperatorHold.NONE));
     restart();
     passTheDeadline();
     assertHoldsTheClose();
     assertEquals(LATER, board.wholeExtensions.getFirst());
     try (var files = Files.list(stored(""))) {
-      assertEquals(4 + 8 + 1, files.count(), "the extension, the liar's latest, and the hold");
+      assertEquals(4 + 8, files.count(), "the extension, and the liar's latest");
     }
   }
 
@@ -126,7 +102,7 @@ class LaterDeadlinesTest extends OneAuthority {
 
   @Test
   void aHoldKeepsTheCloseBackWithoutItsSignature() {
-    assertEquals(200, post(hold(1, LATER)));
+    assertEquals(200, hold(LATER));
     passTheDeadline();
     assertHoldsTheClose();
   }
@@ -171,25 +147,6 @@ class LaterDeadlinesTest extends OneAuthority {
         (request.path().equals("/extension/signatures") ? list : Response.text(404, "")).now();
   }
 
-  /** The word in the election folder is an older one, by which it would sign the close. */
-  @Test
-  void aDamagedHoldKeepsTheCloseBackUntilTheOperatorGivesANewWord() throws IOException {
-    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
-        .write(hold(1, CloseHold.NONE));
-    assertEquals(200, post(hold(2, LATER)));
-    assertEquals(200, post(1, LATER));
-    node.close();
-    Files.write(stored("hold-1"), new byte[3]);
-    start();
-    passTheDeadline();
-    assertHoldsTheClose();
-    assertEquals(Health.State.DAMAGED, status().state());
-    assertEquals(409, post(hold(1, CloseHold.NONE)), "a replay");
-
-    assertEquals(200, post(hold(3, CloseHold.NONE)));
-    assertEquals(Fixture.CLOSES, signedDeadline());
-  }
-
   @Test
   void anotherAuthoritysUnreadableFileStopsNeitherTheCountNorTheCloseNorTheOpening()
       throws IOException {
@@ -204,16 +161,10 @@ class LaterDeadlinesTest extends OneAuthority {
     eventually("the opening", () -> status().opened() && status().ready());
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aFailedWriteOfAHoldOrASignatureStopsTheNode(boolean hold) throws IOException {
-    Files.createDirectories(
-        stored(hold ? "hold-1" : "1-" + LATER.toEpochMilli()).resolve("in the way"));
-    if (hold) {
-      new HoldFile(fixture.manifest, fixture.election.electionDir(), 1).write(hold(1, LATER));
-    } else {
-      written().write(fixture.election.extension(1, LATER));
-    }
+  @Test
+  void aFailedWriteOfASignatureStopsTheNode() throws IOException {
+    Files.createDirectories(stored("1-" + LATER.toEpochMilli()).resolve("in the way"));
+    written().write(fixture.election.extension(1, LATER));
     eventually("a stop", () -> !fatal.isEmpty());
   }
 
@@ -267,26 +218,6 @@ class LaterDeadlinesTest extends OneAuthority {
     assertEquals(Fixture.CLOSES, signedDeadline());
   }
 
-  /** The first came from another machine. The second is written here while the counter is down. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aWordThatAFastClockDatedGivesWayToOneWrittenAfterItCame(boolean withdraws)
-      throws IOException {
-    CloseHold fast = hold(86_400, withdraws ? LATER : CloseHold.NONE);
-    assertEquals(200, post(fast));
-    node.close();
-    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
-        .write(hold(60, withdraws ? CloseHold.NONE : LATER));
-    for (int run = 0; run < 2; run++) {
-      restart();
-      assertEquals(withdraws ? null : LATER, holdsUntil());
-      assertEquals(409, post(fast), "a replay");
-    }
-    assertEquals(200, post(hold(86_401, fast.until())));
-    restart();
-    assertEquals(withdraws ? LATER : null, holdsUntil());
-  }
-
   /** A copy of its sums, taken while it runs, stands for what a crash leaves. */
   @Test
   void itSavesAnExtensionInTheRoundThatCountsIt() throws IOException {
@@ -308,87 +239,13 @@ class LaterDeadlinesTest extends OneAuthority {
     assertEquals(LATER, counted.get());
   }
 
-  private void copyInAndRestart(CloseHold word) throws IOException {
-    node.close();
-    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1).write(word);
-    start();
-  }
-
-  @Test
-  void aWordThatAFastClockDatedInItsOwnFolderGivesWayToOneThatIsCopiedIn() throws IOException {
-    copyInAndRestart(hold(86_400, LATER));
-    copyInAndRestart(hold(60, CloseHold.NONE));
-    assertEquals(null, holdsUntil());
-  }
-
-  /** Its own clock is behind both. */
-  @Test
-  void anOldElectionFolderDoesNotBringAnEarlierWordBack() throws IOException {
-    copyInAndRestart(hold(1, CloseHold.NONE));
-    copyInAndRestart(hold(2, LATER));
-    copyInAndRestart(hold(1, CloseHold.NONE));
-    assertEquals(LATER, holdsUntil());
-  }
-
-  @Test
-  @KnownBug(id = "B335", failsWith = "the word that was copied in")
-  void twoWordsThatAFastClockDatedGiveWayToo() throws IOException {
-    copyInAndRestart(hold(86_400, LATER.plusSeconds(60)));
-    copyInAndRestart(hold(86_401, LATER));
-    copyInAndRestart(hold(60, CloseHold.NONE));
-    assertEquals(null, holdsUntil(), "the word that was copied in");
-  }
-
-  /** The same, where the data folder is lost before the second is written. */
-  @Test
-  void aWordThatAFastClockDatedGivesWayAfterALostDataFolderToo() throws IOException {
-    writesBesideKeys = true;
-    restart();
-    assertEquals(200, post(hold(86_400, LATER)));
-    node.close();
-    Files.move(folder.resolve("data"), folder.resolve("lost"));
-    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
-        .write(hold(60, CloseHold.NONE));
-    clock.now = Fixture.OPENS.plusSeconds(120);
-    start();
-    assertEquals(null, holdsUntil());
-  }
-
-  /** The second word came from another copy of the election folder. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aLostDataFolderDoesNotBringAnEarlierWordBack(boolean withdraws) throws IOException {
-    writesBesideKeys = true;
-    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1)
-        .write(hold(1, withdraws ? LATER : CloseHold.NONE));
-    restart();
-    assertEquals(200, post(hold(2, withdraws ? CloseHold.NONE : LATER)));
-    node.close();
-    Files.move(folder.resolve("data"), folder.resolve("lost"));
-    start();
-    assertEquals(withdraws ? null : LATER, holdsUntil());
-  }
-
-  /** As after an upgrade, or a time in which it could not write there. */
-  @Test
-  void aWordFromBeforeItWroteBesideItsKeysOutlastsTheDataFolderToo() throws IOException {
-    new HoldFile(fixture.manifest, fixture.election.electionDir(), 1).write(hold(1, LATER));
-    assertEquals(200, post(hold(2, CloseHold.NONE)));
-    writesBesideKeys = true;
-    restart();
-    node.close();
-    Files.move(folder.resolve("data"), folder.resolve("lost"));
-    start();
-    assertEquals(null, holdsUntil());
-  }
-
   /** Both came from another copy of the election folder, and no other node has them. */
   @Test
   void afterALostDataFolderItStillHasItsSignatureOnTheTimeThatItHoldsFor() throws IOException {
     writesBesideKeys = true;
     connect(0);
     restart();
-    assertEquals(200, post(hold(1, LATER)));
+    assertEquals(200, hold(LATER));
     assertEquals(200, post(1, LATER));
     node.close();
     Files.move(folder.resolve("data"), folder.resolve("lost"));
@@ -397,10 +254,6 @@ class LaterDeadlinesTest extends OneAuthority {
     passTheDeadline();
     assertHoldsTheClose();
     assertTrue(board.wholeExtensions.contains(LATER), "the board gets the whole extension");
-  }
-
-  private Instant holdsUntil() {
-    return Json.read(ask(Request.get(ClosingState.PATH)).body(), ClosingState.class).holdsUntil();
   }
 
   /** It withdrew, and then lost its machine, with the hold. */
@@ -425,10 +278,6 @@ class LaterDeadlinesTest extends OneAuthority {
     for (int j = 1; j <= 4; j++) {
       written().write(rehearsal.election.extension(j, LATER));
     }
-    new HoldFile(rehearsal.manifest, fixture.election.electionDir(), 1)
-        .write(
-            CloseHold.sign(
-                rehearsal.manifest, 1, rehearsal.authority(1).secrets(), Fixture.OPENS, LATER));
     restart();
     passTheDeadline();
     awaitMoreRounds();
@@ -436,22 +285,15 @@ class LaterDeadlinesTest extends OneAuthority {
     assertEquals(Fixture.CLOSES, signedDeadline());
   }
 
-  @Test
-  void aStoredHoldThatRotsWhileItRunsIsWrittenAgain() throws IOException {
-    assertEquals(200, post(hold(1, LATER)));
-    Files.write(stored("hold-1"), new byte[3]);
-    eventually("a repair", () -> stored("hold-1").toFile().length() > 3);
-  }
-
   /** It has found the board past the later time, and must now find it past the earlier one. */
   @Test
   void aWithdrawalAfterItsTimeHasPassedLeavesItWilling() {
     board.othersAreWilling = false;
-    assertEquals(200, post(hold(1, LATER)));
+    assertEquals(200, hold(LATER));
     clock.now = LATER.plus(Fixture.GRACE);
     board.now = clock.now;
     eventually("it is willing", () -> !board.saidWilling.isEmpty());
-    assertEquals(200, post(hold(2, CloseHold.NONE)));
+    assertEquals(200, hold(OperatorHold.NONE));
     awaitMoreRounds();
     board.othersAreWilling = true;
     assertEquals(Fixture.CLOSES, signedDeadline());

@@ -8,13 +8,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
 import org.quorate.client.health.AuthorityStatus;
+import org.quorate.client.health.ClosingState;
 import org.quorate.client.reading.Outcome;
+import org.quorate.election.HoldFile;
+import org.quorate.election.OperatorHold;
+import org.quorate.net.Caller;
+import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.entries.CloseSignature;
@@ -116,5 +122,42 @@ abstract class OneAuthority {
   Instant signedDeadline() {
     eventually("it signs the close", () -> !board.closeSignatures.isEmpty());
     return CloseSignature.decode(fixture.manifest, board.closeSignatures.getLast()).deadline();
+  }
+
+  void passTheDeadline() {
+    clock.now = OVER;
+    board.now = OVER;
+    connect(4);
+  }
+
+  void assertHoldsTheClose() {
+    awaitMoreRounds();
+    assertEquals(0, board.saidWilling.size(), "times that it was willing to close");
+    assertEquals(0, board.closeSignatures.size(), "signatures on the close");
+  }
+
+  HoldFile holdFile() throws IOException {
+    return writesBesideKeys
+        ? HoldFile.beside(fixture.manifest, fixture.election.authorityKeyFile(1)).orElseThrow()
+        : new HoldFile(fixture.manifest, folder.resolve("data"));
+  }
+
+  /** A request about the hold, with this authority's TLS key. */
+  Response askAs(int authority, String method, byte[] body) {
+    Caller caller = new Caller(1, Pin.of(fixture.definition.authority(authority).pin()));
+    return ask(new Request(method, ClosingState.HOLD, body, Map.of(), caller));
+  }
+
+  OperatorHold nextHold(Instant until) {
+    return OperatorHold.decode(fixture.manifest, askAs(1, "GET", new byte[0]).body()).next(until);
+  }
+
+  /** Gives a hold as the command does, and returns the status. */
+  int hold(Instant until) {
+    return askAs(1, "POST", nextHold(until).encode(fixture.manifest)).status();
+  }
+
+  Instant holdsUntil() {
+    return Json.read(ask(Request.get(ClosingState.PATH)).body(), ClosingState.class).holdsUntil();
   }
 }

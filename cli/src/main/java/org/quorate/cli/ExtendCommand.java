@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.election.AuthorityKeyring;
 import org.quorate.net.Network;
 import org.quorate.organiser.operators.LaterClose;
 import picocli.CommandLine.ArgGroup;
@@ -20,7 +21,8 @@ import picocli.CommandLine.Option;
       "works while the board is down, even past the old closing time. It exits with 1 if",
       "the close was logged first.",
       "%nYour counter then signs no close before that time, until you sign another or give",
-      "--withdraw. The signature itself cannot be taken back.",
+      "--withdraw. The signature itself cannot be taken back. If your counter is down, run",
+      "this on its machine with its key file. Elsewhere it signs, but exits with 1.",
       "%nExample:",
       "  quorate election extend --election election --keys north.key \\",
       "    --closes \"2030-05-14 22:00\""
@@ -46,11 +48,13 @@ final class ExtendCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (Network network = operator.network()) {
+    AuthorityKeyring keys = AuthorityKeyring.read(operator.keys);
+    try (Network network = operator.networkAs(keys.tls())) {
       LaterClose later =
           new LaterClose(
               operator.folder.dir,
               operator.keys,
+              keys,
               network,
               InstantSource.system(),
               LaterClose.PATIENCE);
@@ -61,7 +65,7 @@ final class ExtendCommand implements Callable<Integer> {
       Instant deadline = later.parse(step.closes);
       if (!later.check(deadline)) {
         System.out.println("The deadline is " + later.text(deadline) + " already.");
-        later.replaceHold(deadline).ifPresent(System.out::println);
+        later.replaceHold(deadline).forEach(System.out::println);
         return 0;
       }
       operator.confirmation.require("Move the close to " + later.text(deadline) + "?");

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.Recovery;
+import org.quorate.organiser.registrar.RollRecovery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -43,7 +43,7 @@ final class RecoveryCommands {
     @Override
     int run(HelpDesk desk) throws IOException {
       try (PublicRecord copy = PublicRecord.at(from)) {
-        int count = new Recovery(desk).export(copy, out);
+        int count = new RollRecovery(desk).export(copy, out);
         System.out.printf("Amendments: %d. Give %s to every replica's operator.%n", count, out);
         return 0;
       }
@@ -73,7 +73,7 @@ final class RecoveryCommands {
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      Recovery.Reposted done = new Recovery(desk).repost(otherPeople, request);
+      RollRecovery.Reposted done = new RollRecovery(desk).repost(otherPeople, request);
       if (done.requested()) {
         System.err.printf(
             "Nothing has changed yet. Give %s to the second registrar, who runs this command with it.%n",

@@ -251,8 +251,15 @@ abstract class AroundADeadline {
   }
 
   LaterClose command(int j) throws IOException {
-    return new LaterClose(
-        dir.resolve("election-" + j), election.authorityKeyFile(j), client, clock, PATIENCE);
+    return command(j, election.authorityKeyFile(j), clock);
+  }
+
+  /** It runs with this copy of the keys, by this clock. */
+  LaterClose command(int j, Path keyFile, Clock its) throws IOException {
+    var keys = election.authorityKeys(j);
+    Network own = HttpNetwork.node(keys.tls(), 1);
+    running.computeIfAbsent("commands", _ -> new ArrayList<>()).add(own);
+    return new LaterClose(dir.resolve("election-" + j), keyFile, keys, own, its, PATIENCE);
   }
 
   String extend(int j, Instant time) throws Exception {

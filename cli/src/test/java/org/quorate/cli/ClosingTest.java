@@ -109,7 +109,6 @@ class ClosingTest {
     small.vote(0, codes.getFirst());
     assertHolds("at most 30 days", extend(1, "a1", "--closes=" + inMinutes(31 * DAY)));
     extend(0, "a1", "--closes=" + inMinutes(20 * DAY));
-    byte[] firstWord = Files.readAllBytes(small.election.resolve("extensions/hold-1"));
     assertHolds("is signed by authority 1. It needs 2.", small.command(0, "status"));
 
     small.stop("a3");
@@ -117,22 +116,20 @@ class ClosingTest {
     awaitProblem("The close is overdue, and waits for authority 1");
     assertHolds("no longer holds", extend(0, "a1", "--withdraw"));
     await(status -> status.opened().size() == 2 && status.problems().isEmpty());
-    assertEquals(410, postToCounter(1, ClosingState.HOLD, firstWord));
+    assertHolds("no hold matters", extend(0, "a1", "--withdraw"));
   }
 
   @Test
   void aCorrectedExtensionReplacesTheStrayOneEvenWhileHerCounterIsDown() throws Exception {
     small.startLate();
     extend(0, "a1", "--closes=" + inMinutes(20 * DAY));
-    byte[] firstWord = Files.readAllBytes(small.election.resolve("extensions/hold-1"));
     String right = "--closes=" + inMinutes(120);
     extend(0, "a2", right);
     extend(0, "a3", right);
     small.stop("a1", "a3");
-    assertHolds("may still wait", extend(0, "a1", right));
+    assertHolds("so it is now in", extend(0, "a1", right));
     small.start("a1");
-    assertEquals(409, postToCounter(1, ClosingState.HOLD, firstWord), "a replay");
-    assertEquals(422, postToCounter(2, ClosingState.HOLD, firstWord), "another authority's");
+    assertEquals(403, postToCounter(1, ClosingState.HOLD, new byte[0]), "a stranger's");
 
     small.ahead = Duration.ofMinutes(150);
     await(status -> status.opened().size() == 2);

@@ -9,11 +9,11 @@ import static org.quorate.cli.SmallElection.assertHolds;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +26,6 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.organiser.operators.LaterClose;
-import org.quorate.protocol.entries.CloseHold;
 
 /**
  * Four honest authorities extend and withdraw around a deadline, while nodes go down and return.
@@ -81,34 +80,42 @@ class ExtendingTest extends AroundADeadline {
         assertThrows(IllegalStateException.class, () -> command.sign(times.get(1))).getMessage());
   }
 
+  /** The counter runs for the first two, and is down for the third. */
   @Test
-  void aWordThatAFastClockDatedCanBeWithdrawnFromAnotherFolder() throws Exception {
+  void theLastHoldStandsWhateverTheClocksSay() throws Exception {
     start();
     Clock fast = Clock.offset(clock, Duration.ofDays(2));
-    new LaterClose(election.electionDir(), election.authorityKeyFile(1), client, fast, PATIENCE)
-        .replaceHold(times.get(1));
-    assertHolds("no longer holds", command(1).withdraw().getFirst());
-  }
-
-  @Test
-  void aWordThatAFastClockDatedCanBeWithdrawnOnceOnlyTheKeysAreLeft() throws Exception {
-    start();
-    Duration right = ahead;
-    List.of(1, 2, 3, 4).forEach(j -> aheadAt.put(j, right));
-    toggleBoard();
-    ahead = right.plusDays(1);
-    assertEquals(Optional.empty(), command(1).replaceHold(times.get(1)));
-    ahead = right;
+    for (Instant time : List.of(times.get(2), times.get(1))) {
+      assertEquals(List.of(), command(1, election.authorityKeyFile(1), fast).replaceHold(time));
+      assertEquals(time, closingState(1).holdsUntil());
+    }
     toggleCounter(1);
     Files.move(dir.resolve("a1"), dir.resolve("lost-data"));
     Files.move(dir.resolve("election-1"), dir.resolve("lost-election"));
     election.folder().copyTo(dir.resolve("election-1"));
-    command(1).withdraw();
+    assertHolds("no longer holds", command(1).withdraw().getFirst());
     toggleCounter(1);
-    // A post makes the counter read its election folder, and a word so old changes nothing.
-    var secrets = election.authorityKeys(1).secrets();
-    byte[] old = CloseHold.sign(manifest, 1, secrets, Instant.EPOCH, CloseHold.NONE).encode();
-    askCounter(1, Request.post(ClosingState.HOLD, old));
+    assertNull(closingState(1).holdsUntil());
+  }
+
+  @Test
+  void onAnotherMachineItNeedsTheCounterAndSaysSoThoughItsSignatureCounts() throws Exception {
+    start();
+    Path keys = Files.copy(election.authorityKeyFile(1), dir.resolve("laptop.key"));
+    command(1, keys, clock).sign(times.get(2));
+    toggleCounter(1);
+    LaterClose elsewhere = command(1, keys, clock);
+    assertHolds(
+        "has not changed",
+        assertThrows(IllegalStateException.class, elsewhere::withdraw).getMessage());
+    liarsSign(times.get(1));
+    String said =
+        assertThrows(IllegalStateException.class, () -> elsewhere.sign(times.get(1))).getMessage();
+    assertHolds("It is in effect", said);
+    assertHolds("has not changed", said);
+    toggleCounter(1);
+    assertEquals(times.get(2), closingState(1).holdsUntil());
+    command(1, keys, clock).withdraw();
     assertNull(closingState(1).holdsUntil());
   }
 

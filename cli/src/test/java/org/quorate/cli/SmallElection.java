@@ -185,7 +185,11 @@ final class SmallElection {
         AuthorityKeyring keys = AuthorityKeyring.read(keyFile);
         Network network = HttpNetwork.node(keys.tls(), 1);
         parts.add(network);
-        var config = AuthorityNode.Config.of(folder, keys, data).withClock(clock).withThreads(1);
+        var config =
+            AuthorityNode.Config.of(folder, keys, data)
+                .withClock(clock)
+                .withThreads(1)
+                .withKeyFile(keyFile);
         parts.addFirst(AuthorityNode.start(config.withPatience(Duration.ofSeconds(3)), network));
       } else {
         ReplicaKeyring keys = ReplicaKeyring.read(keyFile);

@@ -4,9 +4,6 @@ import org.quorate.protocol.definition.Manifest;
 
 /** What a counter calls its files, in its data folder and beside its keys. */
 public final class CounterFileNames {
-  /** The kind of the copy of its hold that is beside its keys. */
-  public static final String HOLD = "hold";
-
   private CounterFileNames() {}
 
   /** Names hold the election id, so that a folder used twice keeps both elections' records. */

@@ -6,53 +6,38 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.quorate.base.PendingFile;
-import org.quorate.base.Require;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.encoding.Sizes;
-import org.quorate.protocol.entries.CloseHold;
 
-/** An authority's latest {@link CloseHold}, beside the {@link ExtensionFiles} of a folder. */
-public record HoldFile(Manifest manifest, Path parent, int authority) {
+/**
+ * The place of an {@link OperatorHold}. Only a counter creates it, so a command that finds it
+ * beside its keys knows that a counter reads it.
+ */
+public record HoldFile(Manifest manifest, Path folder) {
   private static final int MAX_BYTES = 256;
 
+  /** Empty unless the keys are in a file that can be found by name, as a pipe cannot. */
+  public static Optional<HoldFile> beside(Manifest manifest, Path keyFile) throws IOException {
+    return Files.isRegularFile(keyFile)
+        ? Optional.of(new HoldFile(manifest, SigningRecord.folder(keyFile)))
+        : Optional.empty();
+  }
+
   public Path path() {
-    return parent.resolve("extensions").resolve("hold-" + authority);
+    return folder.resolve(CounterFileNames.of("close-hold", manifest));
   }
 
-  /** Returns once it is on stable storage. */
-  public void write(CloseHold hold) throws IOException {
-    PendingFile.replace(path(), hold.encode());
+  /** Whole or not. */
+  public boolean exists() {
+    return Files.exists(path(), LinkOption.NOFOLLOW_LINKS);
   }
 
-  /**
-   * Empty only if the file is absent.
-   *
-   * @throws IOException if it is damaged or cannot be read
-   */
-  public Optional<CloseHold> read() throws IOException {
-    return read(path());
+  /** Returns once it is on stable storage. The counter may be another user than the writer. */
+  public void write(OperatorHold hold) throws IOException {
+    PendingFile.replace(path(), hold.encode(manifest));
   }
 
-  /** The same for the copy that a counter keeps beside this key file. */
-  public Optional<CloseHold> readBeside(Path keyFile) throws IOException {
-    return read(
-        SigningRecord.folder(keyFile)
-            .resolve(CounterFileNames.of(CounterFileNames.HOLD, manifest)));
-  }
-
-  private Optional<CloseHold> read(Path file) throws IOException {
-    if (Files.notExists(file, LinkOption.NOFOLLOW_LINKS)) {
-      return Optional.empty();
-    }
-    byte[] bytes = SmallFile.read(file, MAX_BYTES);
-    try {
-      CloseHold hold = CloseHold.decode(manifest, bytes);
-      Require.that(hold.authority() == authority, "it is another authority's");
-      return Optional.of(hold);
-    } catch (IllegalArgumentException e) {
-      byte[] form =
-          new CloseHold(1, CloseHold.NONE, CloseHold.NONE, new byte[Sizes.SIGNATURE]).encode();
-      throw NotSignedHere.orDamaged(file, bytes, form, e);
-    }
+  /** Throws IllegalArgumentException if its bytes are wrong. */
+  public OperatorHold read() throws IOException {
+    return OperatorHold.decode(manifest, SmallFile.read(path(), MAX_BYTES));
   }
 }

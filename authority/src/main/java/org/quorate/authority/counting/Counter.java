@@ -132,7 +132,7 @@ public final class Counter implements AutoCloseable {
     this.dispatcher = dispatcher;
     this.counterFiles = counterFiles;
     headComparer = new HeadComparer(self.manifest().policy(), heads);
-    later = new LaterDeadlines(self, clock, counterFiles);
+    later = new LaterDeadlines(self, counterFiles);
     witnesses =
         new CounterWitnesses(self, network, patience, System::nanoTime, headComparer, later);
     deadline = new DeadlineSigner(self, clock, network, later, witnesses);

@@ -25,8 +25,6 @@ import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.election.CounterFileNames;
-import org.quorate.election.HoldFile;
-import org.quorate.protocol.entries.CloseHold;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.tlog.Hash;
@@ -224,18 +222,6 @@ public final class CounterFiles {
     return Stream.ofNullable(besideKeys).map(keys -> keys.resolve(name(kind)));
   }
 
-  void saveLastingHold(String kind, CloseHold hold) {
-    saveBesideKeys(kind, hold.encode());
-  }
-
-  /** The hold that outlasts the data folder, if it is whole. */
-  Optional<CloseHold> loadLastingHold(String kind) {
-    return besideKeys(kind)
-        .flatMap(file -> read(file, bytes -> CloseHold.decode(self.manifest(), bytes)).stream())
-        .filter(hold -> hold.authority() == self.number())
-        .findFirst();
-  }
-
   /** Every place that may hold the opening. */
   private Stream<Path> openingFiles() {
     return Stream.concat(Stream.of(openingFile(), openingCopy()), besideKeys("opening"));
@@ -273,21 +259,8 @@ public final class CounterFiles {
         .findFirst();
   }
 
-  void saveHold(HoldFile file, CloseHold hold) {
-    orHalt(
-        () -> {
-          PendingFile.createFolder(requireNonNull(file.path().getParent()));
-          folder.write(nameOf(file), hold.encode());
-        });
-  }
-
-  /** Has the file written again if it changes. */
-  void guardHold(HoldFile file, CloseHold hold) {
-    folder.guard(nameOf(file), hold.encode());
-  }
-
-  private String nameOf(HoldFile file) {
-    return folder.path().relativize(file.path()).toString();
+  OwnHold openHold() {
+    return new OwnHold(self, folder.path(), besideKeys);
   }
 
   void saveConfirmation(byte[] closeRoot) {

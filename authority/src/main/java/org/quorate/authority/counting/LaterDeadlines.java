@@ -1,8 +1,8 @@
 package org.quorate.authority.counting;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -18,9 +18,10 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.orders.SignatureList;
+import org.quorate.election.OperatorHold;
+import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
-import org.quorate.protocol.entries.CloseHold;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.ExtensionSignatures;
@@ -42,10 +43,10 @@ final class LaterDeadlines {
   private volatile boolean closed;
   private volatile Instant logsDeadline;
 
-  LaterDeadlines(Authority self, InstantSource clock, CounterFiles files) {
+  LaterDeadlines(Authority self, CounterFiles files) {
     this.self = self;
     this.store = new SignatureStore(self, files);
-    this.hold = new OwnHold(self, clock, files);
+    this.hold = files.openHold();
     this.logsDeadline = self.definition().closes();
   }
 
@@ -65,22 +66,31 @@ final class LaterDeadlines {
                 .now());
     routes.get(
         ClosingState.HOLD,
-        _ ->
-            hold.latest()
-                .map(word -> Response.ok(word.encode()))
-                .orElse(Response.text(404, "this counter has no hold"))
-                .now());
+        get -> forOperator(get, () -> Response.ok(hold.current().encode(self.manifest()))));
     routes.post(
         ClosingState.HOLD,
         post ->
-            answer(
-                () ->
-                    hold.receive(post.body())
-                        ? Response.text(200, "stored")
-                        : Response.text(
-                            409,
-                            hold.damage()
-                                .orElse("this counter holds a word that is dated later"))));
+            forOperator(post, () -> replace(OperatorHold.decode(self.manifest(), post.body()))));
+  }
+
+  /** Her requests do not count among the posts from outside, which anyone can fill. */
+  private CompletableFuture<Response> forOperator(Request request, Supplier<Response> answer) {
+    if (!self.keys().tls().pin().equals(request.caller().pin())) {
+      return Response.text(403, "only this authority's own key may do that").now();
+    }
+    return closed
+        ? CLOSED.now()
+        : CompletableFuture.supplyAsync(() -> orRefusal(answer), Thread::startVirtualThread);
+  }
+
+  private Response replace(OperatorHold next) {
+    try {
+      return hold.replace(next)
+          ? Response.text(200, "stored")
+          : Response.text(409, "another hold was given meanwhile");
+    } catch (IOException e) {
+      return Response.text(507, "it cannot store the hold: " + e);
+    }
   }
 
   /** All, since it may be the only counter that a signer reached. A long list loses its start. */
@@ -116,7 +126,7 @@ final class LaterDeadlines {
         .filter(
             one ->
                 one.authority() != self.number()
-                    || hold.latest().isPresent()
+                    || hold.until().isPresent()
                     || given.on(one.deadline()).size() >= self.definition().threshold())
         .toList();
   }
@@ -147,12 +157,14 @@ final class LaterDeadlines {
     }
   }
 
-  /** Takes in what operators have put in the election folder. For one thread. */
+  /**
+   * Takes in what operators have put in the election folder and the hold's file. For one thread.
+   */
   void load() {
     if (!closed) {
       store.load();
       hold.load();
-      hold.latest().map(CloseHold::until).filter(logsDeadline::isBefore).ifPresent(this::sign);
+      hold.until().filter(logsDeadline::isBefore).ifPresent(this::sign);
     }
   }
 
@@ -181,10 +193,10 @@ final class LaterDeadlines {
 
   /** The deadline after the log's that this authority has signed and stands by. */
   Optional<Instant> ownDeadline() {
-    Optional<CloseHold> word = hold.latest();
+    Optional<Instant> word = hold.until();
     Stream<Instant> standing =
         word.isPresent()
-            ? Stream.of(word.get().until()).filter(logsDeadline::isBefore)
+            ? word.stream().filter(logsDeadline::isBefore)
             : signers().entrySet().stream()
                 .filter(each -> each.getValue().contains(self.number()))
                 .map(Map.Entry::getKey);
@@ -228,7 +240,7 @@ final class LaterDeadlines {
                     .map(
                         cause ->
                             ("it signs no close until its operator runs `quorate election extend`"
-                                    + " on this machine again, with a time or with --withdraw (%s)")
+                                    + " again, with a time or with --withdraw (%s)")
                                 .formatted(cause)));
   }
 

@@ -1,163 +1,124 @@
 package org.quorate.authority.counting;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
-import org.quorate.base.Require;
-import org.quorate.election.CounterFileNames;
+import org.quorate.base.PendingFile;
+import org.quorate.election.DatedHolds;
 import org.quorate.election.HoldFile;
-import org.quorate.election.NotSignedHere;
-import org.quorate.protocol.entries.CloseHold;
+import org.quorate.election.OperatorHold;
 
-/** This authority's latest word on which of its signed deadlines still stands. Thread-safe. */
+/**
+ * This authority's {@link OperatorHold}. Its file is beside the keys, where it outlasts the data
+ * folder and the command can write it. Only a counter that cannot write there keeps it in the data
+ * folder. Thread-safe.
+ */
 final class OwnHold {
-  // The names of the copies beside the keys.
-  private static final String HOLD = CounterFileNames.HOLD;
-  private static final String ARRIVAL = "arrival";
+  private final HoldFile file;
+  private final HoldFile inData;
+  private final DatedHolds dated;
 
-  private final Authority self;
-  private final InstantSource clock;
-  private final CounterFiles files;
-  private final HoldFile stored;
-  private final HoldFile inElectionFolder;
-  private volatile @Nullable CloseHold latest;
+  /** What the file last held. Null until this run has found it whole. */
+  private volatile @Nullable OperatorHold known;
 
-  /** The latest word again, dated when it came here. Its own date may be a fast clock's. */
-  private final HoldFile arrival;
+  private volatile @Nullable String damage;
 
-  private @Nullable Instant arrivedAt;
-
-  // Why each file cannot be used. It may have held a later word than the other.
-  private volatile @Nullable String storedDamage;
-  private volatile @Nullable String writtenDamage;
-
-  /** The latest word in the election folder when the stored one was found damaged. */
-  private @Nullable CloseHold doubted;
-
-  OwnHold(Authority self, InstantSource clock, CounterFiles files) {
-    this.clock = clock;
-    this.self = self;
-    this.files = files;
-    this.stored = new HoldFile(self.manifest(), files.folder(), self.number());
-    this.inElectionFolder = new HoldFile(self.manifest(), self.election().dir(), self.number());
-    this.arrival = new HoldFile(self.manifest(), files.folder().resolve("arrival"), self.number());
-    try {
-      arrivedAt = arrival.read().map(CloseHold::givenAt).orElse(null);
-    } catch (IOException e) {
-      arrivedAt = null; // The words' own dates decide.
-    }
-    try {
-      Optional<CloseHold> found = stored.read();
-      found.ifPresent(hold -> files.guardHold(stored, hold));
-      latest = found.orElse(null);
-    } catch (IOException e) {
-      storedDamage = e.toString();
-      doubted = written();
-    }
-    if (storedDamage == null) {
-      files.loadLastingHold(HOLD).ifPresent(this::takeLasting);
-      saveLasting();
-    }
-  }
-
-  /** It came when it first did, so a word that was written since is still the later one. */
-  private void takeLasting(CloseHold hold) {
-    take(
-        hold,
-        files
-            .loadLastingHold(ARRIVAL)
-            .filter(came -> came.until().equals(hold.until()))
-            .map(CloseHold::givenAt)
-            .orElseGet(() -> nowOrAfter(written())));
-  }
-
-  private void saveLasting() {
-    CloseHold hold = latest;
-    if (hold != null) {
-      if (arrivedAt != null) {
-        files.saveLastingHold(ARRIVAL, sign(arrivedAt, hold.until()));
-      }
-      files.saveLastingHold(HOLD, hold);
-    }
-  }
-
-  /** Takes in what the command has written, which it can do while the counter is down. */
-  synchronized void load() {
-    CloseHold written = written();
-    if (written == null) {
-      return;
-    }
-    CloseHold known = latest;
-    if (known != null && cameAfter(known, written)) {
-      take(sign(known.givenAt().plusMillis(1), written.until()), nowOrAfter(written));
-    } else {
-      take(written, nowOrAfter(known != null ? known : doubted));
-    }
-  }
-
-  /** A word given after the latest came here is the later one, and is dated so for good. */
-  private boolean cameAfter(CloseHold known, CloseHold written) {
-    return arrivedAt != null
-        && written.givenAt().isAfter(arrivedAt)
-        && !written.givenAt().isAfter(known.givenAt())
-        && !written.until().equals(known.until());
-  }
-
-  private CloseHold sign(Instant givenAt, Instant until) {
-    return CloseHold.sign(self.manifest(), self.number(), self.secrets(), givenAt, until);
-  }
-
-  private @Nullable CloseHold written() {
-    try {
-      CloseHold written = inElectionFolder.read().orElse(null);
-      writtenDamage = null;
-      return written;
-    } catch (IOException e) {
-      writtenDamage = e instanceof NotSignedHere ? null : e.toString();
-      return null;
-    }
-  }
-
-  /** Returns whether the hold now counts. Throws IllegalArgumentException if not ours. */
-  synchronized boolean receive(byte[] body) {
-    CloseHold hold = CloseHold.decode(self.manifest(), body);
-    Require.that(hold.authority() == self.number(), "the hold is another authority's");
+  /** {@code besideKeys} is null if the keys are not in a file. */
+  OwnHold(Authority self, Path data, @Nullable Path besideKeys) {
+    dated = new DatedHolds(self.manifest(), self.number(), self.election().dir(), data, besideKeys);
+    inData = new HoldFile(self.manifest(), data);
+    file =
+        Optional.ofNullable(besideKeys)
+            .map(folder -> new HoldFile(self.manifest(), folder))
+            .filter(lasting -> lasting.exists() || isWritable(lasting.folder()))
+            .orElse(inData);
     load();
-    take(hold, nowOrAfter(written()));
-    return damage().isEmpty()
-        && latest().filter(word -> word.until().equals(hold.until())).isPresent();
   }
 
-  /**
-   * An arrival is dated no earlier than a word that must not return, even if this clock is slow.
-   */
-  private Instant nowOrAfter(@Nullable CloseHold earlier) {
-    Instant now = clock.instant();
-    return earlier != null && earlier.givenAt().isAfter(now) ? earlier.givenAt() : now;
-  }
-
-  private void take(CloseHold hold, Instant came) {
-    CloseHold known = latest != null ? latest : doubted;
-    if (known == null || hold.givenAt().isAfter(known.givenAt())) {
-      files.saveHold(stored, hold);
-      latest = hold;
-      storedDamage = null;
-      files.saveHold(arrival, sign(came, hold.until()));
-      arrivedAt = came;
-      saveLasting();
+  private static boolean isWritable(Path folder) {
+    try {
+      return Files.isWritable(PendingFile.createFolder(folder));
+    } catch (IOException e) {
+      return false;
     }
   }
 
-  /** Release 0.3.0 gave no such word, and every signature of it stands. */
-  Optional<CloseHold> latest() {
-    return Optional.ofNullable(latest);
+  /** Reads the file, which the command may have written. */
+  synchronized void load() {
+    try {
+      OperatorHold last = known;
+      known = last == null ? first() : reread(last);
+      damage = null;
+    } catch (IOException | IllegalArgumentException e) {
+      damage = file.path() + ": " + e.getMessage();
+    }
   }
 
-  /** Why its latest word is not known, while it is not. */
+  /** Brings the hold to its place, if an earlier run kept it elsewhere. */
+  private OperatorHold first() throws IOException {
+    OperatorHold moved = isMoving() ? inData.read() : OperatorHold.UNSET;
+    if (moved.isSet() || !file.exists()) {
+      store(moved.isSet() ? moved : dated.latest());
+    } else if (isMoving()) {
+      PendingFile.delete(inData.path());
+    }
+    return file.read();
+  }
+
+  /** Whether the last run could not write beside the keys, and this one can. */
+  private boolean isMoving() {
+    return !file.equals(inData) && inData.exists();
+  }
+
+  /** Writers replace the file whole, so one that is gone or has wrong bytes has rotted. */
+  private OperatorHold reread(OperatorHold last) throws IOException {
+    try {
+      return file.read();
+    } catch (NoSuchFileException | IllegalArgumentException rotten) {
+      file.write(last);
+      return last;
+    }
+  }
+
+  /** It leaves no other file that could pass for the hold. */
+  private void store(OperatorHold hold) throws IOException {
+    file.write(hold);
+    if (isMoving()) {
+      PendingFile.delete(inData.path());
+    }
+    dated.delete();
+  }
+
+  /** The hold that the next must follow. */
+  synchronized OperatorHold current() {
+    load();
+    OperatorHold last = known;
+    return last == null ? OperatorHold.UNSET : last;
+  }
+
+  /** Returns false, and stores nothing, if another has been given since this one was made. */
+  synchronized boolean replace(OperatorHold hold) throws IOException {
+    if (!current().next(hold.until()).equals(hold)) {
+      return false;
+    }
+    store(hold);
+    known = hold;
+    damage = null;
+    return true;
+  }
+
+  /** The deadline that she stands by, or {@link OperatorHold#NONE}. Empty until she has said. */
+  Optional<Instant> until() {
+    return Optional.ofNullable(known).filter(OperatorHold::isSet).map(OperatorHold::until);
+  }
+
+  /** Why the hold is not known, while it is not. */
   Optional<String> damage() {
-    return Optional.ofNullable(storedDamage).or(() -> Optional.ofNullable(writtenDamage));
+    return Optional.ofNullable(damage);
   }
 }

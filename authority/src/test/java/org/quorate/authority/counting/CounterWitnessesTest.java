@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,7 +33,7 @@ class CounterWitnessesTest extends OneFolder {
             () -> now.toNanos(),
             new HeadComparer(
                 self.manifest().policy(), new HeadTracker(record, self.manifest(), _ -> {})),
-            new LaterDeadlines(self, InstantSource.system(), files));
+            new LaterDeadlines(self, files));
   }
 
   @AfterEach

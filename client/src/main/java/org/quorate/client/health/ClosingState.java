@@ -15,7 +15,7 @@ public record ClosingState(
   public static final String PATH = "/closing";
   public static final String CONFIRM = "/closing/confirm";
 
-  /** Takes its own authority's {@link org.quorate.protocol.entries.CloseHold}. */
+  /** Gives and takes the {@link org.quorate.election.OperatorHold}, for its own authority alone. */
   public static final String HOLD = "/closing/hold";
 
   public ClosingState {

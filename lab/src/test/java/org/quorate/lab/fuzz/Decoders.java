@@ -18,6 +18,7 @@ import org.quorate.client.orders.SignatureList;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.site.Translation;
 import org.quorate.election.Card;
+import org.quorate.election.OperatorHold;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.CoercionTrial;
@@ -50,6 +51,7 @@ import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.sums.StandbyOpening;
 import org.quorate.protocol.standby.sums.StandbyPrivateSums;
 import org.quorate.protocol.standby.sums.StandbyPublicSums;
+import org.quorate.replica.worker.HeldSignatures;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
@@ -120,10 +122,20 @@ final class Decoders extends Samples {
         Extension::encode,
         input -> Extension.decode(manifest, input));
     canonical(
+        "held-signatures",
+        new HeldSignatures(later, due),
+        HeldSignatures::encode,
+        input -> HeldSignatures.decode(manifest, input));
+    canonical(
         "close-hold",
         CloseHold.sign(manifest, 1, election.secrets(1), time, time),
         CloseHold::encode,
         input -> CloseHold.decode(manifest, input));
+    canonical(
+        "operator-hold",
+        OperatorHold.UNSET.next(time),
+        hold -> hold.encode(manifest),
+        input -> OperatorHold.decode(manifest, input));
     SumsCipher cipher = new SumsCipher(manifest, election.secrets(1));
     add("encrypted-sums", cipher.encrypt(new byte[40]), cipher::decrypt);
     canonical(

@@ -9,24 +9,17 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import org.quorate.base.Futures;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.health.ClosingState;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ExtensionFiles;
-import org.quorate.election.HoldFile;
+import org.quorate.election.OperatorHold;
 import org.quorate.election.Zones;
 import org.quorate.net.Network;
-import org.quorate.net.Request;
-import org.quorate.net.Response;
 import org.quorate.organiser.electionfile.LocalTimes;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.entries.CloseHold;
 import org.quorate.protocol.entries.ExtensionSignature;
 
 /**
@@ -40,9 +33,6 @@ public final class LaterClose {
   /** How long to wait for a quorum that has taken an extension to log it. */
   private static final Duration LOGGING = Duration.ofSeconds(10);
 
-  /** How long its own counter, once it has answered, gets to store a word. */
-  private static final Duration STORING = Duration.ofSeconds(30);
-
   private static final Duration POLL = Duration.ofMillis(200);
 
   /** A mistyped year or month must not be signed, since lying authorities could complete it. */
@@ -51,7 +41,7 @@ public final class LaterClose {
   private final Path dir;
   private final Manifest manifest;
   private final Definition definition;
-  private final Path keyFile;
+  private final HoldChange hold;
   private final AuthorityKeyring keys;
   private final int self;
   private final Network network;
@@ -62,19 +52,28 @@ public final class LaterClose {
   /** The latest deadline that the log is known to have. */
   private Instant current;
 
-  /** A node gets {@code replyTime} to answer one request. */
+  /**
+   * @param keys as read from {@code keyFile}
+   * @param network presents their TLS key
+   * @param replyTime how long a node gets to answer one request
+   */
   public LaterClose(
-      Path dir, Path keyFile, Network network, InstantSource clock, Duration replyTime)
+      Path dir,
+      Path keyFile,
+      AuthorityKeyring keys,
+      Network network,
+      InstantSource clock,
+      Duration replyTime)
       throws IOException {
     this.dir = dir;
     this.clock = clock;
     this.replyTime = replyTime;
     this.manifest = ElectionFolder.readManifest(dir);
     this.definition = manifest.definition();
-    this.keyFile = keyFile;
-    this.keys = AuthorityKeyring.read(keyFile);
+    this.keys = keys;
     this.self = keys.numberIn(definition);
     this.network = network;
+    this.hold = new HoldChange(manifest, self, keyFile, network, replyTime);
     this.board = new BoardQuery(manifest, network);
     this.current = definition.closes();
   }
@@ -128,14 +127,15 @@ public final class LaterClose {
   /**
    * Signs and sends it, and says in sentences where the extension stands.
    *
-   * @throws IllegalStateException if the close was logged first
+   * @throws IllegalStateException if the close was logged first. Also if her counter lacks the
+   *     hold, and then with those sentences
    */
   public List<String> sign(Instant deadline) throws IOException, InterruptedException {
     ExtensionSignature signature =
         ExtensionSignature.sign(manifest, self, keys.secrets(), deadline);
-    ExtensionFiles files = new ExtensionFiles(manifest, dir);
-    files.write(signature);
-    Optional<String> holdNote = replaceHold(deadline);
+    // The hold goes first, since a counter signs the time that it holds for.
+    HoldChange.Outcome held = hold.to(deadline);
+    new ExtensionFiles(manifest, dir).write(signature);
     ExtensionPost.Reach reach = new ExtensionPost(manifest, network, replyTime).spread(signature);
     boolean loggable = reach.quorum() && reach.signers() >= definition.threshold();
 
@@ -147,20 +147,19 @@ public final class LaterClose {
           current.equals(deadline)
               ? "The board has logged the extension. It is in effect."
               : "The board has logged a later deadline still: %s.".formatted(text(current)));
-      holdNote.ifPresent(lines::add);
-      return lines;
-    }
-    lines.addAll(prospects(reach));
-    if (reach.missed().contains(self)) {
-      lines.add(
-          ("Your counter did not take it, and must have it before the board passes the old deadline."
-                  + " It reads it from %s. If it runs on another copy of the election folder, copy that folder"
-                  + " there, or run this again once it is up.")
-              .formatted(files.file(signature).getParent()));
     } else {
-      holdNote.ifPresent(lines::add);
+      lines.addAll(prospects(reach));
     }
-    return lines;
+    return withNote(lines, held);
+  }
+
+  /** Throws IllegalStateException, with all of that, unless the hold is stored. */
+  private static List<String> withNote(List<String> lines, HoldChange.Outcome held) {
+    List<String> all = Stream.concat(lines.stream(), held.note().stream()).toList();
+    if (!held.stored()) {
+      throw new IllegalStateException(String.join("\n", all));
+    }
+    return all;
   }
 
   /** What may become of a time that is not logged. It promises only what no liar can prevent. */
@@ -202,69 +201,24 @@ public final class LaterClose {
 
   /** Ends this authority's hold on the close, and says in sentences what follows. */
   public List<String> withdraw() throws IOException {
-    return List.of(
-        replaceHold(CloseHold.NONE)
-            .orElse(
-                "Authority %d no longer holds the close back for a time that too few have signed."
-                    .formatted(self)),
-        "Its signatures stay valid: a time that %d authorities sign still takes effect, unless the close is logged first."
-            .formatted(definition.threshold()));
+    List<String> notes = replaceHold(OperatorHold.NONE);
+    Stream<String> lines =
+        Stream.of(
+            "Authority %d no longer holds the close back for a time that too few have signed."
+                .formatted(self),
+            "Its signatures stay valid: a time that %d authorities sign still takes effect, unless the close is logged first."
+                .formatted(definition.threshold()));
+    return Stream.concat(lines, notes.stream()).toList();
   }
 
   /**
    * Has the counter wait for this deadline, and for no other that this authority has signed.
    *
-   * @return what is left for the operator to do, if the counter did not take it
+   * @return what the operator must know, if the running counter did not take it
+   * @throws IllegalStateException if the hold is as it was
    */
-  public Optional<String> replaceHold(Instant until) throws IOException {
-    HoldFile file = new HoldFile(manifest, dir, self);
-    Optional<Response> counters = askOwnCounter(Request.get(ClosingState.HOLD), replyTime);
-    // The last word may be dated by a clock that was fast, and in another copy of the folder.
-    Instant givenAt =
-        Stream.of(lastWord(file), lastingWord(file), wordIn(counters))
-            .flatMap(Optional::stream)
-            .map(last -> last.givenAt().plusMillis(1))
-            .reduce(clock.instant(), (a, b) -> a.isAfter(b) ? a : b);
-    CloseHold hold = CloseHold.sign(manifest, self, keys.secrets(), givenAt, until);
-    file.write(hold);
-    Optional<Response> reply =
-        askOwnCounter(
-            Request.post(ClosingState.HOLD, hold.encode()),
-            counters.isPresent() ? STORING : replyTime);
-    if (reply.filter(answer -> answer.status() == 200).isPresent()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        ("Your counter may still wait for a time that you signed before (%s). It reads the change"
-                + " from %s. If it runs on another copy of the election folder, run this again"
-                + " once it is up.")
-            .formatted(reply.map(Response::text).orElse("it did not answer").strip(), file.path()));
-  }
-
-  private static Optional<CloseHold> lastWord(HoldFile file) {
-    try {
-      return file.read();
-    } catch (IOException damaged) {
-      return Optional.empty(); // The new word replaces it.
-    }
-  }
-
-  private Optional<CloseHold> lastingWord(HoldFile file) {
-    try {
-      return file.readBeside(keyFile);
-    } catch (IOException unreadable) {
-      return Optional.empty(); // It may be another user's, and the keys may come from a pipe.
-    }
-  }
-
-  private Optional<CloseHold> wordIn(Optional<Response> answer) {
-    try {
-      return answer
-          .filter(reply -> reply.status() == 200)
-          .map(reply -> CloseHold.decode(manifest, reply.body()));
-    } catch (IllegalArgumentException ofAnotherElection) {
-      return Optional.empty(); // That counter will refuse the new word too, and she is told so.
-    }
+  public List<String> replaceHold(Instant until) throws IOException {
+    return withNote(List.of(), hold.to(until));
   }
 
   /** Whether the log shows this deadline or a later one in time. Throws if it shows the close. */
@@ -276,13 +230,6 @@ public final class LaterClose {
         return !current.isBefore(deadline);
       }
     }
-  }
-
-  private Optional<Response> askOwnCounter(Request request, Duration limit) throws IOException {
-    CompletableFuture<Response> reply =
-        network.send(Endpoints.counter(definition, self), request, limit);
-    Futures.awaitAll(List.of(reply), limit);
-    return Futures.answer(reply);
   }
 
   public String text(Instant time) {

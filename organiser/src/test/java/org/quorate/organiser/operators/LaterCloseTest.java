@@ -17,6 +17,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.orders.SignatureList;
+import org.quorate.election.HoldFile;
+import org.quorate.election.OperatorHold;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
@@ -47,6 +49,9 @@ class LaterCloseTest {
           definition.authority(j).counter(),
           SignatureList.encode(List.of(election.extension(2, later))));
     }
+    HoldFile.beside(election.folder().manifest(), election.authorityKeyFile(1))
+        .orElseThrow()
+        .write(OperatorHold.UNSET);
     String up = definition.replica(4).workers().getFirst().address();
     var network =
         new ForwardingNetwork(nodes) {
@@ -79,6 +84,7 @@ class LaterCloseTest {
         new LaterClose(
             election.electionDir(),
             election.authorityKeyFile(1),
+            election.authorityKeys(1),
             network,
             InstantSource.system(),
             Duration.ofSeconds(60));

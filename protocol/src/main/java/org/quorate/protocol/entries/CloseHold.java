@@ -9,9 +9,8 @@ import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.encoding.Label;
 
 /**
- * An operator's word to her own counter of which of her signed deadlines still stands. The counter
- * holds the close back for that one alone. The word with the latest {@code givenAt} counts, so a
- * replay changes nothing. It never enters the log.
+ * An operator's hold on the close, as releases 0.4.0 and 0.5.0 stored it. It is read only to
+ * migrate their files.
  *
  * @param until that deadline, or {@link #NONE}
  */

@@ -2,18 +2,18 @@ package org.quorate.replica.worker;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
-import org.quorate.client.orders.SignatureList;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.entries.CloseSignature;
+import org.quorate.protocol.entries.ExtensionSignature;
 
 /**
- * Asks a replica's other workers for the signatures on the close that they hold, since two
- * authorities may have no worker in common. It keeps none, so that one which is dropped stays so.
+ * Exchanges {@link HeldSignatures} with a replica's other workers, since two authorities may have
+ * no worker in common, and one authority may sign the close at one and a later time at another.
  *
  * @param index of the worker that asks
  */
@@ -21,28 +21,29 @@ record SiblingCloses(Manifest manifest, PeerPorts peers, int index) {
   /** Well within the time that an authority waits for the asker's answer. */
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
-  /** Never fails. */
-  CompletableFuture<List<CloseSignature>> ask() {
+  /** Tells them of these later times, and returns what they then hold. Never fails. */
+  CompletableFuture<List<HeldSignatures>> exchange(List<ExtensionSignature> later) {
+    Request post = Request.post(PeerProtocol.CLOSES, new HeldSignatures(later, List.of()).encode());
     List<CompletableFuture<Response>> replies =
         IntStream.range(0, peers.workerCount(peers.self()))
             .filter(sibling -> sibling != index)
             .mapToObj(sibling -> peers.worker(peers.self(), sibling, 0))
-            .map(sibling -> peers.ask(sibling, Request.get(PeerProtocol.CLOSES), TIMEOUT))
+            .map(sibling -> peers.ask(sibling, post, TIMEOUT))
             .toList();
     return Futures.gather(replies, TIMEOUT)
         .thenApplyAsync(
             _ ->
                 replies.stream()
                     .flatMap(reply -> Futures.answer(reply).stream())
-                    .flatMap(reply -> listIn(reply).stream())
+                    .flatMap(reply -> heldIn(reply).stream())
                     .toList());
   }
 
-  private List<CloseSignature> listIn(Response reply) {
+  private Optional<HeldSignatures> heldIn(Response reply) {
     try {
-      return SignatureList.decodeCloses(manifest, reply.body());
+      return Optional.of(HeldSignatures.decode(manifest, reply.body()));
     } catch (IllegalArgumentException refusalOrOtherElection) {
-      return List.of();
+      return Optional.empty();
     }
   }
 }

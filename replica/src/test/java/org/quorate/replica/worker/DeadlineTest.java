@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -32,6 +33,7 @@ import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.Extension;
@@ -90,19 +92,7 @@ class DeadlineTest {
   void aWorkerShowsTheSignaturesThatItsSiblingsStillHold() throws Exception {
     try (TestBoard board = new TestBoard(folder, 2).startAll()) {
       Instant closes = board.manifest.definition().closes();
-      TreeHead head =
-          new BoardQuery(board.manifest, board.client).highestHead(TestBoard.PATIENCE).head();
-      var secrets = board.election.authorityKeys(4).secrets();
-      byte[] own = CloseSignature.sign(board.manifest, 4, secrets, closes, head).encode();
-      Supplier<List<Integer>> shown =
-          () -> {
-            Response reply = board.ask(1, 2, Request.post(SignatureList.CLOSES, own));
-            return reply.status() != 202
-                ? List.of()
-                : SignatureList.decodeCloses(board.manifest, reply.body()).stream()
-                    .map(CloseSignature::authority)
-                    .toList();
-          };
+      Supplier<List<Integer>> shown = () -> shownTo(board, 4, 2);
       signClose(board, closes, 202, 3);
       TestBoard.eventually("it shows both", () -> shown.get().equals(List.of(3, 4)));
 
@@ -112,6 +102,39 @@ class DeadlineTest {
       board.stop(1, 1);
       assertEquals(List.of(4), shown.get());
     }
+  }
+
+  /** Authority 3 signs the close at the second worker, and then a later time at the first. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void noWorkerShowsACloseThatItsSiblingKnowsToBeTakenBack(int asked) throws Exception {
+    try (TestBoard board = new TestBoard(folder, 2).startAll()) {
+      Instant closes = board.manifest.definition().closes();
+      TestBoard.eventually("it takes it", () -> shownTo(board, 3, 2).contains(3));
+      TestBoard.eventually("both show it", () -> shownTo(board, 4, 1).contains(3));
+      signLater(board, 1, closes.plusSeconds(60), 3);
+      assertEquals(List.of(4), shownTo(board, 4, asked));
+
+      // It withdraws, and its counter posts the close again.
+      TestBoard.eventually("it counts again", () -> shownTo(board, 3, 2).contains(3));
+      TestBoard.eventually("at both", () -> shownTo(board, 4, 1).equals(List.of(3, 4)));
+    }
+  }
+
+  /** Whose signatures a worker of replica 1 shows to an authority that signs the close there. */
+  private static List<Integer> shownTo(TestBoard board, int authority, int worker) {
+    Manifest manifest = board.manifest;
+    TreeHead first = new TreeHead(1, Merkle.leaf(manifest.encode()));
+    var secrets = assertDoesNotThrow(() -> board.election.authorityKeys(authority).secrets());
+    byte[] own =
+        CloseSignature.sign(manifest, authority, secrets, manifest.definition().closes(), first)
+            .encode();
+    Response reply = board.ask(1, worker, Request.post(SignatureList.CLOSES, own));
+    return reply.status() != 202
+        ? List.of()
+        : SignatureList.decodeCloses(manifest, reply.body()).stream()
+            .map(CloseSignature::authority)
+            .toList();
   }
 
   /** Even with every authority's signature to hand, as if their clocks had all been wrong too. */

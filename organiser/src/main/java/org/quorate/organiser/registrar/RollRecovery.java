@@ -31,7 +31,7 @@ import org.quorate.protocol.entries.Amendment;
 import org.quorate.tlog.TreeHead;
 
 /** Gives the registrar's amendments back to a board that has lost its disks. */
-public record Recovery(HelpDesk desk) {
+public record RollRecovery(HelpDesk desk) {
   /** How long a board that should be down gets to show that it is not. */
   private static final Duration PROBE = Duration.ofSeconds(3);
 
