@@ -49,6 +49,12 @@ public interface Disk {
   /** Opens a file, creating it durably if it is absent. */
   File open(String name);
 
+  /** Runs two tasks that each sync a file, at the same time if it can, and waits for both. */
+  default void together(Runnable one, Runnable other) {
+    one.run();
+    other.run();
+  }
+
   /** Durably replaces a closed file. A crash leaves the old contents or the new. */
   void replace(String name, byte[] contents);
 

@@ -26,9 +26,16 @@ public final class FolderDisk implements Disk {
 
   private final Path folder;
   private final Object folderKey;
+ private final DiskWatch watch;
   private final List<ChannelFile> opened = new CopyOnWriteArrayList<>();
 
   public FolderDisk(Path folder) throws IOException {
+    this(folder, new DiskWatch());
+  }
+
+  /** Tells the watch how long each sync of a file takes. */
+  public FolderDisk(Path folder, DiskWatch watch) throws IOException {
+    this.watch = watch;
     this.folder = PendingFile.createFolder(folder.toAbsolutePath());
     PendingFile.sweep(this.folder);
     folderKey = keyOf(this.folder);
@@ -40,7 +47,7 @@ public final class FolderDisk implements Disk {
     try {
       FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
       PendingFile.syncFolder(folder);
-      ChannelFile file = new ChannelFile(path, channel, channel.size());
+      ChannelFile file = new ChannelFile(path, channel, channel.size(), watch);
       opened.removeIf(old -> old.closed);
       opened.add(file);
       return file;
@@ -56,6 +63,15 @@ public final class FolderDisk implements Disk {
     } catch (IOException e) {
       throw failure("replace", folder.resolve(name), e);
     }
+  }
+
+  @Override
+  public void together(Runnable one, Runnable other) {
+    try {
+ watch.together(one::run, other::run);
+} catch (IOException e) {
+ throw failure("sync", folder, e);
+}
   }
 
   @Override
@@ -84,7 +100,7 @@ public final class FolderDisk implements Disk {
   public static byte[] readWhatIsLeft(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       int size = Math.toIntExact(channel.size());
-      return new ChannelFile(path, channel, size).readWhatIsLeft(0, size);
+      return new ChannelFile(path, channel, size, new DiskWatch()).readWhatIsLeft(0, size);
     }
   }
 
@@ -94,6 +110,7 @@ public final class FolderDisk implements Disk {
 
   private static final class ChannelFile implements File {
     private final Path path;
+ private final DiskWatch watch;
 
     /** Earlier channels stay open too, since a reader may be using one. */
     private final List<FileChannel> channels = new ArrayList<>();
@@ -103,7 +120,8 @@ public final class FolderDisk implements Disk {
     private volatile boolean closed;
     private volatile long size;
 
-    ChannelFile(Path path, FileChannel channel, long size) {
+    ChannelFile(Path path, FileChannel channel, long size, DiskWatch watch) {
+ this.watch = watch;
       this.path = path;
       this.channel = channel;
       this.size = size;
@@ -180,7 +198,9 @@ public final class FolderDisk implements Disk {
     @Override
     public synchronized void sync() {
       try {
-        channel.force(false);
+        long began = System.nanoTime();
+ channel.force(false);
+ watch.synced(System.nanoTime() - began);
       } catch (IOException e) {
         throw failure("sync", path, e);
       }

@@ -35,11 +35,18 @@ final class Pacemaker {
   /** A peer unheard for this many least time-outs is silent, however slow the rounds are. */
   private static final int MAX_SILENCE_FACTOR = 2;
 
+  /** The syncs that a leader may have to finish before it proposes, with one to spare. */
+  private static final int SYNCS_OF_PATIENCE = 4;
+
+  /** The same for a whole round. */
+  private static final int SYNCS_OF_TIMEOUT = 8;
+
   private final int self;
   private final Membership members;
   private final Timing timing;
   private final PeerStatuses peers;
   private final Leaders leaders;
+ private final DiskPace disks;
   private final RecentMedian proposalWait;
   private final RecentMedian voteWait;
   private long lastNotarizedAt = -Timing.NEVER;
@@ -55,21 +62,27 @@ final class Pacemaker {
     this.timing = timing;
     this.peers = peers;
     leaders = new Leaders(members, timing, peers);
+ disks = new DiskPace(self, members, peers, MAX_SILENCE_FACTOR * timing.timeoutMs());
     // With a sample for each leader, f slow ones cannot move a median.
     int samples = Math.max(LEAST_SAMPLES, members.size());
     proposalWait = new RecentMedian(samples, timing.timeoutMs() / PATIENCE_FACTOR);
     voteWait = new RecentMedian(samples, 0);
   }
 
+  DiskPace disks() {
+    return disks;
+  }
+
   /** Doubles after every f + 1 time-outs without a commit, since f may be the leaders' fault. */
   long timeout() {
     int doublings = Math.min(timeoutsSinceCommit / (members.faults() + 1), MAX_DOUBLINGS);
-    return Math.max(SLOWNESS_FACTOR * voteWait.value(), timing.timeoutMs() << doublings);
+    long usual = Math.max(SLOWNESS_FACTOR * voteWait.value(), SYNCS_OF_TIMEOUT * disks.syncMs());
+ return Math.max(usual, timing.timeoutMs() << doublings);
   }
 
   /** Once more leaders have failed than can be faulty, it is the whole time-out. */
   private long patience() {
-    long usual = PATIENCE_FACTOR * Math.max(proposalWait.value(), voteWait.value());
+    long usual = Math.max(PATIENCE_FACTOR * Math.max(proposalWait.value(), voteWait.value()), SYNCS_OF_PATIENCE * disks.syncMs());
     return timeoutsSinceCommit > members.faults()
         ? timeout()
         : Math.clamp(usual, timing.timeoutMs() / LEAST_PATIENCE_PART, timeout());
@@ -77,12 +90,13 @@ final class Pacemaker {
 
   /** A wait beyond this is worth passing a replica over for, though not giving a round up. */
   private long tardy(RecentMedian usual) {
-    return Math.max(timing.paceMs(), TARDY_FACTOR * usual.value());
+    return Math.max(timing.paceMs(), TARDY_FACTOR * Math.max(usual.value(), disks.syncMs()));
   }
 
   /** Returns the time from which a peer counts as silent. */
   long silentAt(int peer) {
-    return peers.silentAt(peer, Math.min(timeout(), MAX_SILENCE_FACTOR * timing.timeoutMs()));
+    long syncs = DiskPace.SYNCS_OF_SILENCE * Math.min(disks.syncMs(), peers.syncMs(peer));
+    return peers.silentAt(peer, Math.min(timeout(), MAX_SILENCE_FACTOR * timing.timeoutMs()) + syncs);
   }
 
   /** Starts the round's clock when there is work, and clears it when there is none. */

@@ -46,6 +46,11 @@ final class PeerStatuses {
     return heardAt[peer] + patienceMs + (idle[peer] ? timing.idleBeatMs() : 0);
   }
 
+  int syncMs(int peer) {
+    Status status = statuses[peer];
+    return status == null ? 0 : Math.min(status.syncMs(), Status.MAX_SYNC_MS);
+  }
+
   long incarnation(int peer) {
     Status status = statuses[peer];
     return status == null ? 0 : status.incarnation();

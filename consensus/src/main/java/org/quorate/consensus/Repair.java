@@ -26,6 +26,7 @@ final class Repair {
   private boolean hasVoted;
   private boolean awaitsHistory;
   private long saidSlow;
+ private int syncMs;
 
   Repair(
       int self,
@@ -68,12 +69,16 @@ final class Repair {
     awaitsHistory = awaits;
   }
 
+  void setSyncMs(int ms) {
+    syncMs = ms;
+  }
+
   void beatAtOnce() {
     lastBeatAt = -Timing.NEVER;
   }
 
   void run(long round, long missing, boolean idle, long slowLeaders, long now, Effects effects) {
-    saidIdle &= idle;
+ saidIdle &= idle;
     if ((slowLeaders & ~saidSlow) != 0 && effects.due(lastBeatAt + 2 * timing.paceMs(), now)) {
       roundAtLastBeat = 0;
       beatAtOnce();
@@ -116,8 +121,7 @@ final class Repair {
                 committed,
                 missing,
                 abstains,
-                idle,
-                slowLeaders));
+                idle, slowLeaders, syncMs));
       }
     }
     restarted = 0;

@@ -106,6 +106,18 @@ public final class Simplex {
         .sum();
   }
 
+  /** Takes how long a sync of this replica's disk takes, if that disk is slow, or else 0. */
+  public void setSyncMs(long ms) {
+    int bounded = Math.clamp(ms, 0, Status.MAX_SYNC_MS);
+    pacemaker.disks().setOwn(bounded);
+    repair.setSyncMs(bounded);
+  }
+
+  /** How long a sync takes at the slowest replica that a quorum needs, or 0 if that is quick. */
+  public int quorumSyncMs() {
+    return (int) pacemaker.disks().syncMs();
+  }
+
   /** Tells whether the chain has a first block. */
   public boolean hasCommitted() {
     return tree.committed().round() > 0;
@@ -148,7 +160,8 @@ public final class Simplex {
 
   /** Acts on what has been received and on the time, in milliseconds that never go back. */
   public Effects step(long now) {
-    long round;
+ pacemaker.disks().update(now);
+ long round;
     do {
       round = current;
       commit(now);

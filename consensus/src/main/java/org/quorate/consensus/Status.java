@@ -15,6 +15,7 @@ import org.quorate.base.ByteWriter;
  * @param abstainsThrough it will not propose, notarize or finalize in this round or earlier ones
  * @param idle it has no work, so its next status may be a whole idle beat away
  * @param slowLeaders bit r - 1 is set if it would pass over replica r as leader
+ * @param syncMs how long a sync of its disk takes, if that disk is slow, and otherwise 0
  */
 public record Status(
     long incarnation,
@@ -24,17 +25,20 @@ public record Status(
     long missing,
     long abstainsThrough,
     boolean idle,
-    long slowLeaders)
-    implements Message {
+    long slowLeaders,
+ int syncMs) implements Message {
+ /** No slower disk is allowed for. */
+ public static final int MAX_SYNC_MS = 10_000;
+
 
   @Override
   public void write(ByteWriter out) {
     out.u64(incarnation).u64(echo).u64(round).u64(committed).u64(missing);
-    out.u64(abstainsThrough).flag(idle).u64(slowLeaders);
+    out.u64(abstainsThrough).flag(idle).u64(slowLeaders).u16(syncMs);
   }
 
   static Status read(ByteReader in) {
     return new Status(
-        in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.flag(), in.u64());
+        in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.u64(), in.flag(), in.u64(), in.u16());
   }
 }

@@ -56,7 +56,7 @@ final class Script implements Application, Signatures {
         for (long end = now + Long.parseLong(words[1]); now < end; step()) {
           now++;
           for (int peer : FOUR.others(self)) {
-            simplex.receive(peer, new Status(1, 0, 0, 0, 0, -1, false, 0), now);
+            simplex.receive(peer, new Status(1, 0, 0, 0, 0, -1, false, 0, 0), now);
           }
         }
       }
@@ -80,8 +80,8 @@ final class Script implements Application, Signatures {
               0,
               0,
               false,
-              0);
-      case "suspects" -> new Status(1, 0, 0, 0, 0, -1, false, 1L << (Integer.parseInt(last) - 1));
+              0, 0);
+      case "suspects" -> new Status(1, 0, 0, 0, 0, -1, false, 1L << (Integer.parseInt(last) - 1), 0);
       case "proposes" -> {
         BlockId parent =
             blocks.getOrDefault(

@@ -21,6 +21,7 @@ public record Fault(Kind kind, String cause) {
   public enum Kind {
     /** Its disk has less room than the rest of the election may need. */
     DISK_NEARLY_FULL(State.READY),
+    DISK_SLOW(State.READY),
     /** It is warming up or catching up. */
     CATCHING_UP(State.STARTING),
     /** A board that has started as a whole waits for authorities to show their saved heads. */

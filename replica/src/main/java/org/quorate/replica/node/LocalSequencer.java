@@ -248,6 +248,13 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   }
 
   Health health() {
+    return sequencer
+        .diskSlowness()
+        .map(cause -> state().and(Health.of(Fault.Kind.DISK_SLOW, "its sequencer says: " + cause)))
+        .orElseGet(this::state);
+  }
+
+  private Health state() {
     if (sequencer.isRetired()) {
       return Health.halted("a restore has retired its data folder. Start it on the new one");
     }

@@ -8,7 +8,7 @@ import org.quorate.consensus.Message;
 /** All that one sequencer tells another in one turn of its loop. */
 public record Envelope(
     List<Certificate> certificates, List<Message> consensus, List<HeadVote> heads) {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   /** The most of each part; an honest turn sends far fewer. */
   static final int MAX_PER_PART = 4096;

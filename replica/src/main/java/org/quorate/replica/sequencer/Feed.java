@@ -13,10 +13,11 @@ import org.quorate.consensus.Digest;
  * @param headSize the size of the latest certified head, or 0 if there is none yet
  * @param head that head's checkpoint note; no bytes if the reader has it already
  * @param ready whether the sequencer has caught up with a quorum since it started
+ * @param syncMs how long a sync takes at the slowest replica that a quorum needs, or 0 if quick
  */
 public record Feed(
-    long from, List<Batch> batches, long size, long headSize, byte[] head, boolean ready) {
-  private static final int VERSION = 1;
+    long from, List<Batch> batches, long size, long headSize, byte[] head, boolean ready, int syncMs) {
+ private static final int VERSION = 2;
   private static final int MAX_NOTE_BYTES = 64 << 10;
 
   /** Entries that one batch added: at least one. */
@@ -67,7 +68,7 @@ public record Feed(
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter().u8(VERSION).u64(from).countedList(batches, Batch::write);
-    return out.u64(size).u64(headSize).countedBytes(head).flag(ready).bytes();
+    return out.u64(size).u64(headSize).countedBytes(head).flag(ready).u16(syncMs).bytes();
   }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
@@ -83,6 +84,6 @@ public record Feed(
         in.u64(),
         in.u64(),
         in.countedBytes(MAX_NOTE_BYTES),
-        in.flag());
+        in.flag(), in.u16());
   }
 }

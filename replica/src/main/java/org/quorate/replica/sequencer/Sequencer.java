@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -41,7 +42,10 @@ public final class Sequencer implements AutoCloseable {
   /** The journal and the chain are compacted after this many bytes, so a restart reads little. */
   private static final long JOURNAL_BYTES = 16 << 20;
 
-  private static final Duration MARK_EVERY = Duration.ofSeconds(1);
+  /** Before a slow sync, it receives for this part of the time that the sync takes. */
+ private static final int GATHERING_PART = 10;
+
+ private static final Duration MARK_EVERY = Duration.ofSeconds(1);
 
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
@@ -102,18 +106,16 @@ public final class Sequencer implements AutoCloseable {
   private final Inbox inbox;
   private final Inbox stretchInbox;
   private final FeedServer feeds;
-  private final DiskWatch turns = new DiskWatch();
+  private final DiskWatch disk;
   private final List<Thread> threads;
   private final List<RepeatedTask> chores = new CopyOnWriteArrayList<>();
   private final long startedAt = System.nanoTime();
 
   private Sequencer(
       Config config,
-      SequencerCore core,
-      Outbox outbox,
-      StretchOutbox stretchOutbox,
-      Consumer<Throwable> onFatal) {
-    this.self = config.self();
+      SequencerCore core, DiskWatch disk, Outbox outbox, StretchOutbox stretchOutbox, Consumer<Throwable> onFatal) {
+ this.disk = disk;
+ this.self = config.self();
     this.members = config.committee().members();
     this.core = core;
     this.outbox = outbox;
@@ -145,7 +147,8 @@ public final class Sequencer implements AutoCloseable {
       StretchOutbox stretchOutbox,
       Consumer<Throwable> onFatal)
       throws IOException {
-    Disk disk = new FolderDisk(dataDir);
+    DiskWatch watch = new DiskWatch();
+ Disk disk = new FolderDisk(dataDir, watch);
     FolderStamp stamp = new FolderStamp(dataDir);
     if (stamp.showsCopy()) {
       LOG.warn(
@@ -153,7 +156,7 @@ public final class Sequencer implements AutoCloseable {
       Joining.begin(disk);
     }
     stamp.renew(0);
-    Sequencer sequencer = start(config, disk, outbox, stretchOutbox, onFatal);
+    Sequencer sequencer = start(config, disk, watch, outbox, stretchOutbox, onFatal);
     sequencer.chores.add(
         new RepeatedTask(
             "sequencer-stamp-" + config.self(),
@@ -164,15 +167,13 @@ public final class Sequencer implements AutoCloseable {
   }
 
   static Sequencer start(
-      Config config,
-      Disk disk,
-      Outbox outbox,
+      Config config, Disk disk, DiskWatch watch, Outbox outbox,
       StretchOutbox stretchOutbox,
       Consumer<Throwable> onFatal)
       throws IOException {
     try {
       SequencerCore core = new SequencerCore(config.setup(), disk);
-      Sequencer sequencer = new Sequencer(config, core, outbox, stretchOutbox, onFatal);
+      Sequencer sequencer = new Sequencer(config, core, watch, outbox, stretchOutbox, onFatal);
       sequencer.threads.forEach(Thread::start);
       return sequencer;
     } catch (UncheckedIOException e) {
@@ -278,8 +279,13 @@ public final class Sequencer implements AutoCloseable {
 
   /** Tells whether a turn is stuck, so that its status and its feed are stale. */
   public boolean hangs() {
-    return turns.hangs();
-  }
+    return disk.hangs();
+ }
+
+ /** What to tell the operator, if its disk is slow. */
+ public Optional<String> diskSlowness() {
+ return disk.slowness();
+ }
 
   /** Stops after the current turn. Feeds that wait then fail. */
   @Override
@@ -307,21 +313,19 @@ public final class Sequencer implements AutoCloseable {
   private void order() throws InterruptedException {
     long wakeAt = 0;
     while (!inbox.isClosed()) {
-      List<Inbox.Letter> letters = inbox.takeAll(wakeAt - now());
-      long now = now();
-      for (Inbox.Letter letter : letters) {
-        switch (letter) {
-          case Inbox.FromWorker(Certificate certificate) -> core.submit(certificate, now);
-          case Inbox.FromPeer(int replica, byte[] message) -> open(replica, message, now);
-          case Inbox.FromOperator(CompletableFuture<Void> retired) -> {
-            core.retire();
-            feeds.publish(core.view());
-            retired.complete(null);
-          }
+      List<CompletableFuture<Void>> retirements = new ArrayList<>();
+      receive(inbox.takeAll(wakeAt - now()), retirements);
+      try (var _ = disk.begin()) {
+        long syncMs = disk.syncMs();
+        core.setSyncMs(syncMs);
+        if (syncMs > 0 && core.stepAhead(now(), outbox)) {
+          Thread.sleep(syncMs / GATHERING_PART);
+          receive(inbox.takeAll(0), retirements);
         }
+        wakeAt = core.turn(now(), outbox);
       }
-      try (var _ = turns.begin()) {
-        wakeAt = core.turn(now, outbox);
+      if (!retirements.isEmpty()) {
+        core.retire();
       }
       SequencerCore.View view = core.view();
       if (view.ready() && !feeds.view().ready()) {
@@ -332,6 +336,18 @@ public final class Sequencer implements AutoCloseable {
         LOG.info("Sequencer {} is not ready: {}", self, Witnesses.awaiting(awaited));
       }
       feeds.publish(view);
+      retirements.forEach(retired -> retired.complete(null));
+    }
+  }
+
+  private void receive(List<Inbox.Letter> letters, List<CompletableFuture<Void>> retirements) {
+    long now = now();
+    for (Inbox.Letter letter : letters) {
+      switch (letter) {
+        case Inbox.FromWorker(Certificate certificate) -> core.submit(certificate, now);
+        case Inbox.FromPeer(int replica, byte[] message) -> open(replica, message, now);
+        case Inbox.FromOperator(CompletableFuture<Void> retired) -> retirements.add(retired);
+      }
     }
   }
 

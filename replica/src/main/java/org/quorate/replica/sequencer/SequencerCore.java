@@ -63,7 +63,8 @@ final class SequencerCore implements AutoCloseable {
       boolean ready,
       boolean started,
       boolean joining,
-      int authoritiesAwaited) {}
+      int authoritiesAwaited,
+ int quorumSyncMs) {}
 
   /** A replica that keeps up is fewer rounds than this past its last committed block. */
   private static final int ROUNDS_BEHIND = 3;
@@ -89,9 +90,14 @@ final class SequencerCore implements AutoCloseable {
   private final Simplex simplex;
   private final long onceCommitted;
   private final boolean onceVotedForABlock;
+
+  /** The steps whose messages wait for the sync of this turn. */
+ private final List<Effects> unsent = new ArrayList<>();
+
   private volatile Witnesses.@Nullable Saved lacking;
   private int authoritiesAwaited;
-  private boolean poolIsStale;
+  private boolean diskIsSlow;
+ private boolean poolIsStale;
   private long now;
   private volatile TreeHead committed;
   private volatile long restoredRound;
@@ -148,6 +154,12 @@ final class SequencerCore implements AutoCloseable {
     updateJoining();
   }
 
+  /** Takes how long a sync of its disk takes, if that disk is slow, or else 0. */
+  void setSyncMs(long ms) {
+    diskIsSlow = ms > 0;
+    simplex.setSyncMs(ms);
+  }
+
   void submit(Certificate certificate, long time) {
     if (!isRetired()) {
       gossip.receive(self, certificate, time);
@@ -173,22 +185,14 @@ final class SequencerCore implements AutoCloseable {
     if (isRetired()) {
       return time + RETIRED_TURN_MS;
     }
-    now = time;
-    long sizeBefore = ledger.size();
-    if (chain.advance()) {
-      simplex.skipTo(chain.committed(), chain.lastCommit());
-      grewFrom(sizeBefore);
-      noteRestore();
-    }
-    gossip.checkIfDue(now);
-    Effects effects = simplex.step(now);
-    sendProposals(effects, outbox);
-
-    journal.append(effects.journal());
-    if (effects.mustSync()) {
-      journal.sync();
-    }
-    chain.sync();
+    long wakeAt = step(time, outbox);
+    disk.together(
+        () -> {
+          if (unsent.stream().anyMatch(Effects::mustSync)) {
+            journal.sync();
+          }
+        },
+        chain::sync);
     if (committed.size() < ledger.size()) {
       committed = ledger.head();
     }
@@ -206,26 +210,64 @@ final class SequencerCore implements AutoCloseable {
     }
 
     EnvelopeBuilder mail = new EnvelopeBuilder();
-    effects.sends().stream()
+    unsent.stream()
+        .flatMap(effects -> effects.sends().stream())
         .filter(send -> !(send.message() instanceof Block))
         .forEach(send -> mail.add(send.to(), send.message()));
+    unsent.clear();
+    
     dropCommitted();
-    long gossipAt = gossip.spread(now, mail);
-    long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
+ long gossipAt = gossip.spread(now, mail);
+ long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
     mail.sendAll(outbox);
 
     journal.compactIfLarge(simplex::snapshot);
     chain.compactIfDue(sealer.sealed());
-    return Math.min(effects.wakeAt(), Math.min(headsAt, gossipAt));
+    return Math.min(wakeAt, Math.min(headsAt, gossipAt));
   }
 
-  /** A proposal need not wait for the disk: after a crash this replica abstains from its round. */
-  private static void sendProposals(Effects effects, Outbox outbox) {
-    EnvelopeBuilder proposals = new EnvelopeBuilder();
+  /**
+   * Acts on what has come so far, and tells whether the next {@link #turn} must sync. On a slow disk
+   * it then pays to receive for a moment first: the next round's proposal is on its way, and one
+   * sync can serve both rounds. Until that turn, call neither {@link #view} nor {@link #retire}.
+   */
+  boolean stepAhead(long time, Outbox outbox) {
+    if (!isRetired()) {
+      step(time, outbox);
+    }
+    return unsent.stream().anyMatch(Effects::mustSync) || committed.size() < ledger.size();
+  }
+
+  /** Runs consensus and writes, with no sync. Returns when to step again at the latest. */
+  private long step(long time, Outbox outbox) {
+    now = time;
+    long sizeBefore = ledger.size();
+    if (chain.advance()) {
+      simplex.skipTo(chain.committed(), chain.lastCommit());
+      grewFrom(sizeBefore);
+      noteRestore();
+    }
+    gossip.checkIfDue(now);
+    Effects effects = simplex.step(now);
+    sendEarly(effects, outbox);
+    journal.append(effects.journal());
+    unsent.add(effects);
+    return effects.wakeAt();
+  }
+
+  /**
+   * A proposal need not wait for the disk: after a crash this replica abstains from its round. Nor
+   * need certificates, which are worth mail of their own if the disk is slow.
+   */
+  private void sendEarly(Effects effects, Outbox outbox) {
+    EnvelopeBuilder mail = new EnvelopeBuilder();
     effects.sends().stream()
         .filter(send -> send.message() instanceof Block)
-        .forEach(send -> proposals.add(send.to(), send.message()));
-    proposals.sendAll(outbox);
+        .forEach(send -> mail.add(send.to(), send.message()));
+    if (diskIsSlow) {
+      var _ = gossip.spread(now, mail);
+    }
+    mail.sendAll(outbox);
   }
 
   private Witnesses.@Nullable Saved beyondTheLog() {
@@ -297,8 +339,7 @@ final class SequencerCore implements AutoCloseable {
         heads.certifiedNote(),
         simplex.isReady() && lacking == null && !isRetired(),
         simplex.hasCommitted(),
-        joining.isWaiting(simplex.hasCommitted()) && !isRetired(),
-        authoritiesAwaited);
+        joining.isWaiting(simplex.hasCommitted()) && !isRetired(), authoritiesAwaited, simplex.quorumSyncMs());
   }
 
   /** Reads entries below the size of a {@link #view}. Any thread may call this. */

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.base.DiskWatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,8 +76,12 @@ public final class BatchStore implements Closeable {
   private boolean unusable;
 
   public BatchStore(Path folder) throws IOException {
+    this(folder, new DiskWatch());
+  }
+
+  BatchStore(Path folder, DiskWatch watch) throws IOException {
     this.folder = folder;
-    disk = new FolderDisk(folder);
+    disk = new FolderDisk(folder, watch);
     earlier = names(PREFIX);
     lastNumber =
         earlier.isEmpty() ? 0 : Integer.parseInt(earlier.getLast().substring(PREFIX.length()));
@@ -158,7 +163,9 @@ public final class BatchStore implements Closeable {
       }
     }
     try {
-      append(records);
+      if (!records.isEmpty()) {
+        append(records);
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

@@ -1,5 +1,7 @@
 package org.quorate.replica.worker;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -35,6 +37,8 @@ final class BatchWriter implements AutoCloseable {
   private final DiskWatch disk;
   private final SiblingCopy copy;
   private final Batcher<Job, byte[]> writer;
+ private final Batcher<Job, byte[]> signer;
+ private final Map<Digest, CompletableFuture<?>> beingStored = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   /** {@code worker} counts from 0. */
@@ -44,18 +48,42 @@ final class BatchWriter implements AutoCloseable {
     this.disk = disk;
     this.copy = new SiblingCopy(replica.peers(), worker);
     this.writer = new Batcher<>("storage", 1, MAX_PER_SYNC, CAPACITY, BETWEEN_SYNCS, this::keepAll);
+ this.signer = new Batcher<>("sign-stored", 1, MAX_PER_SYNC, CAPACITY, Duration.ZERO, this::keepAll);
   }
 
   /** Completes with this replica's ack. If the disk fails, the node stops and no ack is made. */
   CompletableFuture<byte[]> storeAndSign(Batch batch, boolean verified) {
-    return writer
-        .submit(new Job(batch, verified ? Signing.VERIFIED : Signing.STORED))
+    return submit(new Job(batch, verified ? Signing.VERIFIED : Signing.STORED))
         .thenCombine(copy.make(batch), (ack, _) -> ack);
+  }
+
+  /**
+   * A request for a batch that is stored or being stored waits for no other batch's sync. So a disk
+   * that is slower than a peer's time-out still gives the ack, to the next request.
+   */
+  private CompletableFuture<byte[]> submit(Job job) {
+    Digest digest = job.batch().digest();
+    CompletableFuture<?> earlier = beingStored.get(digest);
+    if (earlier != null) {
+      return earlier.thenCompose(_ -> submit(job));
+    }
+    if (store.has(digest)) {
+      return signer.submit(job);
+    }
+    CompletableFuture<Void> gone = new CompletableFuture<>();
+    beingStored.put(digest, gone);
+    return writer
+        .submit(job)
+        .whenComplete(
+            (_, _) -> {
+              beingStored.remove(digest, gone);
+              gone.complete(null);
+            });
   }
 
   /** Completes once the batch is synced here. */
   CompletableFuture<?> store(Batch batch) {
-    return writer.submit(new Job(batch, Signing.NONE));
+    return submit(new Job(batch, Signing.NONE));
   }
 
   private List<byte[]> keepAll(List<Job> jobs) {
@@ -106,5 +134,6 @@ final class BatchWriter implements AutoCloseable {
   public void close() {
     closed = true;
     writer.close();
+ signer.close();
   }
 }

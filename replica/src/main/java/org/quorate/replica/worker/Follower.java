@@ -25,7 +25,8 @@ final class Follower {
   private final Consumer<Feed.Batch> onCommit;
   private @Nullable SignedHead newest;
   private volatile boolean ready;
-  private boolean level;
+  private volatile int quorumSyncMs;
+ private boolean level;
 
   Follower(
       Policy policy,
@@ -45,6 +46,11 @@ final class Follower {
   /** Whether the sequencer has caught up with a quorum, and this worker with it. */
   boolean ready() {
     return ready;
+  }
+
+  /** How long a sync takes at the slowest disk that a ballot of this worker's needs, or 0. */
+  long syncMs() {
+    return Math.max(quorumSyncMs, store.disk().syncMs());
   }
 
   /** One long poll. */
@@ -75,7 +81,8 @@ final class Follower {
   }
 
   private void apply(Feed feed) throws IOException {
-    feed.batches().forEach(log::append);
+    quorumSyncMs = feed.syncMs();
+ feed.batches().forEach(log::append);
     level = log.tree().size() >= feed.size();
     // History that is read at a start concerns no post or batch of this run.
     if (ready || level) {
@@ -88,7 +95,9 @@ final class Follower {
     boolean caughtUp = newest != null && newest.size() <= log.tree().size();
     if (newest != null && caughtUp && (served == null || served.size() < newest.size())) {
       store.certify(newest);
-    }
+ } else {
+ store.saveOrderEarly();
+ }
     ready = feed.ready() && (ready || caughtUp);
   }
 }

@@ -42,6 +42,11 @@ final class OrderFile {
     stored = saved;
   }
 
+  /** How many entries are on stable storage, unless the file has been damaged since. */
+  long size() {
+    return stored;
+  }
+
   /** Returns once the first entries of the index, up to that size, are on stable storage. */
   synchronized void extendTo(long size) throws IOException {
     try (FileChannel channel = open()) {

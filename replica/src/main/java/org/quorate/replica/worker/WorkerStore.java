@@ -86,7 +86,7 @@ final class WorkerStore implements Closeable {
     forVoters = new ReadPool("read-entry", room.atMost(8), 2048);
     forReaders = new ReadPool("read-bundle", room.atMost(8), 256);
     forPeers = new ReadPool("read-batch", room.atMost(2), 1024);
-    batches = new BatchStore(folder);
+    batches = new BatchStore(folder, disk);
     files = new BundleFiles(folder);
     finder = new EntryFinder(replica, worker, log, batches, files, disk);
     writer = new BatchWriter(replica, worker, batches, disk);
@@ -115,10 +115,20 @@ final class WorkerStore implements Closeable {
   /** Syncs a head and only then serves it, so that this disk outlives every receipt's head. */
   void certify(SignedHead head) throws IOException {
     if (knowsAllItOnceDid() && log.extendsHead(head.head())) {
+      if (order.size() < head.size()) {
+        saveOrderEarly();
+      }
       order.extendTo(head.size());
-      heads.raise(head);
+      disk.together(this::saveOrderEarly, () -> heads.raise(head));
     }
     log.certify(head);
+  }
+
+  /** A slow disk syncs the order while the head is still being signed, and saves a wait. */
+  void saveOrderEarly() throws IOException {
+    if (disk.syncMs() > 0 && knowsAllItOnceDid() && order.size() < log.tree().size()) {
+      order.extendTo(log.tree().size());
+    }
   }
 
   /** {@code indexCurrent} tells whether the index has caught up with a quorum. */

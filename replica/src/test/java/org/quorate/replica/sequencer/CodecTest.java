@@ -60,7 +60,7 @@ class CodecTest {
                 block,
                 vote,
                 proof,
-                new Status(1, 2, 3, 4, 5, 6, true, 0),
+                new Status(1, 2, 3, 4, 5, 6, true, 0, 0),
                 new Fetch(1, block.id(), 4096),
                 new History(List.of(block), proof)),
             List.of(new HeadVote(7, new byte[9], true)));
@@ -79,7 +79,7 @@ class CodecTest {
     assertEquals(ordered.encode().length, ordered.encodedBytes());
     List<Feed.Entry> entries = List.of(new Feed.Entry(LocalBoard.ballot(1), 511));
     Feed.Batch batch = new Feed.Batch(HEADER.digest(), 2, 300, entries);
-    Feed feed = new Feed(5, List.of(batch), 9, 8, new byte[3], true);
+    Feed feed = new Feed(5, List.of(batch), 9, 8, new byte[3], true, 500);
     assertStrict(feed.encode(), bytes -> Feed.decode(bytes).encode());
   }
 

@@ -57,7 +57,7 @@ class FrozenSequencerTest {
           new Vote(Vote.Kind.NOTARIZE, BLOCK.id(), filled(64, 8)),
           new Vote(Vote.Kind.NULLIFY, BlockId.dummy(4), filled(64, 9)),
           FINALIZATION,
-          new Status(1, 2, 3, 4, 5, 6, true, 0),
+          new Status(1, 2, 3, 4, 5, 6, true, 0, 0),
           new Fetch(1, BLOCK.id(), 4096),
           new History(List.of(BLOCK), FINALIZATION));
 
@@ -109,7 +109,7 @@ class FrozenSequencerTest {
     assertEquals(List.of(CERTIFICATE), Payload.decode(payload));
     List<Feed.Entry> entries = List.of(new Feed.Entry(EVERY_KIND.items().get(1), 511));
     Feed.Batch batch = new Feed.Batch(EVERY_KIND.digest(), 2, 300, entries);
-    Feed feed = new Feed(5, List.of(batch), 9, 8, filled(3, 13), true);
+    Feed feed = new Feed(5, List.of(batch), 9, 8, filled(3, 13), true, 500);
     Frozen.same("feed", Feed.decode(Frozen.same("feed", feed.encode())).encode());
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.replica.sequencer;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -279,6 +281,80 @@ class ScenarioTest {
       cast(1, 60_000);
     }
     cast(1, 8L * delayMs);
+  }
+
+  /** Ballots come faster than a disk syncs. Returns the median wait of those after the first ten. */
+  private long medianWaitWithSyncsOf(int syncMs) {
+    List<Long> waits = new ArrayList<>();
+    for (int ballot = 0; ballot < 40; ballot++) {
+      SimNode node = world.anyUsable();
+      submit(node, 1);
+      awaitHead(node, nextMember + 1L, world.now, ballot < 10 ? _ -> {} : waits::add, syncMs / 10);
+      world.runFor(world.random.nextInt(2 * syncMs));
+    }
+    assertTrue(world.runUntil(() -> waits.size() == 30, 30L * syncMs) >= 0, "a ballot is stuck");
+    return waits.stream().sorted().toList().get(15);
+  }
+
+  private void awaitHead(SimNode node, long size, long since, Consumer<Long> wait, int everyMs) {
+    if (node.view().headSize() >= size) {
+      wait.accept(world.now - since);
+    } else {
+      world.after(everyMs, () -> awaitHead(node, size, since, wait, everyMs));
+    }
+  }
+
+  /** Workers add about three syncs to this, which {@code WholeBoardTest} includes. */
+  @ParameterizedTest
+  @CsvSource({"100,10,0", "500,10,0", "5000,10,0", "100,1,3", "2000,1,3", "5000,1,3", "2000,10,3"})
+  void slowDisksSlowTenReplicasInProportion(int syncMs, int slow, int dead) {
+    start(10, 1, Map.of());
+    IntStream.rangeClosed(1, slow).forEach(replica -> world.replica(replica).syncMs = syncMs);
+    IntStream.range(0, dead).forEach(i -> kill(10 - i));
+    long median = medianWaitWithSyncsOf(syncMs);
+    
+    assertTrue(median < 7L * syncMs, "the median wait is " + median + " ms");
+  }
+
+  @Test
+  void aDeadLeaderCostsNoMoreOnceSlowDisksHaveRecovered() {
+    start(10, 1, Map.of());
+    world.nodes.forEach(node -> node.syncMs = 2000);
+    medianWaitWithSyncsOf(2000);
+    world.nodes.forEach(node -> node.syncMs = 0);
+    castFor(10_000);
+    kill(leader());
+    cast(1, 500);
+  }
+
+  /** A replica that reports a slow disk, and then says nothing, is what a liar would be. */
+  @Test
+  void replicasThatAQuorumDoesNotNeedCannotStretchItsTimeouts() {
+    start(10, 1, Map.of());
+    List<SimNode> slow = List.of(world.replica(2), world.replica(3), world.replica(7));
+    slow.forEach(node -> node.syncMs = Status.MAX_SYNC_MS);
+    world.runFor(2000);
+    for (int ballot = 0; ballot < 300; ballot++) {
+      submit(world.replica(1), 1);
+      long size = nextMember + 1L;
+      assertTrue(world.runUntil(() -> world.replica(1).view().headSize() == size, 500) >= 0);
+      assertEquals(0, world.replica(1).view().quorumSyncMs());
+      world.runFor(100);
+    }
+  }
+
+  @Test
+  void powerCutsBetweenAStepAndItsSlowSyncLoseNothing() {
+    start(4, 1, Map.of());
+    world.nodes.forEach(node -> node.syncMs = 200);
+    for (int cut = 0; cut < 200; cut++) {
+      submit(world.anyUsable(), 1);
+      world.runFor(world.random.nextInt(1500));
+      SimNode node = world.anyUsable();
+      node.crash(true);
+      node.start();
+    }
+    cast(1, 20_000);
   }
 
   @Test

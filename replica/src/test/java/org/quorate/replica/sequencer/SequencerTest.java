@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import org.quorate.base.DiskWatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -131,7 +132,7 @@ class SequencerTest {
     SimDisk disk = new SimDisk();
     CompletableFuture<Throwable> fatal = new CompletableFuture<>();
     try (Sequencer sequencer =
-        Sequencer.start(board.config(1), disk, (_, _) -> {}, (_, _, _) -> {}, fatal::complete)) {
+        Sequencer.start(board.config(1), disk, new DiskWatch(), (_, _) -> {}, (_, _, _) -> {}, fatal::complete)) {
       while (sequencer.feed(1, 0).join().headSize() == 0) {
         assertFalse(fatal.isDone());
       }

@@ -44,7 +44,10 @@ final class SimNode {
   /** How late everything is that it sends. */
   int lateMs;
 
-  /** Whether it is down for good. */
+  /** How long a sync takes. Meanwhile it hears and says nothing. */
+ int syncMs;
+
+ /** Whether it is down for good. */
   boolean dead;
 
   long pausedUntil;
@@ -61,7 +64,9 @@ final class SimNode {
   private SequencerCore.View view;
   private double clock;
   private long clockReadAt;
-  private long nextTurnAt;
+  private long busyUntil;
+ private boolean gathering;
+ private long nextTurnAt;
   private long nextExchangeAt;
   private long certifiedAtStart;
   private long lastRoundVoted;
@@ -130,7 +135,7 @@ final class SimNode {
     lastRoundVotedBeforeStart = lastRoundVoted;
     workers.restart();
     certifiedAtStart = world.checker.largestCertified;
-    view = new SequencerCore.View(0, 1, 0, new byte[0], false, false, false, 0);
+    view = new SequencerCore.View(0, 1, 0, new byte[0], false, false, false, 0, 0);
     observe();
     nextTurnAt = Long.MAX_VALUE;
     turnAt(world.now);
@@ -142,7 +147,8 @@ final class SimNode {
   void crash(boolean losePower) {
     world.note(this, () -> dead ? "dies" : "crashes");
     core = null;
-    letters.clear();
+ gathering = false;
+ letters.clear();
     submitted.clear();
     disk.failAfter(-1);
     if (losePower) {
@@ -241,8 +247,8 @@ final class SimNode {
   }
 
   private void turn() {
-    if (world.now < pausedUntil) {
-      turnAt(pausedUntil);
+    if (world.now < Math.max(pausedUntil, busyUntil)) {
+      turnAt(Math.max(pausedUntil, busyUntil));
       return;
     }
     clock += (world.now - clockReadAt) * clockRate;
@@ -264,7 +270,17 @@ final class SimNode {
       letters.forEach(letter -> core.receive(letter.from(), letter.envelope(), now));
       submitted.clear();
       letters.clear();
+      core.setSyncMs(syncMs);
+      gathering = syncMs > 0 && !gathering && core.stepAhead(now, outbox);
+      if (gathering) {
+        busyUntil = world.now + syncMs / 10;
+        turnAt(busyUntil);
+        sent.forEach(this::send);
+        return;
+      }
+      int syncsBefore = disk.syncs;
       long wakeAt = core.turn(now, outbox);
+      busyUntil = disk.syncs > syncsBefore ? world.now + syncMs : busyUntil;
       check(wakeAt > now && wakeAt <= now + world.timing.idleBeatMs(), "a bad time to wake");
       turnAt(world.now + (long) Math.ceil((wakeAt - now) / clockRate));
     } catch (SimDisk.Failure e) {
@@ -324,7 +340,12 @@ final class SimNode {
     } else {
       envelope = lie.rewrite(replica, sent.to(), envelope, world);
     }
-    world.transmit(this, sent.to(), envelope);
+    Envelope leaving = envelope;
+    if (syncMs == 0 || gathering || isProposal(sent)) {
+      world.transmit(this, sent.to(), leaving);
+    } else {
+      world.at(Math.max(world.now, busyUntil), () -> world.transmit(this, sent.to(), leaving));
+    }
   }
 
   private void judge(Envelope envelope, Sent sent) {

@@ -1,5 +1,6 @@
 package org.quorate.replica.whole;
 
+import java.util.function.ToLongFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -22,12 +23,27 @@ final class SimFiles {
   /** Told of a file after each write and before each sync, which is when a crash does most harm. */
   Consumer<Path> onStep = _ -> {};
 
+  /** How long a sync of a file or folder takes. */
+  ToLongFunction<Path> syncMs = _ -> 0;
+
+  private final Map<FileChannel, Path> pending = new WeakHashMap<>();
   private final Map<FileChannel, Path> paths = new WeakHashMap<>();
   private final Map<Path, List<Undo>> unsynced = new HashMap<>();
 
   FileChannel opened(Path file, FileChannel channel) {
     paths.put(channel, file);
     return channel;
+  }
+
+  /** For a file that gets its name only once it is synced, so that no crash can tear it. */
+  FileChannel openedPending(Path file, FileChannel channel) {
+    pending.put(channel, file);
+    return channel;
+  }
+
+  long syncMs(FileChannel channel) {
+    Path file = paths.getOrDefault(channel, pending.get(channel));
+    return file == null ? 0 : syncMs.applyAsLong(file);
   }
 
   int write(FileChannel channel, ByteBuffer bytes, long position) throws IOException {

@@ -1,5 +1,8 @@
 package org.quorate.replica.whole;
 
+import java.nio.file.attribute.FileAttribute;
+import java.util.Set;
+import java.nio.channels.ClosedByInterruptException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -109,12 +112,14 @@ public final class SimJdk {
     return endsWithin(unit.toNanos(time), semaphore::acquire);
   }
 
-  /** {@link SimLoader} removes the monitors, so there is none to release. */
   public static void timedWait(TimeUnit unit, Object monitor, long time) throws Exception {
-    await(
-        SimThreads.current().notices.computeIfAbsent(monitor, _ -> new CountDownLatch(1)),
-        time,
-        unit);
+    var notice = SimThreads.current().notices.computeIfAbsent(monitor, _ -> new CountDownLatch(1));
+    Runnable retake = SimMonitors.release(monitor);
+    try {
+      await(notice, time, unit);
+    } finally {
+      retake.run();
+    }
   }
 
   public static void notifyAll(Object monitor) {
@@ -160,8 +165,23 @@ public final class SimJdk {
     return SimThreads.current().files.write(channel, bytes, position);
   }
 
-  public static void force(FileChannel channel, boolean unused) {
-    SimThreads.current().files.sync(channel);
+  public static void force(FileChannel channel, boolean unused) throws Exception {
+    SimFiles files = SimThreads.current().files;
+    long takesMs = files.syncMs(channel);
+    files.sync(channel);
+    if (takesMs > 0) {
+      try {
+        sleep(takesMs);
+      } catch (InterruptedException closing) {
+        Thread.currentThread().interrupt();
+        throw new ClosedByInterruptException();
+      }
+    }
+  }
+
+  public static FileChannel open(
+      Path file, Set<? extends OpenOption> options, FileAttribute<?>... modes) throws IOException {
+    return SimThreads.current().files.openedPending(file, FileChannel.open(file, options, modes));
   }
 
   private interface Wait {

@@ -1,15 +1,25 @@
 package org.quorate.replica.whole;
 
+import java.util.function.Consumer;
+import java.lang.reflect.AccessFlag;
+import java.lang.constant.ConstantDescs;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.classfile.Label;
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.MethodElement;
+import java.lang.classfile.MethodBuilder;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.ClassModel;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.AccessFlags;
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassTransform;
+
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-import java.lang.classfile.MethodTransform;
+
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
@@ -30,7 +40,7 @@ import java.util.regex.Pattern;
 
 /**
  * Loads the replica's classes again, with {@link SimJdk} in place of the JDK, so that the product
- * needs no seam. It removes their monitors, which threads that run one at a time do not need.
+ * needs no seam. It puts {@link SimMonitors} in place of their monitors, which the JDK's own threads hand over.
  */
 final class SimLoader extends ClassLoader {
   /** The other modules keep no time and start no thread for a replica, and are shared. */
@@ -40,6 +50,8 @@ final class SimLoader extends ClassLoader {
               + "|base(?!\\.(ByteReader|ByteWriter|Content|Overloaded|AwaitingRepair)))\\..*");
 
   private static final ClassDesc JDK = ClassDesc.of(SimJdk.class.getName());
+  private static final ClassDesc MONITORS = ClassDesc.of(SimMonitors.class.getName());
+  private static final MethodTypeDesc ON_MONITOR = MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_Object);
   private static final ClassDesc EXECUTOR = ClassDesc.of(Executor.class.getName());
   private static final Set<String> REPLACED =
       Arrays.stream(SimJdk.class.getMethods())
@@ -80,24 +92,55 @@ final class SimLoader extends ClassLoader {
   }
 
   private static byte[] rewrite(byte[] bytes) {
-    MethodTransform unlock =
-        (out, element) -> {
-          if (element instanceof AccessFlags flags) {
-            out.withFlags(flags.flagsMask() & ~ClassFile.ACC_SYNCHRONIZED);
-          } else {
-            out.with(element);
-          }
-        };
+    ClassModel type = ClassFile.of().parse(bytes);
     return ClassFile.of()
         .transformClass(
-            ClassFile.of().parse(bytes),
-            ClassTransform.transformingMethods(
-                unlock.andThen(MethodTransform.transformingCode(SimLoader::rewrite))));
+            type,
+            (out, element) -> {
+              if (element instanceof MethodModel method) {
+                out.transformMethod(method, (into, part) -> rewrite(type, method, into, part));
+              } else {
+                out.with(element);
+              }
+            });
+  }
+
+  private static void rewrite(
+      ClassModel type, MethodModel method, MethodBuilder out, MethodElement element) {
+    switch (element) {
+      case AccessFlags flags -> out.withFlags(flags.flagsMask() & ~ClassFile.ACC_SYNCHRONIZED);
+      case CodeModel code when method.flags().has(AccessFlag.SYNCHRONIZED) -> {
+        Consumer<CodeBuilder> monitor =
+            method.flags().has(AccessFlag.STATIC)
+                ? into -> into.ldc(type.thisClass())
+                : into -> into.aload(0);
+        out.withCode(into -> rewriteLocked(code, monitor, into));
+      }
+      case CodeModel code -> out.transformCode(code, SimLoader::rewrite);
+      default -> out.with(element);
+    }
+  }
+
+  private static void rewriteLocked(
+      CodeModel code, Consumer<CodeBuilder> monitor, CodeBuilder out) {
+    monitor.accept(out);
+    Label start = out.invokestatic(MONITORS, "enter", ON_MONITOR).newBoundLabel();
+    for (CodeElement element : code) {
+      if (element instanceof ReturnInstruction) {
+        monitor.accept(out);
+        out.invokestatic(MONITORS, "exit", ON_MONITOR);
+      }
+      rewrite(out, element);
+    }
+    Label end = out.newBoundLabel();
+    monitor.accept(out);
+    out.invokestatic(MONITORS, "exit", ON_MONITOR).athrow().exceptionCatchAll(start, end, end);
   }
 
   private static void rewrite(CodeBuilder out, CodeElement element) {
     switch (element) {
-      case MonitorInstruction _ -> out.pop();
+      case MonitorInstruction monitor ->
+ out.invokestatic(MONITORS, monitor.opcode() == Opcode.MONITORENTER ? "enter" : "exit", ON_MONITOR);
       case InvokeInstruction call
           when isReplaced(call.owner().asSymbol(), call.name().stringValue(), typeOf(call)) ->
           out.invokestatic(JDK, call.name().stringValue(), typeOf(call));

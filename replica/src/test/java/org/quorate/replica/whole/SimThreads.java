@@ -38,6 +38,8 @@ final class SimThreads {
   /** By object, what its next {@code notifyAll} opens. */
   final IdentityHashMap<Object, CountDownLatch> notices = new IdentityHashMap<>();
 
+  final IdentityHashMap<Object, SimMonitors.Monitor> monitors = new IdentityHashMap<>();
+
   long nanos;
 
   private final Thread carrier = Thread.currentThread();
@@ -106,7 +108,9 @@ final class SimThreads {
   private void schedule(Turn turn) {
     Thread waker = Thread.currentThread();
     if (!waker.equals(carrier) && !waker.isVirtual() && !turn.thread().equals(running)) {
-      fail(new IllegalStateException("SimJdk lacks a call, so " + waker + " took part"));
+      var why = new IllegalStateException("SimJdk lacks a call, so " + waker + " took part");
+ why.setStackTrace(turn.thread().getStackTrace());
+ fail(why);
     }
     ready.add(turn);
   }

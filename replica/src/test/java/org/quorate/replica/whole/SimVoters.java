@@ -102,6 +102,10 @@ final class SimVoters {
         "a member with a receipt is told that she has not voted");
   }
 
+  String health(SimProcess worker) {
+    return ask(worker.publicPort(), Request.get("/health")).text();
+  }
+
   boolean isHealthy(SimProcess worker) {
     return ask(worker.publicPort(), Request.get("/health")).status() == 200;
   }

@@ -1,5 +1,7 @@
 package org.quorate.replica.whole;
 
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -49,6 +51,19 @@ class WholeBoardTest {
   @MethodSource("seeds")
   void aSeedKeepsEveryPromise(long seed) throws Throwable {
     run(product, election, seed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100,false", "500,false", "2000,false", "5000,false", "100,true", "2000,true", "5000,true"})
+  void slowDisksSlowTheBoardInProportion(int syncMs, boolean alone) throws Throwable {
+    long median =
+        (long)
+            product
+                .loadClass(SlowDiskRun.class.getName())
+                .getMethod("run", SimElection.class, Path.class, int.class, boolean.class)
+                .invoke(null, election, folder.toRealPath(), syncMs, alone);
+    System.out.printf("syncs of %d ms, alone %b: median wait %d ms%n", syncMs, alone, median);
+    assertTrue(median < 10L * syncMs, "the median wait is " + median + " ms");
   }
 
   @Test

@@ -13,7 +13,7 @@ enum WorkerBug {
 
   ACKS_UNSYNCED("BatchStore", "current.log().sync();", ""),
   FORGETS_EARLIER_RUNS("WorkerStore", "batches.indexEarlierRuns();", ""),
-  SERVES_HEADS_UNSAVED("WorkerStore", "heads.raise(head);", ""),
+  SERVES_HEADS_UNSAVED("WorkerStore", "() -> heads.raise(head)", "() -> {}"),
   DELETES_NEEDED_BATCHES("BatchStore", "append(keep);", ""),
 
   BELIEVES_FETCHED_ENTRIES(
