@@ -335,6 +335,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B513](B513.md) | A spreadsheet turns the options `10/12` and `007` into a date and 7 | fixed |
 | [B514](B514.md) | One dead worker fills its siblings' disks | fixed |
 | [B515](B515.md) | Slow disks nearly stop the board | fixed |
+| [B516](B516.md) | A bad block across two tiles of a counter's leaves stops it at every start | fixed |
 | [B555](B555.md) | A press of Cast just after Review is ignored with nothing shown | fixed |
 | [B556](B556.md) | The terminal does not say that a closed board has lost her receipted ballot | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |

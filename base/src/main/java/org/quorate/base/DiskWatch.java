@@ -1,11 +1,11 @@
 package org.quorate.base;
 
 import java.io.IOException;
-import java.util.concurrent.FutureTask;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -76,7 +76,9 @@ public final class DiskWatch {
   public Optional<String> slowness() {
     return Optional.of(syncMs())
         .filter(ms -> ms >= WORTH_TELLING_MS)
-        .map(ms -> "its disk takes %d ms to sync, and a ballot needs about eight syncs".formatted(ms));
+        .map(
+            ms ->
+                "its disk takes %d ms to sync, and a ballot needs about eight syncs".formatted(ms));
   }
 
   /**

@@ -26,7 +26,7 @@ public final class FolderDisk implements Disk {
 
   private final Path folder;
   private final Object folderKey;
- private final DiskWatch watch;
+  private final DiskWatch watch;
   private final List<ChannelFile> opened = new CopyOnWriteArrayList<>();
 
   public FolderDisk(Path folder) throws IOException {
@@ -68,10 +68,10 @@ public final class FolderDisk implements Disk {
   @Override
   public void together(Runnable one, Runnable other) {
     try {
- watch.together(one::run, other::run);
-} catch (IOException e) {
- throw failure("sync", folder, e);
-}
+      watch.together(one::run, other::run);
+    } catch (IOException e) {
+      throw failure("sync", folder, e);
+    }
   }
 
   @Override
@@ -104,13 +104,20 @@ public final class FolderDisk implements Disk {
     }
   }
 
+  /** Replaces a file of any size by a copy of what can be read of it. */
+  public static void moveToSoundBlocks(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      new ChannelFile(path, channel, channel.size(), new DiskWatch()).replaceByCopy();
+    }
+  }
+
   private static UncheckedIOException failure(String verb, Path path, IOException cause) {
     return new UncheckedIOException("cannot " + verb + " " + path + ": " + cause, cause);
   }
 
   private static final class ChannelFile implements File {
     private final Path path;
- private final DiskWatch watch;
+    private final DiskWatch watch;
 
     /** Earlier channels stay open too, since a reader may be using one. */
     private final List<FileChannel> channels = new ArrayList<>();
@@ -121,7 +128,7 @@ public final class FolderDisk implements Disk {
     private volatile long size;
 
     ChannelFile(Path path, FileChannel channel, long size, DiskWatch watch) {
- this.watch = watch;
+      this.watch = watch;
       this.path = path;
       this.channel = channel;
       this.size = size;
@@ -133,16 +140,22 @@ public final class FolderDisk implements Disk {
       return !closed && !keyOf(path).equals(key);
     }
 
-    synchronized void restoreName() {
-      if (!isAstray()) {
-        return;
-      }
-      LOG.warn("{} was deleted or replaced, and is written again", path);
+    void replaceByCopy() throws IOException {
       try (PendingFile copy = PendingFile.open(path)) {
         for (long at = 0; at < size; at += COPY_BYTES) {
           copy.write(at, readWhatIsLeft(at, (int) Math.min(COPY_BYTES, size - at)));
         }
         copy.commit();
+      }
+    }
+
+    synchronized void restoreName() {
+      if (!isAstray()) {
+        return;
+      }
+      LOG.warn("{} was deleted or replaced, and is written again", path);
+      try {
+        replaceByCopy();
         channel = FileChannel.open(path, READ, WRITE);
         channels.add(channel);
         key = keyOf(path);
@@ -199,8 +212,8 @@ public final class FolderDisk implements Disk {
     public synchronized void sync() {
       try {
         long began = System.nanoTime();
- channel.force(false);
- watch.synced(System.nanoTime() - began);
+        channel.force(false);
+        watch.synced(System.nanoTime() - began);
       } catch (IOException e) {
         throw failure("sync", path, e);
       }

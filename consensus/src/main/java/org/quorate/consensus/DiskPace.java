@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * How long a sync takes at the slowest replica that the quickest quorum needs. Every vote waits for
- * a sync, during which its replica says nothing, so each wait of the {@link Pacemaker} allows for
- * a few of these.
+ * a sync, during which its replica says nothing, so each wait of the {@link Pacemaker} allows for a
+ * few of these.
  *
  * <p>Each replica reports its own disk. The f slowest reports are left out, so liars raise the pace
  * only when they are needed for a quorum, and could then stop the board anyway. Nothing is

@@ -46,7 +46,7 @@ final class Pacemaker {
   private final Timing timing;
   private final PeerStatuses peers;
   private final Leaders leaders;
- private final DiskPace disks;
+  private final DiskPace disks;
   private final RecentMedian proposalWait;
   private final RecentMedian voteWait;
   private long lastNotarizedAt = -Timing.NEVER;
@@ -62,7 +62,7 @@ final class Pacemaker {
     this.timing = timing;
     this.peers = peers;
     leaders = new Leaders(members, timing, peers);
- disks = new DiskPace(self, members, peers, MAX_SILENCE_FACTOR * timing.timeoutMs());
+    disks = new DiskPace(self, members, peers, MAX_SILENCE_FACTOR * timing.timeoutMs());
     // With a sample for each leader, f slow ones cannot move a median.
     int samples = Math.max(LEAST_SAMPLES, members.size());
     proposalWait = new RecentMedian(samples, timing.timeoutMs() / PATIENCE_FACTOR);
@@ -77,12 +77,15 @@ final class Pacemaker {
   long timeout() {
     int doublings = Math.min(timeoutsSinceCommit / (members.faults() + 1), MAX_DOUBLINGS);
     long usual = Math.max(SLOWNESS_FACTOR * voteWait.value(), SYNCS_OF_TIMEOUT * disks.syncMs());
- return Math.max(usual, timing.timeoutMs() << doublings);
+    return Math.max(usual, timing.timeoutMs() << doublings);
   }
 
   /** Once more leaders have failed than can be faulty, it is the whole time-out. */
   private long patience() {
-    long usual = Math.max(PATIENCE_FACTOR * Math.max(proposalWait.value(), voteWait.value()), SYNCS_OF_PATIENCE * disks.syncMs());
+    long usual =
+        Math.max(
+            PATIENCE_FACTOR * Math.max(proposalWait.value(), voteWait.value()),
+            SYNCS_OF_PATIENCE * disks.syncMs());
     return timeoutsSinceCommit > members.faults()
         ? timeout()
         : Math.clamp(usual, timing.timeoutMs() / LEAST_PATIENCE_PART, timeout());
@@ -96,7 +99,8 @@ final class Pacemaker {
   /** Returns the time from which a peer counts as silent. */
   long silentAt(int peer) {
     long syncs = DiskPace.SYNCS_OF_SILENCE * Math.min(disks.syncMs(), peers.syncMs(peer));
-    return peers.silentAt(peer, Math.min(timeout(), MAX_SILENCE_FACTOR * timing.timeoutMs()) + syncs);
+    return peers.silentAt(
+        peer, Math.min(timeout(), MAX_SILENCE_FACTOR * timing.timeoutMs()) + syncs);
   }
 
   /** Starts the round's clock when there is work, and clears it when there is none. */

@@ -26,7 +26,7 @@ final class Repair {
   private boolean hasVoted;
   private boolean awaitsHistory;
   private long saidSlow;
- private int syncMs;
+  private int syncMs;
 
   Repair(
       int self,
@@ -78,7 +78,7 @@ final class Repair {
   }
 
   void run(long round, long missing, boolean idle, long slowLeaders, long now, Effects effects) {
- saidIdle &= idle;
+    saidIdle &= idle;
     if ((slowLeaders & ~saidSlow) != 0 && effects.due(lastBeatAt + 2 * timing.paceMs(), now)) {
       roundAtLastBeat = 0;
       beatAtOnce();
@@ -121,7 +121,9 @@ final class Repair {
                 committed,
                 missing,
                 abstains,
-                idle, slowLeaders, syncMs));
+                idle,
+                slowLeaders,
+                syncMs));
       }
     }
     restarted = 0;

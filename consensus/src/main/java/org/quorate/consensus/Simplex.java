@@ -160,8 +160,8 @@ public final class Simplex {
 
   /** Acts on what has been received and on the time, in milliseconds that never go back. */
   public Effects step(long now) {
- pacemaker.disks().update(now);
- long round;
+    pacemaker.disks().update(now);
+    long round;
     do {
       round = current;
       commit(now);

@@ -26,10 +26,10 @@ public record Status(
     long abstainsThrough,
     boolean idle,
     long slowLeaders,
- int syncMs) implements Message {
- /** No slower disk is allowed for. */
- public static final int MAX_SYNC_MS = 10_000;
-
+    int syncMs)
+    implements Message {
+  /** No slower disk is allowed for. */
+  public static final int MAX_SYNC_MS = 10_000;
 
   @Override
   public void write(ByteWriter out) {

@@ -80,8 +80,10 @@ final class Script implements Application, Signatures {
               0,
               0,
               false,
-              0, 0);
-      case "suspects" -> new Status(1, 0, 0, 0, 0, -1, false, 1L << (Integer.parseInt(last) - 1), 0);
+              0,
+              0);
+      case "suspects" ->
+          new Status(1, 0, 0, 0, 0, -1, false, 1L << (Integer.parseInt(last) - 1), 0);
       case "proposes" -> {
         BlockId parent =
             blocks.getOrDefault(

@@ -1,13 +1,11 @@
 package org.quorate.authority.counting;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -15,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.InPlace;
 import org.quorate.client.reading.HeadFile;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Frontier;
@@ -153,10 +152,6 @@ final class LogMemory {
   }
 
   private void write(long offset, byte[] bytes) throws IOException {
-    try (FileChannel file = FileChannel.open(leaves, CREATE, WRITE)) {
-      for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
-        file.write(rest, offset + rest.position());
-      }
-    }
+    InPlace.change(leaves, file -> InPlace.write(file, offset, bytes));
   }
 }

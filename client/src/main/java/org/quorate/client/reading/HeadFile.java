@@ -8,11 +8,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -20,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.InPlace;
 import org.quorate.base.PendingFile;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
@@ -96,14 +95,15 @@ public final class HeadFile {
     if (!isHigher(head)) {
       return;
     }
-    ByteBuffer slot = ByteBuffer.wrap(encode(head));
-    try (FileChannel channel = FileChannel.open(file, WRITE)) {
-      while (slot.hasRemaining()) {
-        channel.write(slot, (long) nextSlot * SLOT_BYTES + slot.position());
-      }
-      channel.force(false);
+    if (Files.exists(file)) {
+      InPlace.change(
+          file,
+          channel -> {
+            InPlace.write(channel, (long) nextSlot * SLOT_BYTES, encode(head));
+            channel.force(false);
+          });
       nextSlot = 1 - nextSlot;
-    } catch (NoSuchFileException deleted) {
+    } else {
       rewrite(head);
     }
     highest = head;

@@ -214,7 +214,9 @@ final class BoardDecoders extends Samples {
                 List.of(new Feed.Batch(batch.digest(), 1, 2, List.of(entry))),
                 2,
                 2,
-                noise(9), true, 0)
+                noise(9),
+                true,
+                0)
             .encode(),
         Feed::decode);
   }

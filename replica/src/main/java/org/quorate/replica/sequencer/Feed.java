@@ -16,8 +16,14 @@ import org.quorate.consensus.Digest;
  * @param syncMs how long a sync takes at the slowest replica that a quorum needs, or 0 if quick
  */
 public record Feed(
-    long from, List<Batch> batches, long size, long headSize, byte[] head, boolean ready, int syncMs) {
- private static final int VERSION = 2;
+    long from,
+    List<Batch> batches,
+    long size,
+    long headSize,
+    byte[] head,
+    boolean ready,
+    int syncMs) {
+  private static final int VERSION = 2;
   private static final int MAX_NOTE_BYTES = 64 << 10;
 
   /** Entries that one batch added: at least one. */
@@ -84,6 +90,7 @@ public record Feed(
         in.u64(),
         in.u64(),
         in.countedBytes(MAX_NOTE_BYTES),
-        in.flag(), in.u16());
+        in.flag(),
+        in.u16());
   }
 }

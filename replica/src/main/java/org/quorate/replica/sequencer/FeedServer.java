@@ -116,7 +116,15 @@ final class FeedServer {
       }
       byte[] head = now.headSize() > poll.knownHeadSize() ? now.head() : new byte[0];
       poll.feed()
-          .complete(new Feed(poll.from(), batches, now.size(), now.headSize(), head, now.ready(), now.quorumSyncMs()));
+          .complete(
+              new Feed(
+                  poll.from(),
+                  batches,
+                  now.size(),
+                  now.headSize(),
+                  head,
+                  now.ready(),
+                  now.quorumSyncMs()));
     }
   }
 

@@ -1,12 +1,12 @@
 package org.quorate.replica.sequencer;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -43,9 +43,9 @@ public final class Sequencer implements AutoCloseable {
   private static final long JOURNAL_BYTES = 16 << 20;
 
   /** Before a slow sync, it receives for this part of the time that the sync takes. */
- private static final int GATHERING_PART = 10;
+  private static final int GATHERING_PART = 10;
 
- private static final Duration MARK_EVERY = Duration.ofSeconds(1);
+  private static final Duration MARK_EVERY = Duration.ofSeconds(1);
 
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
 
@@ -113,9 +113,13 @@ public final class Sequencer implements AutoCloseable {
 
   private Sequencer(
       Config config,
-      SequencerCore core, DiskWatch disk, Outbox outbox, StretchOutbox stretchOutbox, Consumer<Throwable> onFatal) {
- this.disk = disk;
- this.self = config.self();
+      SequencerCore core,
+      DiskWatch disk,
+      Outbox outbox,
+      StretchOutbox stretchOutbox,
+      Consumer<Throwable> onFatal) {
+    this.disk = disk;
+    this.self = config.self();
     this.members = config.committee().members();
     this.core = core;
     this.outbox = outbox;
@@ -148,7 +152,7 @@ public final class Sequencer implements AutoCloseable {
       Consumer<Throwable> onFatal)
       throws IOException {
     DiskWatch watch = new DiskWatch();
- Disk disk = new FolderDisk(dataDir, watch);
+    Disk disk = new FolderDisk(dataDir, watch);
     FolderStamp stamp = new FolderStamp(dataDir);
     if (stamp.showsCopy()) {
       LOG.warn(
@@ -167,7 +171,10 @@ public final class Sequencer implements AutoCloseable {
   }
 
   static Sequencer start(
-      Config config, Disk disk, DiskWatch watch, Outbox outbox,
+      Config config,
+      Disk disk,
+      DiskWatch watch,
+      Outbox outbox,
       StretchOutbox stretchOutbox,
       Consumer<Throwable> onFatal)
       throws IOException {
@@ -280,12 +287,12 @@ public final class Sequencer implements AutoCloseable {
   /** Tells whether a turn is stuck, so that its status and its feed are stale. */
   public boolean hangs() {
     return disk.hangs();
- }
+  }
 
- /** What to tell the operator, if its disk is slow. */
- public Optional<String> diskSlowness() {
- return disk.slowness();
- }
+  /** What to tell the operator, if its disk is slow. */
+  public Optional<String> diskSlowness() {
+    return disk.slowness();
+  }
 
   /** Stops after the current turn. Feeds that wait then fail. */
   @Override

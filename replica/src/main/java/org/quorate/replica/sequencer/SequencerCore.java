@@ -64,7 +64,7 @@ final class SequencerCore implements AutoCloseable {
       boolean started,
       boolean joining,
       int authoritiesAwaited,
- int quorumSyncMs) {}
+      int quorumSyncMs) {}
 
   /** A replica that keeps up is fewer rounds than this past its last committed block. */
   private static final int ROUNDS_BEHIND = 3;
@@ -92,12 +92,12 @@ final class SequencerCore implements AutoCloseable {
   private final boolean onceVotedForABlock;
 
   /** The steps whose messages wait for the sync of this turn. */
- private final List<Effects> unsent = new ArrayList<>();
+  private final List<Effects> unsent = new ArrayList<>();
 
   private volatile Witnesses.@Nullable Saved lacking;
   private int authoritiesAwaited;
   private boolean diskIsSlow;
- private boolean poolIsStale;
+  private boolean poolIsStale;
   private long now;
   private volatile TreeHead committed;
   private volatile long restoredRound;
@@ -215,10 +215,10 @@ final class SequencerCore implements AutoCloseable {
         .filter(send -> !(send.message() instanceof Block))
         .forEach(send -> mail.add(send.to(), send.message()));
     unsent.clear();
-    
+
     dropCommitted();
- long gossipAt = gossip.spread(now, mail);
- long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
+    long gossipAt = gossip.spread(now, mail);
+    long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
     mail.sendAll(outbox);
 
     journal.compactIfLarge(simplex::snapshot);
@@ -227,9 +227,10 @@ final class SequencerCore implements AutoCloseable {
   }
 
   /**
-   * Acts on what has come so far, and tells whether the next {@link #turn} must sync. On a slow disk
-   * it then pays to receive for a moment first: the next round's proposal is on its way, and one
-   * sync can serve both rounds. Until that turn, call neither {@link #view} nor {@link #retire}.
+   * Acts on what has come so far, and tells whether the next {@link #turn} must sync. On a slow
+   * disk it then pays to receive for a moment first: the next round's proposal is on its way, and
+   * one sync can serve both rounds. Until that turn, call neither {@link #view} nor {@link
+   * #retire}.
    */
   boolean stepAhead(long time, Outbox outbox) {
     if (!isRetired()) {
@@ -339,7 +340,9 @@ final class SequencerCore implements AutoCloseable {
         heads.certifiedNote(),
         simplex.isReady() && lacking == null && !isRetired(),
         simplex.hasCommitted(),
-        joining.isWaiting(simplex.hasCommitted()) && !isRetired(), authoritiesAwaited, simplex.quorumSyncMs());
+        joining.isWaiting(simplex.hasCommitted()) && !isRetired(),
+        authoritiesAwaited,
+        simplex.quorumSyncMs());
   }
 
   /** Reads entries below the size of a {@link #view}. Any thread may call this. */

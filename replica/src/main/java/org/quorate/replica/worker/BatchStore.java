@@ -1,6 +1,5 @@
 package org.quorate.replica.worker;
 
-import org.quorate.base.DiskWatch;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,6 +24,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Disk;
+import org.quorate.base.DiskWatch;
 import org.quorate.base.FolderDisk;
 import org.quorate.base.RecordLog;
 import org.quorate.consensus.Digest;

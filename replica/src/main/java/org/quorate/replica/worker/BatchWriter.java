@@ -1,7 +1,5 @@
 package org.quorate.replica.worker;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -9,7 +7,9 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.quorate.base.Batcher;
 import org.quorate.base.DiskWatch;
 import org.quorate.consensus.Digest;
@@ -37,8 +37,8 @@ final class BatchWriter implements AutoCloseable {
   private final DiskWatch disk;
   private final SiblingCopy copy;
   private final Batcher<Job, byte[]> writer;
- private final Batcher<Job, byte[]> signer;
- private final Map<Digest, CompletableFuture<?>> beingStored = new ConcurrentHashMap<>();
+  private final Batcher<Job, byte[]> signer;
+  private final Map<Digest, CompletableFuture<?>> beingStored = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   /** {@code worker} counts from 0. */
@@ -48,7 +48,8 @@ final class BatchWriter implements AutoCloseable {
     this.disk = disk;
     this.copy = new SiblingCopy(replica.peers(), worker);
     this.writer = new Batcher<>("storage", 1, MAX_PER_SYNC, CAPACITY, BETWEEN_SYNCS, this::keepAll);
- this.signer = new Batcher<>("sign-stored", 1, MAX_PER_SYNC, CAPACITY, Duration.ZERO, this::keepAll);
+    this.signer =
+        new Batcher<>("sign-stored", 1, MAX_PER_SYNC, CAPACITY, Duration.ZERO, this::keepAll);
   }
 
   /** Completes with this replica's ack. If the disk fails, the node stops and no ack is made. */
@@ -134,6 +135,6 @@ final class BatchWriter implements AutoCloseable {
   public void close() {
     closed = true;
     writer.close();
- signer.close();
+    signer.close();
   }
 }

@@ -26,7 +26,7 @@ final class Follower {
   private @Nullable SignedHead newest;
   private volatile boolean ready;
   private volatile int quorumSyncMs;
- private boolean level;
+  private boolean level;
 
   Follower(
       Policy policy,
@@ -82,7 +82,7 @@ final class Follower {
 
   private void apply(Feed feed) throws IOException {
     quorumSyncMs = feed.syncMs();
- feed.batches().forEach(log::append);
+    feed.batches().forEach(log::append);
     level = log.tree().size() >= feed.size();
     // History that is read at a start concerns no post or batch of this run.
     if (ready || level) {
@@ -95,9 +95,9 @@ final class Follower {
     boolean caughtUp = newest != null && newest.size() <= log.tree().size();
     if (newest != null && caughtUp && (served == null || served.size() < newest.size())) {
       store.certify(newest);
- } else {
- store.saveOrderEarly();
- }
+    } else {
+      store.saveOrderEarly();
+    }
     ready = feed.ready() && (ready || caughtUp);
   }
 }

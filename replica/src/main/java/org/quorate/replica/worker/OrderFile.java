@@ -2,7 +2,6 @@ package org.quorate.replica.worker;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.InPlace;
 import org.quorate.base.PendingFile;
 import org.quorate.consensus.Digest;
 import org.quorate.replica.worker.EntrySources.Source;
@@ -49,16 +49,17 @@ final class OrderFile {
 
   /** Returns once the first entries of the index, up to that size, are on stable storage. */
   synchronized void extendTo(long size) throws IOException {
-    try (FileChannel channel = open()) {
-      long from = Math.clamp((channel.size() - MAGIC.length) / BYTES, 0, stored);
-      if (from < size) {
-        for (long at = from; at < size; at = endOfBundle(at, size)) {
-          write(channel, at, encode(at, endOfBundle(at, size)));
-        }
-        channel.force(false);
-        stored = size;
-      }
-    }
+    change(
+        channel -> {
+          long from = Math.clamp((channel.size() - MAGIC.length) / BYTES, 0, stored);
+          if (from < size) {
+            for (long at = from; at < size; at = endOfBundle(at, size)) {
+              write(channel, at, encode(at, endOfBundle(at, size)));
+            }
+            channel.force(false);
+            stored = size;
+          }
+        });
   }
 
   /**
@@ -73,9 +74,12 @@ final class OrderFile {
     byte[] right = encode(from, to);
     if (!Arrays.equals(right, read(from, to))) {
       synchronized (this) {
-        try (FileChannel channel = open()) {
-          write(channel, from, right);
-          channel.force(false);
+        try {
+          change(
+              channel -> {
+                write(channel, from, right);
+                channel.force(false);
+              });
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
@@ -111,17 +115,18 @@ final class OrderFile {
     return out.bytes();
   }
 
-  private FileChannel open() throws IOException {
+  private void change(InPlace.Change change) throws IOException {
     if (!Files.exists(file)) {
       PendingFile.replace(file, MAGIC);
     }
-    return FileChannel.open(file, WRITE);
+    InPlace.change(file, change);
   }
 
   private static void write(FileChannel channel, long position, byte[] bytes) throws IOException {
-    for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {
-      channel.write(rest, MAGIC.length + position * BYTES + rest.position());
+    if (position == 0) {
+      InPlace.write(channel, 0, MAGIC);
     }
+    InPlace.write(channel, MAGIC.length + position * BYTES, bytes);
   }
 
   /** No bytes if these cannot be read. */

@@ -1,7 +1,5 @@
 package org.quorate.replica.sequencer;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,9 +9,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.consensus.Block;
@@ -283,7 +283,9 @@ class ScenarioTest {
     cast(1, 8L * delayMs);
   }
 
-  /** Ballots come faster than a disk syncs. Returns the median wait of those after the first ten. */
+  /**
+   * Ballots come faster than a disk syncs. Returns the median wait of those after the first ten.
+   */
   private long medianWaitWithSyncsOf(int syncMs) {
     List<Long> waits = new ArrayList<>();
     for (int ballot = 0; ballot < 40; ballot++) {
@@ -312,7 +314,7 @@ class ScenarioTest {
     IntStream.rangeClosed(1, slow).forEach(replica -> world.replica(replica).syncMs = syncMs);
     IntStream.range(0, dead).forEach(i -> kill(10 - i));
     long median = medianWaitWithSyncsOf(syncMs);
-    
+
     assertTrue(median < 7L * syncMs, "the median wait is " + median + " ms");
   }
 

@@ -1,6 +1,5 @@
 package org.quorate.replica.sequencer;
 
-import org.quorate.base.DiskWatch;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.DiskWatch;
 
 /** The real runtime: threads, files and signatures. */
 class SequencerTest {
@@ -132,7 +132,13 @@ class SequencerTest {
     SimDisk disk = new SimDisk();
     CompletableFuture<Throwable> fatal = new CompletableFuture<>();
     try (Sequencer sequencer =
-        Sequencer.start(board.config(1), disk, new DiskWatch(), (_, _) -> {}, (_, _, _) -> {}, fatal::complete)) {
+        Sequencer.start(
+            board.config(1),
+            disk,
+            new DiskWatch(),
+            (_, _) -> {},
+            (_, _, _) -> {},
+            fatal::complete)) {
       while (sequencer.feed(1, 0).join().headSize() == 0) {
         assertFalse(fatal.isDone());
       }

@@ -15,7 +15,7 @@ final class SimDisk implements Disk {
   private final Map<String, MemoryFile> files = new TreeMap<>();
   private int stepsToFailure = -1;
   long bytesWritten;
- int syncs;
+  int syncs;
 
   /** Fails at one of the coming points, of which each write or sync has two: before and after. */
   void failAfter(int steps) {
@@ -147,7 +147,7 @@ final class SimDisk implements Disk {
     @Override
     public void sync() {
       syncs++;
- write(() -> synced = size);
+      write(() -> synced = size);
     }
 
     @Override

@@ -145,7 +145,8 @@ enum SimLiar {
 
   private static Status misreport(Status s, int to) {
     long claim = (to + s.echo()) % 3 == 0 ? Long.MAX_VALUE : 0;
-    return new Status(s.incarnation(), s.echo(), claim, claim, claim, claim, s.idle(), 0, Status.MAX_SYNC_MS);
+    return new Status(
+        s.incarnation(), s.echo(), claim, claim, claim, claim, s.idle(), 0, Status.MAX_SYNC_MS);
   }
 
   private static void forge(Message message, FakeKeys keys, Random random, List<Message> out) {

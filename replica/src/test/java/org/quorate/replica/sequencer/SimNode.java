@@ -45,9 +45,9 @@ final class SimNode {
   int lateMs;
 
   /** How long a sync takes. Meanwhile it hears and says nothing. */
- int syncMs;
+  int syncMs;
 
- /** Whether it is down for good. */
+  /** Whether it is down for good. */
   boolean dead;
 
   long pausedUntil;
@@ -65,8 +65,8 @@ final class SimNode {
   private double clock;
   private long clockReadAt;
   private long busyUntil;
- private boolean gathering;
- private long nextTurnAt;
+  private boolean gathering;
+  private long nextTurnAt;
   private long nextExchangeAt;
   private long certifiedAtStart;
   private long lastRoundVoted;
@@ -147,8 +147,8 @@ final class SimNode {
   void crash(boolean losePower) {
     world.note(this, () -> dead ? "dies" : "crashes");
     core = null;
- gathering = false;
- letters.clear();
+    gathering = false;
+    letters.clear();
     submitted.clear();
     disk.failAfter(-1);
     if (losePower) {

@@ -1,6 +1,5 @@
 package org.quorate.replica.whole;
 
-import java.util.function.ToLongFunction;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Real files, with a note of the writes that no sync has followed. Names are durable at once. */

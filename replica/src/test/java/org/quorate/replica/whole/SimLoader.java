@@ -1,46 +1,45 @@
 package org.quorate.replica.whole;
 
-import java.util.function.Consumer;
-import java.lang.reflect.AccessFlag;
-import java.lang.constant.ConstantDescs;
-import java.lang.classfile.instruction.ReturnInstruction;
-import java.lang.classfile.Label;
-import java.lang.classfile.CodeModel;
-import java.lang.classfile.MethodElement;
-import java.lang.classfile.MethodBuilder;
-import java.lang.classfile.MethodModel;
-import java.lang.classfile.ClassModel;
 import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.classfile.AccessFlags;
 import java.lang.classfile.ClassFile;
-
+import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
-
+import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
+import java.lang.classfile.MethodBuilder;
+import java.lang.classfile.MethodElement;
+import java.lang.classfile.MethodModel;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.InvokeDynamicInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.MonitorInstruction;
+import java.lang.classfile.instruction.ReturnInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AccessFlag;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
  * Loads the replica's classes again, with {@link SimJdk} in place of the JDK, so that the product
- * needs no seam. It puts {@link SimMonitors} in place of their monitors, which the JDK's own threads hand over.
+ * needs no seam. It puts {@link SimMonitors} in place of their monitors, which the JDK's own
+ * threads hand over.
  */
 final class SimLoader extends ClassLoader {
   /** The other modules keep no time and start no thread for a replica, and are shared. */
@@ -51,7 +50,8 @@ final class SimLoader extends ClassLoader {
 
   private static final ClassDesc JDK = ClassDesc.of(SimJdk.class.getName());
   private static final ClassDesc MONITORS = ClassDesc.of(SimMonitors.class.getName());
-  private static final MethodTypeDesc ON_MONITOR = MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_Object);
+  private static final MethodTypeDesc ON_MONITOR =
+      MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_Object);
   private static final ClassDesc EXECUTOR = ClassDesc.of(Executor.class.getName());
   private static final Set<String> REPLACED =
       Arrays.stream(SimJdk.class.getMethods())
@@ -140,7 +140,8 @@ final class SimLoader extends ClassLoader {
   private static void rewrite(CodeBuilder out, CodeElement element) {
     switch (element) {
       case MonitorInstruction monitor ->
- out.invokestatic(MONITORS, monitor.opcode() == Opcode.MONITORENTER ? "enter" : "exit", ON_MONITOR);
+          out.invokestatic(
+              MONITORS, monitor.opcode() == Opcode.MONITORENTER ? "enter" : "exit", ON_MONITOR);
       case InvokeInstruction call
           when isReplaced(call.owner().asSymbol(), call.name().stringValue(), typeOf(call)) ->
           out.invokestatic(JDK, call.name().stringValue(), typeOf(call));

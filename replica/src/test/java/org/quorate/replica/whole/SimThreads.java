@@ -109,8 +109,8 @@ final class SimThreads {
     Thread waker = Thread.currentThread();
     if (!waker.equals(carrier) && !waker.isVirtual() && !turn.thread().equals(running)) {
       var why = new IllegalStateException("SimJdk lacks a call, so " + waker + " took part");
- why.setStackTrace(turn.thread().getStackTrace());
- fail(why);
+      why.setStackTrace(turn.thread().getStackTrace());
+      fail(why);
     }
     ready.add(turn);
   }

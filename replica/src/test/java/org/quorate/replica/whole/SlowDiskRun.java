@@ -60,11 +60,16 @@ public final class SlowDiskRun {
     threads.pause(1000);
     voters.vote(VOTERS, election.ballots().get(VOTERS), random);
     if (alone) {
-      processes.stream().filter(one -> one.replica == REPLICAS).forEach(one -> closing.add(one.wipe()));
+      processes.stream()
+          .filter(one -> one.replica == REPLICAS)
+          .forEach(one -> closing.add(one.wipe()));
       workers.removeIf(one -> !one.isUp());
     }
     List<Path> slow =
-        processes.stream().filter(one -> !alone || one.replica == 1).map(one -> one.folder).toList();
+        processes.stream()
+            .filter(one -> !alone || one.replica == 1)
+            .map(one -> one.folder)
+            .toList();
     threads.files.syncMs = file -> slow.stream().anyMatch(file::startsWith) ? syncMs : 0;
     // They come faster than a disk syncs, so that every queue is in use.
     for (int next = 0; next < VOTERS; next++) {
@@ -82,7 +87,10 @@ public final class SlowDiskRun {
     for (int member = VOTERS + 1; member < VOTERS + 20; member++) {
       voters.vote(member, election.ballots().get(member), random);
     }
-    await("it still blames its disk", 2000, () -> !voters.health(workers.getFirst()).contains("disk takes"));
+    await(
+        "it still blames its disk",
+        2000,
+        () -> !voters.health(workers.getFirst()).contains("disk takes"));
   }
 
   private void cast(int member, Random own) {

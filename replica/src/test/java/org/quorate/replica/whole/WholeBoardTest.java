@@ -1,9 +1,8 @@
 package org.quorate.replica.whole;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.replica.SourceEdit;
@@ -54,7 +54,15 @@ class WholeBoardTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100,false", "500,false", "2000,false", "5000,false", "100,true", "2000,true", "5000,true"})
+  @CsvSource({
+    "100,false",
+    "500,false",
+    "2000,false",
+    "5000,false",
+    "100,true",
+    "2000,true",
+    "5000,true"
+  })
   void slowDisksSlowTheBoardInProportion(int syncMs, boolean alone) throws Throwable {
     long median =
         (long)

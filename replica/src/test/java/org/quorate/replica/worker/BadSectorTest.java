@@ -1,6 +1,7 @@
 package org.quorate.replica.worker;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -32,6 +33,21 @@ class BadSectorTest {
       board.stop(1);
       var saved = new HeadFile(head.getParent(), "head", board.manifest.policy()).highest();
       assertEquals(2, saved.orElseThrow().size());
+    }
+  }
+
+  @Test
+  void aWorkerMovesAnOrderThatCannotBeWrittenInPlace() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.cast(board.ballots(0, 1), 1, 1);
+      Path order = board.data(1, 1).resolve("worker-1/order");
+      byte[] whole = Files.readAllBytes(order);
+      Files.move(Files.createSymbolicLink(folder.resolve("bad"), UNREADABLE), order, ATOMIC_MOVE);
+      TestBoard.eventually(
+          "it is replaced",
+          () -> !board.fatal.isEmpty() || order.toFile().length() == whole.length);
+      assertEquals(List.of(), board.fatal);
+      assertArrayEquals(whole, Files.readAllBytes(order));
     }
   }
 
