@@ -54,7 +54,7 @@ class MistakesTest {
   @Test
   void secretsAreRefusedInThePublicFolder() throws IOException {
     Path inside = Files.copy(keys, folder.resolve("my.key"));
-    for (String step : new String[] {"table", "sign", "check"}) {
+    for (String step : new String[] {"escrow-key", "sign", "check"}) {
       refused("folder is public", "election", step, "--election", folder, "--keys", inside);
     }
     Path data = folder.resolve("data");

@@ -5,8 +5,9 @@ import static org.quorate.cli.SmallElection.assertHolds;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.SetUp;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Terms;
@@ -14,16 +15,21 @@ import org.quorate.protocol.definition.Terms;
 class OldVersionTest {
   @TempDir Path dir;
 
-  @Test
-  void nobodyHelpsToSetUpANewElectionOfVersion1() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void nobodyHelpsToSetUpANewElectionOfAnOldVersion(int version) throws Exception {
     SmallElection small = new SmallElection(dir, "");
     try {
-      Definition old = SetUp.readDefinition(small.election).with(1, Terms.NONE);
+      Definition current = SetUp.readDefinition(small.election);
+      Definition old = current.with(version, version == 1 ? Terms.NONE : current.terms(), 1);
       Files.write(small.election.resolve("definition"), old.encode());
       small.command(0, "roll", "publish", small.members, "--secret", dir.resolve("secret"));
-      assertHolds("version 1", small.command(1, "election", "table", small.keys("a1")));
-      assertHolds("version 1", small.command(1, "election", "sign", small.keys("a1"), "--yes"));
-      assertHolds("version 1", small.command(1, "election", "check"));
+      String cause = "of version " + version;
+      assertHolds(cause, small.command(1, "election", "table", small.keys("a1")));
+      assertHolds(cause, small.command(1, "election", "escrow-key", small.keys("a1")));
+      assertHolds(cause, small.command(1, "election", "sign", small.keys("a1"), "--yes"));
+      assertHolds(cause, small.command(1, "election", "assemble"));
+      assertHolds("define the election again", small.command(1, "election", "check"));
       assertFalse(Files.exists(small.election.resolve("signatures")));
     } finally {
       small.close();

@@ -270,7 +270,7 @@ class OneCodeEachTest extends DeskFixture {
     run(0, with(folder, "election", "define", real));
     run(0, with(desk, "roll", "publish", small.members));
     List<String> authorities = List.of("a1", "a2", "a3");
-    authorities.forEach(j -> run(0, with(folder, "election", "table", small.keys(j))));
+    authorities.forEach(j -> run(0, with(folder, "election", "escrow-key", small.keys(j))));
     authorities.forEach(j -> run(0, with(folder, "election", "sign", small.keys(j), "--yes")));
     run(0, with(folder, "election", "assemble"));
     run(0, with(desk, "roll", "issue", small.members, SITE, "--out", dir.resolve("codes-2")));

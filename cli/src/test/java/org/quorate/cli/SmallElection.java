@@ -136,7 +136,7 @@ final class SmallElection {
 
   /** From the published roll to the manifest. */
   void sign() {
-    List.of("a1", "a2", "a3").forEach(j -> command(0, "election", "table", keys(j)));
+    List.of("a1", "a2", "a3").forEach(j -> command(0, "election", "escrow-key", keys(j)));
     List.of("a1", "a2", "a3").forEach(j -> command(0, "election", "sign", keys(j), "--yes"));
     command(0, "election", "assemble");
   }

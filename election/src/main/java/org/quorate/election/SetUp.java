@@ -29,6 +29,9 @@ import org.quorate.protocol.standby.StandbyTable;
  *   <li>{@link #assemble}, by anyone
  * </ol>
  *
+ * <p>Only fixtures still set up elections of versions 1 and 2, whose authorities publish tables.
+ * Every command first calls {@link #requireCurrentVersion}.
+ *
  * <p>A step trusts no file that it has not checked, and is safe to run again after a crash. An
  * instance is for one thread, and remembers what it has checked.
  */

@@ -36,7 +36,7 @@ final class Liars {
         "every authority's opening is logged",
         () ->
             e.headPoller.log(honest).orElse(List.of()).stream()
-                    .filter(entry -> entry[1] == 3)
+                    .filter(LogReplay::isOpening)
                     .map(opening -> opening[2])
                     .distinct()
                     .count()

@@ -15,6 +15,8 @@ import java.util.stream.IntStream;
 final class LogReplay {
   record Change(int revoked, int activated) {}
 
+  static final int BALLOT = 7;
+  static final int OPENING = 8;
   static final int FIRST_SLOT = 2 + 37;
   static final int FRESH_SLOT_BYTES = 1 + 16 + 32 + 64;
 
@@ -43,14 +45,14 @@ final class LogReplay {
     return ballot.length < 6 ? -1 : ByteBuffer.wrap(ballot).getInt(2);
   }
 
-  /** Whether a ballot has every authority's own mask, so that no slot is on standby or clear. */
+  /** Whether a ballot has every authority's own mask, so that no slot is in escrow. */
   static boolean isAllFresh(byte[] ballot) {
     return IntStream.range(0, Scenario.AUTHORITIES)
         .allMatch(slot -> ballot[FIRST_SLOT + slot * FRESH_SLOT_BYTES] == 0);
   }
 
   static boolean isOpening(byte[] entry) {
-    return entry[1] == 3;
+    return entry[1] == OPENING;
   }
 
   /** Takes the next entry after the manifest. It throws if the rule does not allow it. */
@@ -58,12 +60,12 @@ final class LogReplay {
     ByteBuffer in = ByteBuffer.wrap(entry).position(2);
     require(isOpening(entry) == (close >= 0), "it is on the wrong side of the close");
     switch (entry[1]) {
-      case 1 -> {
+      case BALLOT -> {
         int index = in.getInt();
         require(isActive(index), "credential " + index + " is used, revoked or inactive");
         ballots.put(index, position);
       }
-      case 3 -> openers.add((int) in.get());
+      case OPENING -> openers.add((int) in.get());
       case 4 -> {
         long later = in.getLong();
         require(later > deadline(), "the extension is no later than the deadline");

@@ -46,7 +46,7 @@ final class PromiseCheck {
     REFUSALS,
     /** The log keeps its rule, and has just the amendments and extensions that were made. */
     LOG_RULE,
-    /** While nothing fails, no slot is on standby. */
+    /** While nothing fails, no slot is in escrow. */
     FRESH_SLOTS
   }
 
@@ -87,7 +87,7 @@ final class PromiseCheck {
   private void logs() {
     for (int i = 1; i < log.size(); i++) {
       int position = i;
-      Promise promise = log.get(i)[1] == 1 ? ONE_BALLOT : LOG_RULE;
+      Promise promise = log.get(i)[1] == LogReplay.BALLOT ? ONE_BALLOT : LOG_RULE;
       attempt(promise, "entry " + i, () -> replay.add(position, log.get(position)));
     }
     expect(ONE_HISTORY, seen.logs.size() == facts.logKeys().size(), "a replica gave no log");
@@ -146,7 +146,7 @@ final class PromiseCheck {
       expect(
           FRESH_SLOTS,
           vote.began() < seen.calmFrom || LogReplay.isAllFresh(vote.ballot()),
-          "%s at %d: a slot is on standby".formatted(who, vote.began()));
+          "%s at %d: a slot is in escrow".formatted(who, vote.began()));
       unclaimed.remove((int) vote.position());
       for (int a = 0; a < tally.length; a++) {
         tally[a] += vote.answers()[a] ? 1 : 0;
@@ -181,7 +181,7 @@ final class PromiseCheck {
     };
   }
 
-  /** No device may post a second ballot, since its standby masks would tell of the first. */
+  /** No device may post a second ballot, since she must know which one counts. */
   private void posts() {
     for (Call call : seen.calls) {
       if (call.path().equals("/ballots")) {

@@ -69,7 +69,7 @@ class PromiseCheckTest {
   Stream<DynamicTest> liarsSlotsAndSecondLogs() {
     int lastSlot = LogReplay.FIRST_SLOT + 6 * LogReplay.FRESH_SLOT_BYTES;
     return Stream.of(
-        spoiled(FRESH_SLOTS, "on standby", s -> s.seen.votes.element().ballot()[lastSlot] = 3),
+        spoiled(FRESH_SLOTS, "in escrow", s -> s.seen.votes.element().ballot()[lastSlot] = 4),
         spoiled(
             ONE_HISTORY,
             "no prefix",

@@ -42,7 +42,7 @@ final class SampleRecording {
     log.add(entry(5, 10).put((byte) 1).putInt(3).put((byte) 1).putInt(10).array());
     log.addAll(List.of(ballot(10, 0), entry(6, 9).put((byte) 1).putLong(CLOSED_AT).array()));
     for (int j = 1; j <= 4; j++) {
-      log.add(entry(3, 1).put((byte) j).array());
+      log.add(entry(LogReplay.OPENING, 1).put((byte) j).array());
     }
     for (int r = 1; r <= 4; r++) {
       seen.logs.put("replica-" + r, new ArrayList<>(log));
@@ -67,7 +67,7 @@ final class SampleRecording {
 
   static byte[] ballot(int index, int variant) {
     int length = LogReplay.FIRST_SLOT + Scenario.AUTHORITIES * LogReplay.FRESH_SLOT_BYTES;
-    return entry(1, length).putInt(index).put((byte) variant).array();
+    return entry(LogReplay.BALLOT, length).putInt(index).put((byte) variant).array();
   }
 
   static byte[] result(String yes, String used) {

@@ -105,11 +105,7 @@ final class CoordinatorClient {
   void upload(String hash, Path dir, String name) throws IOException, InterruptedException, Stale {
     Path file = dir.resolve(name);
     long size = Files.size(file);
-    boolean held = status().files().contains(name);
-    if (held && name.startsWith("signatures/table-")) {
-      return; // It is randomised, so the one from before a restart differs and is as good.
-    }
-    if (!held) {
+    if (!status().files().contains(name)) {
       sendPieces(hash, file, name);
     }
     ask(Request.post(path(SetUpApi.COMMIT, hash, size, name), SetUpFiles.hash(file)));

@@ -84,8 +84,6 @@ final class SetUpApi {
     if (file.equals(RollHalves.halfName(1)) || file.equals(RollHalves.halfName(2))) {
       return RollHalves.halfBytes(d);
     }
-    return file.equals(ROLL) || file.startsWith("tables/")
-        ? ElectionFolder.columnBytes(d)
-        : Entry.MAX_BYTES;
+    return file.equals(ROLL) ? ElectionFolder.columnBytes(d) : Entry.MAX_BYTES;
   }
 }

@@ -128,7 +128,7 @@ class BallotPaperTest {
             QuestionRule.among(
                 List.of("Ada", "Bo", "Reopen nominations"), 2, Majority.MORE_THAN_HALF)),
         definition.rules());
-    assertEquals(6, definition.answersPerLane());
+    assertEquals(2, definition.answersPerLane());
     String summary = DefinitionSummary.of(definition, Instant.EPOCH);
     for (String part :
         List.of(
@@ -210,8 +210,8 @@ class BallotPaperTest {
   @Test
   void spareCodesThatWidenTheCountsNarrowTheLanes() throws IOException {
     String more = "[[question]]\ntext = { en = \"q\", fr = \"q\" }\n".repeat(16);
-    // The members alone fit in 22 bits, which would give 11 answers a lane.
-    assertEquals(10, read(FILE.replace("4011", "4150000") + more).answersPerLane());
+    // The members alone fit in 10 bits, which would give 3 answers a lane.
+    assertEquals(2, read(FILE.replace("4011", "1010") + more).answersPerLane());
   }
 
   @Test

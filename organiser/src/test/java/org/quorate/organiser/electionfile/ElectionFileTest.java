@@ -63,11 +63,11 @@ class ElectionFileTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1,1,10,18",
-    "19,10,10,18",
-    "5000,500,100,18",
-    "16200,1620,324,16",
-    "4200000,420000,84000,10"
+    "1,1,10,7",
+    "19,10,10,6",
+    "1010,101,21,2",
+    "16200,1620,324,2",
+    "4200000,420000,84000,2"
   })
   void theDefaultsFollowTheMembersAndLanesAllowForTheSpares(
       int members, int turnout, int spares, int perLane) throws IOException {

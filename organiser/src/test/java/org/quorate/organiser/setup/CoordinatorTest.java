@@ -24,7 +24,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.HexFields;
 import org.quorate.election.Progress;
+import org.quorate.election.SetUp;
+import org.quorate.group.SigningKey;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -34,6 +37,7 @@ import org.quorate.organiser.electionfile.StandIns;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.registrar.Registrar;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.EscrowKey;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Terms;
 import org.quorate.protocol.roll.Credential;
@@ -265,7 +269,7 @@ class CoordinatorTest {
     Run doubter = new Run();
     doubter.agrees = false;
     join("authority North", invitation("authority North"), doubter).assertFails("not confirmed");
-    coordinator.awaitSaying("send a table: authority North\n").stop();
+    coordinator.awaitSaying("send an escrow key: authority North\n").stop();
     assertFalse(Files.exists(dir.resolve("authority North/secret.signed")));
 
     coordinator = coordinate(FILE.replace("Anual", "Annual"));
@@ -289,7 +293,7 @@ class CoordinatorTest {
     coordinator.awaitSaying("send the roll");
     Invitation south = invitation("authority S");
     try (Network network = HttpNetwork.client(1)) {
-      for (String name : List.of("roll", "tables/1", "key")) {
+      for (String name : List.of("roll", "escrow-keys/1", "key")) {
         Request write =
             Request.post(
                 "/"
@@ -349,21 +353,21 @@ class CoordinatorTest {
   }
 
   @Test
-  void aCoordinatorThatSwapsTheDefinitionOrATableGetsNoSignature() throws Exception {
+  void aCoordinatorThatSwapsTheDefinitionOrAnEscrowKeyGetsNoSignature() throws Exception {
     Run coordinator = coordinate(FILE);
     List<Run> parties = joinAll(PARTIES.subList(0, 4));
     coordinator.awaitSaying("send the roll");
     parties.getFirst().stop();
     join("registrar");
-    coordinator.awaitSaying("send a table: authority North\n");
+    coordinator.awaitSaying("send an escrow key: authority North\n");
 
-    Path table = coordinatorFiles().resolve("tables/2");
-    byte[] right = Files.readAllBytes(table);
-    byte[] wrong = right.clone();
-    wrong[wrong.length - 1] ^= 1;
-    Files.write(table, wrong);
-    join("authority North").assertFails("is not the table that authority 2");
-    Files.write(table, right);
+    Path key = coordinatorFiles().resolve("escrow-keys/2");
+    byte[] right = Files.readAllBytes(key);
+    byte[] hash = SetUp.readDefinition(coordinatorFiles()).hash();
+    byte[] own = EscrowKey.prove(SigningKey.generate(), hash, 2);
+    Files.write(key, HexFields.decode(right).put("key", own).encode());
+    join("authority North").assertFails("is not the escrow key that authority 2");
+    Files.write(key, right);
 
     Path definition = coordinatorFiles().resolve("definition");
     byte[] real = Files.readAllBytes(definition);
@@ -371,8 +375,11 @@ class CoordinatorTest {
     join("authority North").assertFails("another definition");
     assertFalse(Files.exists(dir.resolve("authority North/secret.signed")));
 
-    Files.write(definition, Definition.decode(real).with(1, Terms.NONE).encode());
+    Definition current = Definition.decode(real);
+    Files.write(definition, current.with(1, Terms.NONE, 1).encode());
     join("authority North").assertFails("version 1");
+    Files.write(definition, current.with(2, current.terms(), 1).encode());
+    join("authority North").assertFails("version 2");
 
     Files.write(definition, real);
     assertEquals("Anual meeting", join("authority North").result.get().definition().title());

@@ -93,20 +93,26 @@ class CastingTest {
     assertEquals(413, post(1, new byte[5000]).status());
     assertEquals(
         409, board.ask(1, 1, Request.post("/close", board.election.scheduledClose())).status());
-    Stream.of(
-            "/members/400",
-            "/members/-1",
-            "/members/",
-            "/standby/1/8",
-            "/standby/1/2,2",
-            "/standby/1",
-            "/consistency/0/1",
-            "/tile/x")
+    Stream.of("/members/400", "/members/-1", "/members/", "/consistency/0/1", "/tile/x")
         .forEach(path -> assertEquals(400, board.ask(1, 1, Request.get(path)).status(), path));
-    Stream.of("/tile/entries/999", "/consistency/1/9999", "/tables/../keys", "/tables/8")
+    Stream.of(
+            "/tile/entries/999",
+            "/consistency/1/9999",
+            "/tables/../keys",
+            "/tables/1",
+            "/standby/7/1,3")
         .forEach(path -> assertEquals(404, board.ask(1, 1, Request.get(path)).status(), path));
-    StandbyProofs.decode(board.ask(1, 1, Request.get("/standby/7/1,3")).body())
-        .verify(board.manifest, 7);
+  }
+
+  @Test
+  void anElectionOfVersion2StillHasItsTablesServed(@TempDir Path folder) throws IOException {
+    try (TestBoard old = new TestBoard(folder, 1, election -> election.version(2)).startAll()) {
+      Stream.of("/standby/1/8", "/standby/1/2,2", "/standby/1")
+          .forEach(path -> assertEquals(400, old.ask(1, 1, Request.get(path)).status(), path));
+      assertEquals(404, old.ask(1, 1, Request.get("/tables/8")).status());
+      StandbyProofs.decode(old.ask(1, 1, Request.get("/standby/7/1,3")).body())
+          .verify(old.manifest, 7);
+    }
   }
 
   @Test

@@ -44,7 +44,8 @@ class DamagedRollTest {
 
   @Test
   void noDownloadOfTheElectionsFilesHoldsADamagedByte() throws IOException {
-    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+    // Version 2 has every kind of file.
+    try (TestBoard board = new TestBoard(folder, 1, election -> election.version(2)).startAll()) {
       for (String name : List.of("roll", "tables/1", "manifest", "policy")) {
         Path file = board.election.electionDir().resolve(name);
         byte[] whole = Files.readAllBytes(file);
