@@ -34,8 +34,11 @@ public final class Dispatcher {
   /** Between tries of a shard that has failed. */
   private static final Duration SHARD_REST = Duration.ofSeconds(10);
 
-  /** Counts that may wait behind a slow one, at a few kilobytes each. */
-  private static final int MAX_WAITING = 4096;
+  /** The sums of bands that may wait behind a slow count, at some kilobytes each. */
+  private static final int MAX_WAITING_BANDS = 4096;
+
+  /** However many bands there are, this many counts may wait. */
+  private static final int LEAST_WAITING = 32;
 
   /** How often the local allowance is read again while nothing finishes. */
   private static final long RECHECK_MILLIS = 50;
@@ -49,6 +52,7 @@ public final class Dispatcher {
   private final Network network;
   private final LocalCounting local;
   private final LongToIntFunction allowance;
+  private final int maxWaiting;
 
   /** Each shard appears once for every further range that it may be given. */
   private final Queue<Endpoint> idleShards = new ConcurrentLinkedQueue<>();
@@ -70,6 +74,8 @@ public final class Dispatcher {
     this.network = network;
     this.local = local;
     this.allowance = allowance;
+    maxWaiting =
+        Math.max(LEAST_WAITING, MAX_WAITING_BANDS / self.parameters().sections().bands().size());
     for (int i = 0; i < Shard.WIDTH; i++) {
       idleShards.addAll(shards);
     }
@@ -86,7 +92,7 @@ public final class Dispatcher {
         continue;
       }
       long end = Math.min(log.size(), (next / LocalCounting.RANGE + 1) * LocalCounting.RANGE);
-      boolean more = next < end && started.size() < MAX_WAITING;
+      boolean more = next < end && started.size() < maxWaiting;
       Endpoint shard = more ? takeShard() : null;
       int allowed = Math.clamp(allowance.applyAsInt(log.size() - next), 1, local.width());
       if (shard != null || (more && runningLocally.get() < allowed)) {

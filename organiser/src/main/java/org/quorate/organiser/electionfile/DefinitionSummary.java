@@ -23,6 +23,8 @@ import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Wording;
 
 /** A definition in words, for everyone to read before anyone signs. */
@@ -49,6 +51,7 @@ public final class DefinitionSummary {
     DefinitionSummary summary = new DefinitionSummary(standIns);
     summary.terms(definition);
     summary.questions(definition);
+    definition.terms().get(Term.SECTIONS).ifPresent(summary::sections);
     summary.parties(definition);
     summary.warnings(definition, now);
     return summary.lines.stream().map(SafeText::spelled).collect(joining("\n"));
@@ -135,6 +138,39 @@ public final class DefinitionSummary {
         .anyMatch(r -> r.hasOptions() && r.majority().equals(Majority.MORE_THAN_HALF))) {
       lines.add(
           "A place stays empty if too few options get more than half. To fill it, write majority = \"plurality\".");
+    }
+  }
+
+  /** Nobody may sign for a weight or a section without seeing it. */
+  private void sections(Sections all) {
+    List<String> papers = new ArrayList<>();
+    int first = 1;
+    for (int size : all.papers()) {
+      papers.add(size == 1 ? "" + first : first + "-" + (first + size - 1));
+      first += size;
+    }
+    lines.add("");
+    lines.add(
+        "Sections: one with fewer than %s ballots of a weight is counted together with another"
+            .formatted(DisplayText.count(all.minimum())));
+    int shown = -1;
+    for (Sections.Band band : all.bands()) {
+      if (band.section() != shown) {
+        shown = band.section();
+        Sections.Section section = all.sections().get(shown);
+        String questions = section.papers().stream().map(papers::get).collect(joining(", "));
+        lines.add("%4d. %s, on questions %s".formatted(shown + 1, section.name(), questions));
+      }
+      lines.add(
+          "      weight %s: %s members, %s spare codes%s"
+              .formatted(
+                  DisplayText.count(band.weight()),
+                  DisplayText.count(band.members()),
+                  DisplayText.count(band.spares()),
+                  band.isPublic() ? "; the result may show how they voted" : ""));
+    }
+    if (all.quorumByWeight() > 0) {
+      lines.add("The quorum is a weight of " + DisplayText.count(all.quorumByWeight()) + ".");
     }
   }
 

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.client.site.Explanations;
 import org.quorate.client.site.Explanations.Explanation;
+import org.quorate.lab.fixture.memory.Federation;
+import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.organiser.registrar.Links;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Majority;
@@ -205,6 +208,22 @@ class BallotPaperTest {
         assertThrows(IllegalArgumentException.class, () -> read(FILE + question.repeat(9)))
             .getMessage();
     assertTrue(message.contains("shorten the questions"), message);
+  }
+
+  @Test
+  void theSignersSeeEverySectionAndWeight() {
+    Definition regions =
+        Rehearsal.create(Rehearsal.standard(Federation.LAYOUT, Federation.REGIONS), new Random(1))
+            .manifest()
+            .definition();
+    String summary = DefinitionSummary.of(regions, Instant.EPOCH);
+    for (String part :
+        List.of(
+            "1. North, on questions 1-2, 3\n      weight 1: 4 members, 1 spare codes\n      weight 5: 3",
+            "2. South, on questions 1-2, 4",
+            "The quorum is a weight of 15.")) {
+      assertTrue(summary.contains(part), summary);
+    }
   }
 
   @Test

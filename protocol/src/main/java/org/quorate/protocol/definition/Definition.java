@@ -171,13 +171,6 @@ public record Definition(
     return with(newVersion, newTerms, answersPerLane);
   }
 
-  /** This definition with a rule for each question, and a packing that suits them. */
-  public Definition withRules(List<QuestionRule> rules, int newAnswersPerLane) {
-    Terms newTerms =
-        rules.equals(rules()) ? terms : terms.with(Term.QUESTION_RULES, List.copyOf(rules));
-    return with(version, newTerms, newAnswersPerLane);
-  }
-
   /** The same with another packing, since what fits depends on both. */
   public Definition with(int newVersion, Terms newTerms, int newAnswersPerLane) {
     return new Definition(
@@ -292,11 +285,6 @@ public record Definition(
     BallotLayout layout = layout(questions, terms);
     return Parameters.defaultPacking(
         version, rollSize(members, terms), layout, sections(questions, members, terms));
-  }
-
-  /** The most answers that fit in a lane of version 1 or 2, which is their default. */
-  public static int widestPacking(int members, int answers) {
-    return Parameters.widestPacking(members, answers);
   }
 
   public static Definition decode(byte[] bytes) {

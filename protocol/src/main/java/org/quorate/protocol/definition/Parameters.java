@@ -219,12 +219,6 @@ public final class Parameters {
     return scheme().tables(authorities);
   }
 
-  /** The most answers that fit in a lane of version 1 or 2, which is their default. */
-  public static int widestPacking(int members, int answers) {
-    int digitBits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(1, members));
-    return Scheme.STANDBY.widestPacking(digitBits, answers);
-  }
-
   /** b: the smallest width with 2^b above the roll's total weight, so that no count carries. */
   public int digitBits() {
     return digitBits;
