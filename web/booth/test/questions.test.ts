@@ -20,7 +20,7 @@ test("abstentions, options and languages go from the page to the result", async 
   t.after(() => cluster.close());
   const questions = ["Merge?", "Colour", "Directors"];
   await cluster.setUp({ title: "Meeting", questions, members: 4, authorities: 3, mixed: true });
-  // The third authority is away, so that each ballot has a standby slot too.
+  // The third authority is away, so that each ballot has an escrow slot too.
   await cluster.start(
     "authority-1",
     "authority-2",

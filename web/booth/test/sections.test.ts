@@ -39,7 +39,7 @@ test("each member sees and answers only her section's questions, and weights dec
   t.after(() => cluster.close());
   const questions = ["For all?", "A northern road?", "A northern bridge?", "A southern port?"];
   const plan = { title: "Regions", questions, members: 8, authorities: 3 };
-  await cluster.setUp({ ...plan, version: 3, sections: true });
+  await cluster.setUp({ ...plan, sections: true });
   await cluster.start(...cluster.addresses.keys());
   const browser = await launch(cluster.certificateHash);
   t.after(() => browser.close());

@@ -4,10 +4,18 @@ import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
 import { bytesToHex, bytesToNumberLE, hexToBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { at, type Bytes, concat, fromUtf8 } from "../src/protocol/bytes.ts";
+import { PublicRecord } from "../src/client/record.ts";
+import { at, type Bytes, concat, fromUtf8, Invalid, times } from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { memberKey } from "../src/protocol/credential.ts";
-import { readAmendment, readClose, readExtension } from "../src/protocol/entries.ts";
+import {
+  isBallot,
+  readAmendment,
+  readClose,
+  readExtension,
+  readOpener,
+  voterOf,
+} from "../src/protocol/entries.ts";
 import { checkEscrowKeys } from "../src/protocol/escrow/keys.ts";
 import { EscrowSession } from "../src/protocol/escrow/session.ts";
 import { encodeScalars } from "../src/protocol/group.ts";
@@ -95,11 +103,15 @@ for (const vectors of JSON.parse(sessions)) {
   });
 }
 
-for (const version of [1, 2]) {
-  const file = `${ROOT}testdata/vectors/version-${version}/vectors.json`;
-  const vectors = JSON.parse(readFileSync(file, "utf8"));
+function vectorsOf(version: number) {
+  const folder = `${ROOT}testdata/vectors/version-${version}`;
+  const vectors = JSON.parse(readFileSync(`${folder}/vectors.json`, "utf8"));
   const frozen = (format: string): Bytes => hexToBytes(vectors.formats[format]);
-  const manifest = readManifest(frozen("manifest"), vectors.id);
+  return { folder, vectors, frozen, manifest: readManifest(frozen("manifest"), vectors.id) };
+}
+
+for (const version of [1, 2]) {
+  const { vectors, frozen, manifest } = vectorsOf(version);
 
   test(`the same random bytes give version ${version}'s requests and ballot`, (t) => {
     const sameButSignature = (format: string, bytes: Bytes) =>
@@ -147,12 +159,34 @@ for (const version of [1, 2]) {
     sameButSignature("respond_request", session.respond(frozen("commit_reply")));
     sameButSignature("ballot", session.finish(frozen("seal_reply")));
   });
+}
+
+for (const version of [1, 2, 3]) {
+  const { folder, vectors, frozen, manifest } = vectorsOf(version);
+
+  test(`version ${version}'s record gives its ballots, its close and its openers`, async () => {
+    const record = new PublicRecord(manifest, async ({ path }) => ({
+      status: 200,
+      body: readFileSync(`${folder}/record${path}`),
+    }));
+    const log = (await record.inMirror(async (log) => log)) ?? assert.fail();
+    const { close, openings } = (await record.ending(log)) ?? assert.fail();
+    const entries = await Promise.all(times(close.position, (position) => log.entry(position)));
+    assert.equal(entries.filter((entry) => isBallot(manifest, entry)).length, vectors.ballots);
+    assert.ok(manifest.threshold <= openings && openings <= manifest.authorities.length);
+    assert.equal(voterOf(manifest, frozen("ballot")), 2);
+
+    const other = vectorsOf(version === 3 ? 2 : 3);
+    assert.throws(() => voterOf(manifest, other.frozen("ballot")), Invalid);
+    assert.equal(readOpener(manifest, other.frozen("opening")), undefined);
+  });
 
   test(`version ${version}'s receipt, entries and counts are read`, () => {
     const receipt = readReceipt(manifest, fromUtf8(frozen("receipt")));
     checkLeaf(receipt, leafHash(frozen("ballot")));
     assert.equal(receipt.position, 1);
-    const cast = manifest.questions.map(() => vectors.ballots);
+    // In version 3, two of the five ballots have a weight of 7, and only the first two questions.
+    const cast = version === 3 ? [17, 17, 3, 3] : manifest.questions.map(() => vectors.ballots);
     const counts = decide(
       manifest.layout,
       vectors.ballots >= manifest.ballotsForQuorum,
