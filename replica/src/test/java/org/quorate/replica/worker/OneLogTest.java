@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.protocol.entries.Amendment.NONE;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -27,7 +28,11 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.encoding.Label;
+import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.roll.MemberMessage;
+import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.tlog.TreeHead;
 
 /** The start of the log, the officer's order, and amendments, on a real board. */
@@ -134,6 +139,15 @@ class OneLogTest {
         .allMatch(note -> board.manifest.policy().verify(note).size() >= size);
   }
 
+  /** No sealer serves a registrar's key, so she signs a copy of a spare's ballot. */
+  private static byte[] asRegistrar(TestBoard board, int spare) throws IOException {
+    int registrar = board.manifest.definition().registrarIndex(1);
+    byte[] unsigned = BallotScheme.of(board.manifest).decode(board.ballot(spare)).unsigned();
+    ByteBuffer.wrap(unsigned).putInt(Sizes.HEADER, registrar);
+    var draft = new MemberMessage.Draft(board.keys(registrar, registrar + 1).getFirst(), unsigned);
+    return MemberMessage.all(board.manifest, Label.BALLOT, List.of(draft)).getFirst();
+  }
+
   @Test
   void amendmentsDecideWhoMayVoteAndOutlastARestart() throws Exception {
     try (TestBoard board = new TestBoard(folder, 1, e -> e.spares(2)).startAll()) {
@@ -142,7 +156,7 @@ class OneLogTest {
       Request inactive = Request.post("/ballots", board.ballot(spare));
       assertTrue(board.send(1, 1, inactive).join().text().contains("not active"));
       assertEquals(
-          422, board.ask(1, 1, Request.post("/ballots", board.ballot(spare + 2))).status());
+          422, board.ask(1, 1, Request.post("/ballots", asRegistrar(board, spare))).status());
       byte[] forged = board.election.amendment(0, spare);
       forged[forged.length - 20] ^= 1;
       assertEquals(422, board.ask(1, 1, Request.post("/amendments", forged)).status());
