@@ -39,9 +39,9 @@ test("in the grace period voting is not called open, until the deadline is moved
   await scan(status, "grace-phone");
   const late = await follow(0);
   // Only the log can say that voting has closed, and it may yet show an extension.
-  const warning = late.getByText("the deadline has passed. A ballot that was begun in time");
+  const warning = late.getByText("it is too late to begin a ballot");
   await warning.waitFor();
-  assert.equal(await late.getByText("Voting has closed").count(), 0);
+  assert.equal(await late.getByText(/Voting has closed/).count(), 0);
 
   const day = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 10);
   for (const name of ["authority-1", "authority-2"] as const) {
@@ -58,7 +58,10 @@ test("in the grace period voting is not called open, until the deadline is moved
   await status.getByText(extended).waitFor();
   await (await visit("")).getByText(extended).waitFor();
   // Her own clock is past the first deadline, and she gets her ballot all the same.
-  await heading(await follow(1), "Your ballot");
+  const inTime = await follow(1);
+  await heading(inTime, "Your ballot");
+  await inTime.clock.setFixedTime(Date.now() + 5 * 86_400_000);
+  await inTime.getByText("A ballot that was begun in time may still be accepted").waitFor();
 });
 
 test("a code that was replaced or withdrawn is told so, at its link or when it casts", async () => {
