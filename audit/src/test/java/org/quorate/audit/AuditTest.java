@@ -83,7 +83,14 @@ class AuditTest {
         verdicts.keySet().stream()
             .filter(name -> name.matches("valid|file-.*|version-2-(valid|file-table.*)")),
         name -> name,
-        name -> expect(name, overHttp(name)));
+        name -> {
+          if (name.endsWith("-missing")) {
+            // A host's 404 proves nothing.
+            assertThrows(IOException.class, overHttp(name)::run);
+          } else {
+            expect(name, overHttp(name));
+          }
+        });
   }
 
   /** The batch check is randomised and runs on many threads, so one refusal would prove little. */
