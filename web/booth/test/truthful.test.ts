@@ -62,6 +62,9 @@ tidyAfterTests(cluster, () => browser);
 test("an outage across the deadline is called one, and the turnout stays", async () => {
   const page = await newDevice(browser, PHONE);
   await cutOff(page, "replica-1", "replica-2");
+  // In a real outage the authorities' probes fail too.
+  const headers = { "access-control-allow-origin": "*" };
+  await page.route("**/health", (route) => route.fulfill({ status: 503, headers }));
   await page.goto(`${cluster.site}status.html`);
   await page.getByText("No answer").first().waitFor();
   assert.match(await main(page), /The deadline has passed while voting is interrupted/);

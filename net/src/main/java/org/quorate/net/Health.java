@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.quorate.net.Fault.Kind;
+import org.quorate.net.NodeFault.Kind;
 
 /**
  * All that is wrong with a process now. Its state, and each other fact here, follows from the kinds
@@ -17,7 +17,7 @@ import org.quorate.net.Fault.Kind;
  * @param faults the worst first
  * @param note what a process that is ready has to say, such as that it is busy
  */
-public record Health(List<Fault> faults, String note) {
+public record Health(List<NodeFault> faults, String note) {
   public static final Health READY = new Health(List.of());
 
   private static final String FAULTS_HEADER = "quorate-faults";
@@ -26,11 +26,11 @@ public record Health(List<Fault> faults, String note) {
     faults =
         faults.stream()
             .distinct()
-            .sorted(comparing((Fault fault) -> fault.kind().state()).reversed())
+            .sorted(comparing((NodeFault fault) -> fault.kind().state()).reversed())
             .toList();
   }
 
-  public Health(List<Fault> faults) {
+  public Health(List<NodeFault> faults) {
     this(faults, "");
   }
 
@@ -59,7 +59,7 @@ public record Health(List<Fault> faults, String note) {
   }
 
   public static Health of(Kind kind, String cause) {
-    return new Health(List.of(new Fault(kind, cause)));
+    return new Health(List.of(new NodeFault(kind, cause)));
   }
 
   /**
@@ -70,11 +70,11 @@ public record Health(List<Fault> faults, String note) {
     List<String> labels =
         List.of(response.headers().getOrDefault(FAULTS_HEADER, "").split(",", -1));
     List<String> lines = response.text().lines().skip(response.status() == 200 ? 1 : 0).toList();
-    List<Fault> faults = new ArrayList<>();
+    List<NodeFault> faults = new ArrayList<>();
     for (int i = 0; i < Math.min(labels.size(), lines.size()); i++) {
       for (Kind kind : Kind.values()) {
         if (kind.label().equals(labels.get(i))) {
-          faults.add(new Fault(kind, lines.get(i).replaceFirst("^[a-z_]+: ", "")));
+          faults.add(new NodeFault(kind, lines.get(i).replaceFirst("^[a-z_]+: ", "")));
         }
       }
     }
@@ -120,7 +120,7 @@ public record Health(List<Fault> faults, String note) {
   /** Whether it would be ready without any faults of these kinds. */
   public boolean readyBut(Kind... kinds) {
     return faults.stream()
-        .map(Fault::kind)
+        .map(NodeFault::kind)
         .allMatch(kind -> kind.state() == State.READY || List.of(kinds).contains(kind));
   }
 
@@ -152,7 +152,7 @@ public record Health(List<Fault> faults, String note) {
             faults.stream().map(fault -> fault.kind().label()).collect(Collectors.joining(",")));
   }
 
-  private static String line(Fault fault) {
+  private static String line(NodeFault fault) {
     State state = fault.kind().state();
     return (state == State.READY ? "warning" : state.label()) + ": " + fault.cause() + "\n";
   }

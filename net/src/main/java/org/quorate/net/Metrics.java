@@ -37,7 +37,7 @@ public final class Metrics {
           .strongReference(true)
           .register(registry);
     }
-    for (Fault.Kind kind : Fault.Kind.values()) {
+    for (NodeFault.Kind kind : NodeFault.Kind.values()) {
       Gauge.builder("quorate.fault", () -> has(kind) ? 1 : 0)
           .description("1 for each kind of fault that /health gives")
           .tag("kind", kind.label())
@@ -67,7 +67,7 @@ public final class Metrics {
     healths.add(health);
   }
 
-  private boolean has(Fault.Kind kind) {
+  private boolean has(NodeFault.Kind kind) {
     return health().faults().stream().anyMatch(fault -> fault.kind() == kind);
   }
 

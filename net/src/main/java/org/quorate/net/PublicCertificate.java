@@ -71,6 +71,6 @@ public final class PublicCertificate {
 
   private static Health bad(String why) {
     return Health.of(
-        Fault.Kind.BAD_CERTIFICATE, "its certificate " + why + ", so browsers refuse it");
+        NodeFault.Kind.BAD_CERTIFICATE, "its certificate " + why + ", so browsers refuse it");
   }
 }

@@ -2,8 +2,8 @@ package org.quorate.client.health;
 
 import java.util.List;
 import java.util.Objects;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 
 /**
  * What an authority's counter says of itself at {@code /status}. Nothing signs it, so it is for
@@ -18,7 +18,7 @@ public record AuthorityStatus(
     boolean ready,
     Health.State state,
     String cause,
-    List<Fault> faults,
+    List<NodeFault> faults,
     long size,
     long ballots,
     boolean closed,

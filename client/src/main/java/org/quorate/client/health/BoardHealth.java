@@ -2,8 +2,8 @@ package org.quorate.client.health;
 
 import java.time.Duration;
 import java.util.Collection;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 import org.quorate.protocol.definition.Manifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +42,7 @@ final class BoardHealth {
         answers.stream().filter(one -> one.isFresh() && !one.election.equals(election)).count();
     return astray > faults
         ? Health.of(
-            Fault.Kind.WRONG_ELECTION,
+            NodeFault.Kind.WRONG_ELECTION,
             "%d replicas serve another election than %s. Check its --election folder."
                 .formatted(astray, election))
         : Health.READY;

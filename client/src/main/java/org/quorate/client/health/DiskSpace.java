@@ -5,8 +5,8 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.quorate.base.RepeatedTask;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +39,7 @@ public final class DiskSpace implements AutoCloseable {
     return free >= needed
         ? Health.READY
         : Health.of(
-            Fault.Kind.DISK_NEARLY_FULL,
+            NodeFault.Kind.DISK_NEARLY_FULL,
             "the disk of its data folder has %d MB free, and the rest of the election may need %d MB. The node stops if it is full"
                 .formatted(free / 1_000_000, Math.ceilDiv(needed, 1_000_000)));
   }

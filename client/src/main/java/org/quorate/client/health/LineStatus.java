@@ -4,8 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Objects;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 import org.quorate.protocol.definition.Parameters;
 
 /**
@@ -44,7 +44,7 @@ public record LineStatus(
     return unreached.size() <= parameters.maxStandby()
         ? Health.READY
         : Health.of(
-            Fault.Kind.FEW_AUTHORITIES,
+            NodeFault.Kind.FEW_AUTHORITIES,
             "it cannot seal ballots, since these authorities do not answer it: "
                 + unreached.stream().limit(32).map(String::valueOf).collect(joining(" ")));
   }

@@ -3,8 +3,8 @@ package org.quorate.client.health;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 
 /**
  * What a replica's worker says of itself at {@code /status}. Nothing signs it, so it is for display
@@ -29,7 +29,7 @@ public record ReplicaStatus(
     boolean ready,
     Health.State state,
     String cause,
-    List<Fault> faults,
+    List<NodeFault> faults,
     boolean serves,
     boolean votes,
     boolean holdsEverything,
@@ -47,13 +47,13 @@ public record ReplicaStatus(
    */
   public static final Health AWAITS_UNORDERED =
       Health.of(
-          Fault.Kind.INCOMPLETE,
+          NodeFault.Kind.INCOMPLETE,
           "it serves, and awaits the unordered ballots of a quorum, from all their workers");
 
   /** The same for one that has yet to find its disk whole. */
   public static final Health CHECKS_BALLOTS =
       Health.of(
-          Fault.Kind.INCOMPLETE,
+          NodeFault.Kind.INCOMPLETE,
           "it serves, and is checking its ballots and fetching those that it lacks");
 
   public ReplicaStatus {
@@ -88,7 +88,7 @@ public record ReplicaStatus(
         health.state(),
         health.cause(),
         health.faults(),
-        health.readyBut(Fault.Kind.INCOMPLETE),
+        health.readyBut(NodeFault.Kind.INCOMPLETE),
         votes,
         !health.has(Health.State.STARTING)
             && !health.has(Health.State.JOINING)

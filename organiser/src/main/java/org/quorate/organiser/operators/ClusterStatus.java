@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.health.LineStatus;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 import org.quorate.protocol.definition.Parameters;
 
 /**
@@ -99,7 +99,7 @@ public record ClusterStatus(
       State state,
       @Nullable Long behind,
       @Nullable String cause,
-      List<Fault> faults,
+      List<NodeFault> faults,
       @Nullable LineStatus line) {
     Part with(State other, String why) {
       return new Part(role, address, other, behind, why, faults, line);
@@ -117,7 +117,7 @@ public record ClusterStatus(
     }
 
     /** Whether it answered, and would be up without any faults of these kinds. */
-    boolean isUpBut(Fault.Kind... kinds) {
+    boolean isUpBut(NodeFault.Kind... kinds) {
       Health health = new Health(faults);
       return state == State.of(health.state()) && health.readyBut(kinds);
     }

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.net.Fault;
+import org.quorate.net.NodeFault;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Phase;
 import org.quorate.organiser.operators.ClusterStatus.State;
@@ -165,11 +165,11 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   private static boolean lacksOnlyPeers(Node authority, String role) {
     return authority.parts().stream()
         .filter(part -> part.role().contains(role) && part.state() == State.CUT_OFF)
-        .anyMatch(part -> part.isUpBut(Fault.Kind.FEW_AUTHORITIES, Fault.Kind.CATCHING_UP));
+        .anyMatch(part -> part.isUpBut(NodeFault.Kind.FEW_AUTHORITIES, NodeFault.Kind.CATCHING_UP));
   }
 
   private static boolean takesBallots(Node replica) {
-    return replica.parts().stream().anyMatch(part -> part.isUpBut(Fault.Kind.INCOMPLETE));
+    return replica.parts().stream().anyMatch(part -> part.isUpBut(NodeFault.Kind.INCOMPLETE));
   }
 
   /** A counter that is behind keeps no server in its process from members, and has time yet. */

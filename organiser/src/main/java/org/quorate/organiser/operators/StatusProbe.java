@@ -26,9 +26,9 @@ import org.quorate.client.health.LineStatus;
 import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.net.Endpoint;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
+import org.quorate.net.NodeFault;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.organiser.operators.ClusterStatus.Node;
@@ -49,7 +49,11 @@ public final class StatusProbe {
   private static final int MAX_CAUSE_CHARS = 160;
 
   private record Reply<T>(
-      Endpoint from, State state, @Nullable T status, @Nullable String cause, List<Fault> faults) {
+      Endpoint from,
+      State state,
+      @Nullable T status,
+      @Nullable String cause,
+      List<NodeFault> faults) {
     Reply(Endpoint from, State state, @Nullable String cause) {
       this(from, state, null, cause, List.of());
     }
@@ -389,7 +393,7 @@ public final class StatusProbe {
         status,
         health.faults().isEmpty() ? null : brief(health.cause()),
         health.faults().stream()
-            .map(fault -> new Fault(fault.kind(), brief(fault.cause())))
+            .map(fault -> new NodeFault(fault.kind(), brief(fault.cause())))
             .toList());
   }
 

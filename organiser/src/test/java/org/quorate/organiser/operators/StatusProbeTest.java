@@ -33,8 +33,8 @@ import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.net.Fault;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 import org.quorate.net.Response;
 import org.quorate.organiser.operators.ClusterStatus.Node;
 import org.quorate.organiser.operators.ClusterStatus.Part;
@@ -89,7 +89,7 @@ class StatusProbeTest {
                 0,
                 manifest.definition().closes(),
                 manifest.definition().members())));
-    if (election.equals(manifest.idHex()) && health.readyBut(Fault.Kind.INCOMPLETE)) {
+    if (election.equals(manifest.idHex()) && health.readyBut(NodeFault.Kind.INCOMPLETE)) {
       signing.add(r);
     }
   }
@@ -152,7 +152,7 @@ class StatusProbeTest {
     askAll();
     health = Health.starting(ReplicaStatus.CHECKS_BALLOTS.cause());
     List.of(1, 2).forEach(r -> replica(r, 10, false));
-    health = Health.of(Fault.Kind.INCOMPLETE, "other words");
+    health = Health.of(NodeFault.Kind.INCOMPLETE, "other words");
     List.of(3, 4).forEach(r -> replica(r, 10, false));
     assertTrue(
         ask().problems().getFirst().startsWith("The board needs 3 replicas and has 2 ready"));
@@ -275,7 +275,7 @@ class StatusProbeTest {
   void nodesThatAnswerButCannotServeAreProblemsAndSayWhy() {
     for (Health.State state : Health.State.values()) {
       health =
-          Stream.of(Fault.Kind.values())
+          Stream.of(NodeFault.Kind.values())
               .filter(kind -> kind.state() == state && state != Health.State.READY)
               .findFirst()
               .map(kind -> Health.of(kind, "because"))

@@ -16,9 +16,9 @@ import org.quorate.client.health.BoardProbe;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Endpoint;
-import org.quorate.net.Fault;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
@@ -250,7 +250,9 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   Health health() {
     return sequencer
         .diskSlowness()
-        .map(cause -> state().and(Health.of(Fault.Kind.DISK_SLOW, "its sequencer says: " + cause)))
+        .map(
+            cause ->
+                state().and(Health.of(NodeFault.Kind.DISK_SLOW, "its sequencer says: " + cause)))
         .orElseGet(this::state);
   }
 
@@ -274,7 +276,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     int awaited = sequencer.authoritiesAwaited();
     Health starting =
         awaited > 0
-            ? Health.of(Fault.Kind.AWAITS_AUTHORITIES, Witnesses.awaiting(awaited))
+            ? Health.of(NodeFault.Kind.AWAITS_AUTHORITIES, Witnesses.awaiting(awaited))
             : Health.starting("it is catching up");
     return sequencer
         .lacking()

@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.UnaryOperator;
 import org.quorate.base.Futures;
 import org.quorate.net.Endpoint;
-import org.quorate.net.Fault;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
+import org.quorate.net.NodeFault;
 import org.quorate.net.Request;
 import org.quorate.net.Routes;
 import org.quorate.replica.worker.PeerPorts;
@@ -94,8 +94,9 @@ final class PeerContact implements AutoCloseable {
   }
 
   /** A worker tells for itself that it is catching up, or that its election is the wrong one. */
-  static boolean isPassedOn(Fault fault) {
-    return fault.kind() != Fault.Kind.CATCHING_UP && fault.kind() != Fault.Kind.WRONG_ELECTION;
+  static boolean isPassedOn(NodeFault fault) {
+    return fault.kind() != NodeFault.Kind.CATCHING_UP
+        && fault.kind() != NodeFault.Kind.WRONG_ELECTION;
   }
 
   private Health unanswered(Endpoint own) {
@@ -111,8 +112,8 @@ final class PeerContact implements AutoCloseable {
         said.faults().stream()
             .map(
                 fault ->
-                    fault.kind() == Fault.Kind.DAMAGED
-                        ? new Fault(fault.kind(), says + fault.cause())
+                    fault.kind() == NodeFault.Kind.DAMAGED
+                        ? new NodeFault(fault.kind(), says + fault.cause())
                         : fault)
             .toList());
   }

@@ -11,8 +11,8 @@ import org.quorate.net.Health.State;
  * @param kind what programs go by
  * @param cause one line for the operator. No program reads it
  */
-public record Fault(Kind kind, String cause) {
-  public Fault {
+public record NodeFault(Kind kind, String cause) {
+  public NodeFault {
     Objects.requireNonNull(kind);
     cause = cause.replace('\n', ' ');
   }
