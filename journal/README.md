@@ -37,6 +37,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |
 | [review-of-the-line](review-of-the-line.md) | What liars, a coercer and a greedy member could do to the line |
 | [review-of-the-early-seal](review-of-the-early-seal.md) | What a model's review of the early seal, the purse and the exact cap found, and what it left unread |
+| [lingering](lingering.md) | How long a sealer waits for a late authority's note, and how it measures that |
 | [relay](relay.md) | One connection for a member: her sealer carries her masks |
 | [a-sealers-posts](a-sealers-posts.md) | Why a sealer carries a post to its end, over one link to each replica |
 | [server-cost](server-cost.md) | What a server's arithmetic costs, step by step, and what made it cheaper |

@@ -88,6 +88,7 @@ class BoothTest extends ClientFixture {
   void oneMembersTroubleIsNotHeldAgainstAnAuthorityByAnother() {
     cluster.conduct = Cluster.without(Set.of(1, 4, 7));
     assertEquals(Set.of(1, 4, 7), absent(cast(0).ballot()));
+    cluster.awaitSilent(Set.of(1, 4, 7));
     cluster.conduct = Cluster.HONEST;
     cluster.awaitSilent(Set.of());
     assertAllFresh(cast(1).ballot());
