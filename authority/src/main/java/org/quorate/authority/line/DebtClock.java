@@ -16,6 +16,7 @@ final class DebtClock {
   /** Oldest first. */
   private final Deque<Standstill> standstills = new ArrayDeque<>();
 
+  private final long longAgo;
   private final int longestDebt;
 
   /** They have all answered a frame sent at this time or later. */
@@ -25,6 +26,7 @@ final class DebtClock {
 
   /** Debts of over {@code longestDebt} need not be told apart. */
   DebtClock(long longAgo, int longestDebt) {
+    this.longAgo = longAgo;
     this.longestDebt = longestDebt;
     settled = longAgo;
     movedAt = longAgo;
@@ -43,6 +45,11 @@ final class DebtClock {
     while (!standstills.isEmpty() && since(standstills.getFirst().to) > longestDebt) {
       standstills.removeFirst();
     }
+  }
+
+  /** How long ago the newest frame that they have all answered was sent, or 0 before the first. */
+  long delay(long now) {
+    return settled == longAgo ? 0 : now - settled;
   }
 
   /** How far they have gone on since a frame was sent. */

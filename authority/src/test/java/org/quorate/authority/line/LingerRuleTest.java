@@ -61,6 +61,19 @@ final class LingerRuleTest extends RelayFixture {
   }
 
   @Test
+  void theLingerGrowsWhileTheQuickestAreSlowThemselvesAndThenShrinks() {
+    pass(LAG, _ -> true);
+    order();
+    pass(1_000, _ -> false);
+    pass(2 * LONG, j -> j <= 4);
+    assertEquals(List.of(), notes());
+    pass(20_000, _ -> true);
+    order();
+    pass(SHORT + LAG, j -> j <= 4);
+    assertEquals(List.of(ALL, List.of(1, 2, 3, 4)), notes());
+  }
+
+  @Test
   void theSealersOwnNoteIsAlwaysWaitedFor() {
     order();
     pass(10_000, j -> j != 1);

@@ -9,9 +9,10 @@ import org.quorate.authority.line.Order;
  * A missing note becomes an escrow slot, which costs CPU and no secrecy. So once an order has
  * enough notes, it waits for each of the others only until that authority is a linger behind.
  *
- * <p>The {@link Detector} measures that against the authorities that a ballot needs, so load which
- * they share leaves nobody out. It counts an authority's oldest debt, so no order waits for one
- * that is late already. The figures were chosen in journal/lingering.md.
+ * <p>The {@link Detector} measures that against the authorities that a ballot needs, and allows
+ * more while those are slow themselves, so load leaves nobody out. It counts an authority's oldest
+ * debt, so no order waits for one that is late already. The figures were chosen in
+ * journal/lingering.md.
  *
  * @param needed how many authorities' masks a ballot takes
  */
@@ -25,7 +26,7 @@ public record LingerRule(int needed) implements DeliveryRule {
   public static final int LONG = 1_000;
 
   /** No order waits for an authority past the long linger, so it is sent none past it either. */
-  private static final Limits LIMITS = new Limits(LONG, 2 * LONG, 128);
+  private static final Limits LIMITS = new Limits(LONG, Detector.MOST_SPREAD + 500, 128);
 
   @Override
   public Limits limits() {
@@ -51,17 +52,19 @@ public record LingerRule(int needed) implements DeliveryRule {
       }
     }
     if (!order.isForSession()) {
-      return nearest > LONG ? new Decision.Deliver(order.withheld()) : Decision.WAIT;
+      return nearest > detector.allowing(LONG)
+          ? new Decision.Deliver(order.withheld())
+          : Decision.WAIT;
     }
     if (good >= needed) {
       int linger = order.ahead || detector.isCrowded(now) ? LONG : SHORT;
-      return nearest > linger
+      return nearest > detector.allowing(linger)
           ? new Decision.Deliver(
               order.wanted.stream().filter(j -> detector.givesBadMasks(j, now)).toList())
           : Decision.WAIT;
     }
     // An authority that failed a trial may be honest by now, and she checks its note herself.
-    boolean lastResort = notes >= needed && nearest > LONG;
+    boolean lastResort = notes >= needed && nearest > detector.allowing(LONG);
     boolean hopeless = notes + owed < needed;
     return lastResort || hopeless ? new Decision.Deliver(List.of()) : Decision.WAIT;
   }
