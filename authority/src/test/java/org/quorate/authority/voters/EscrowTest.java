@@ -2,8 +2,11 @@ package org.quorate.authority.voters;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -16,16 +19,19 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.authority.voters.Cluster.Call;
 import org.quorate.client.casting.Visit;
+import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
 import org.quorate.client.member.Verdict;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
 import org.quorate.protocol.ballot.FreshSlot;
+import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.escrow.EscrowCommit;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.OpenRequest;
@@ -155,6 +161,34 @@ class EscrowTest extends ClientFixture {
     cluster.awaitSilent(Set.of(5));
     assertEquals(Set.of(5), absent(receipt(patientlyAt(1))));
     assertEquals(1, count("opens"));
+  }
+
+  /** The first half of the roll answers one question, and the second all three. */
+  @Test
+  void herBallotHasHerOwnSectionsQuestions(@TempDir Path folder) throws IOException {
+    int half = Parties.MEMBERS / 2;
+    Sections sections =
+        new Sections(
+            2,
+            List.of(1, 2),
+            List.of(
+                new Sections.Section("Few", List.of(0)),
+                new Sections.Section("All", List.of(0, 1))),
+            List.of(
+                new Sections.Band(0, 1, half, 0, false), new Sections.Band(1, 1, half, 0, false)),
+            0);
+    Parties two = new Parties(folder, Parties.OPENS, election -> election.sections(sections));
+    try (Cluster nodes = new Cluster(two, capacity());
+        VotingClient devices = new VotingClient(two.manifest, nodes.from(0), 1)) {
+      nodes.conduct = Cluster.without(Set.of(7));
+      nodes.runClock();
+      var few = devices.vote(two.credential(0), new boolean[] {true});
+      var all = devices.vote(two.credential(half), Parties.answers());
+      assertInstanceOf(Verdict.Receipt.class, few.join());
+      assertInstanceOf(Verdict.Receipt.class, all.join());
+      assertThrows(
+          IllegalArgumentException.class, () -> devices.vote(two.credential(1), Parties.answers()));
+    }
   }
 
   private Visit patientlyAt(int sealer) {

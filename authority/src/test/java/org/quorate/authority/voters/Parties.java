@@ -58,20 +58,23 @@ final class Parties {
   }
 
   Parties(Path dir, int version, Instant opens) throws IOException {
+    this(dir, opens, election -> election.version(version));
+  }
+
+  Parties(Path dir, Instant opens, UnaryOperator<LocalElection.Builder> change) throws IOException {
     Group.warmUp();
     List<AuthorityAddresses> servers = new ArrayList<>();
     ALL.subList(0, 6).forEach(j -> servers.add(AuthorityAddresses.single("a" + j + ":1")));
     servers.add(new AuthorityAddresses(List.of("a7:1", "a7:2"), "a7:1"));
     var replicas = ALL.stream().map(r -> ReplicaAddresses.single("r" + r + ":1", "r" + r + ":2"));
-    election =
+    LocalElection.Builder usual =
         LocalElection.builder(servers, replicas.toList())
-            .version(version)
             .members(MEMBERS)
             .questions(List.of("First?", "Second?", "Third?"))
             .opens(opens)
             .closes(opens.plus(Duration.between(OPENS, CLOSES)))
-            .grace(GRACE)
-            .begin(dir);
+            .grace(GRACE);
+    election = change.apply(usual).begin(dir);
     Definition definition = SetUp.readDefinition(election.electionDir());
     election.finish((column, _, _) -> column(definition, column), Progress.NONE);
     folder = election.folder();

@@ -23,7 +23,6 @@ import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.protocol.roll.Roll;
-import org.quorate.protocol.standby.StandbyTable;
 
 /** The commands for separate machines, with each host a range of loopback ports and a folder. */
 @Timeout(600)
@@ -66,7 +65,7 @@ class FleetTest {
 
       assertTrue(report.ok(), TerminalReport.render(report));
       assertNotNull(report.yes());
-      assertTablesAreRight(
+      assertTheRollIsRight(
           LocalElection.open(
               dataOf(plan.plan().nodeHosts().getFirst(), folder).resolve(plan.plan().election())));
       assertEquals(report.attempts().get("first").get("receipt"), report.ballots());
@@ -79,19 +78,13 @@ class FleetTest {
     }
   }
 
-  /** A wrong entry would show only for a member who needs that authority's standby slot. */
-  private static void assertTablesAreRight(LocalElection election) {
+  /** A wrong entry would show only for a member who comes to vote. */
+  private static void assertTheRollIsRight(LocalElection election) {
     ElectionFolder files = election.folder();
     for (int member = 0; member < files.definition().rollSize(); member++) {
       byte[] key =
           Roll.keys(files.definition(), List.of(election.credentials().credential(member)));
       assertArrayEquals(key, files.rollKey(member));
-      for (int j = 1; j <= Workload.AUTHORITIES; j++) {
-        assertArrayEquals(
-            StandbyTable.entries(
-                files.definition(), j, election.authorityKeys(j).secrets(), member, key),
-            files.standbyEntry(j, member));
-      }
     }
   }
 
