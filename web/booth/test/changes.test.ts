@@ -58,9 +58,10 @@ test("in the grace period voting is not called open, until the deadline is moved
   await status.getByText(extended).waitFor();
   await (await visit("")).getByText(extended).waitFor();
   // Her own clock is past the first deadline, and she gets her ballot all the same.
-  const inTime = await follow(1);
-  await heading(inTime, "Your ballot");
+  await heading(await follow(1), "Your ballot");
+  const inTime = await newDevice(browser, PHONE);
   await inTime.clock.setFixedTime(Date.now() + 5 * 86_400_000);
+  await inTime.goto(`${cluster.site}#${cluster.codes[1]}`);
   await inTime.getByText("A ballot that was begun in time may still be accepted").waitFor();
 });
 
