@@ -105,7 +105,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B96](B96.md) | A made-up code with her roll index opens her hidden ballot | fixed |
 | [B97](B97.md) | A typed code stays in the browser's files | fixed |
 | [B98](B98.md) | A symbolic link defeats the guard of the public folder | fixed |
-| [B99](B99.md) | The codes and the tally give away an authority's share of the few ballots that it gave fresh masks to | open |
+| [B99](B99.md) | The codes and the tally give away an authority's share of the few ballots that it gave fresh masks to | fixed for new elections |
 | [B100](B100.md) | A member's own program gets clear slots for honest tables | fixed |
 | [B101](B101.md) | `notice move` puts a healthy authority on standby | fixed |
 | [B102](B102.md) | `authority erase` cannot be repeated, and `coercion record --election` fails for one program | fixed |
@@ -138,8 +138,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B129](B129.md) | A mirror gives up on an honest host over a thin link | fixed |
 | [B130](B130.md) | A replica with a small heap answers 503, and a mirror ends | fixed |
 | [B131](B131.md) | The whole-board simulator hangs once a worker looks for a fork | fixed |
-| [B132](B132.md) | An authority that helps a coercer, or a recording, proves her vote | open |
-| [B133](B133.md) | Whoever has her code can read her standby shares | open |
+| [B132](B132.md) | An authority that helps a coercer, or a recording, proves her vote | partly fixed |
+| [B133](B133.md) | Whoever has her code can read her standby shares | fixed for new elections |
 | [B134](B134.md) | A logged ballot counts though its receipt never reached her | a limit |
 | [B135](B135.md) | Ditto marks in the last column drop a member | fixed |
 | [B136](B136.md) | Part of an address under another heading erases or spoils the rest | fixed |

@@ -73,7 +73,7 @@ class QuestionKindsTest {
   void eighteenQuestionsWithAbstentionTake3230Bytes() {
     QuestionRule rule = QuestionRule.yesOrNo(true, Majority.MORE_THAN_HALF);
     BallotLayout layout = new BallotLayout(Collections.nCopies(18, rule));
-    assertEquals(3230, Rehearsal.standard(4_200_000, layout).maxBallotBytes());
+    assertEquals(3230, Rehearsal.standard(4_200_000, layout, 2).maxBallotBytes());
   }
 
   /** Tries every value of every sent bit, as a cheat could. */

@@ -51,11 +51,11 @@ class SetUpTest {
 
   @Test
   void aRollOf4point2MillionPacks18AnswersInTwoLanes() {
-    Parameters parameters = Rehearsal.standard(4_200_000);
+    Parameters parameters = Rehearsal.standard(4_200_000, STANDARD.layout(), 2);
     assertEquals(23, parameters.digitBits());
     assertEquals(10, parameters.answersPerLane());
     assertEquals(2, parameters.lanes());
-    assertEquals(4, Rehearsal.standard(8).digitBits());
+    assertEquals(4, Rehearsal.standard(8, STANDARD.layout(), 2).digitBits());
   }
 
   @Test
@@ -278,12 +278,14 @@ class SetUpTest {
         d.members(),
         d.opens(),
         d.closes(),
-        d.zone(),
+        d.zone().getId(),
         d.grace(),
         d.salt(),
         officer,
         authorities,
-        replicas);
+        replicas,
+        d.version(),
+        d.terms());
   }
 
   private static String refused(Executable executable) {
