@@ -28,7 +28,9 @@ public final class SignedAmendments {
         lists.stream().map(AmendmentList::registrar).distinct().count() == lists.size(),
         "one registrar's list of amendments is given twice.");
     for (AmendmentList list :
-        lists.stream().sorted(Comparator.comparing(AmendmentList::registrar).reversed()).toList()) {
+        lists.stream()
+            .sorted(Comparator.comparingInt(AmendmentList::registrar).reversed())
+            .toList()) {
       for (AmendmentList.Signed one : list.amendments()) {
         signatures
             .computeIfAbsent(one.amendment(), _ -> new TreeMap<>())
