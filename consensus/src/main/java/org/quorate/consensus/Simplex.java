@@ -88,6 +88,11 @@ public final class Simplex {
     return recovery.isReady();
   }
 
+  /** Tells whether this replica may have voted in its round before it started. */
+  public boolean abstains() {
+    return current <= recovery.abstainsThrough();
+  }
+
   /** Tells whether a quorum is ready without the restore that this replica comes from. */
   public boolean isRestoredAlone() {
     return recovery.isRestoredAlone();

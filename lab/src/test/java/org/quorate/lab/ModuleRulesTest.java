@@ -179,7 +179,7 @@ class ModuleRulesTest {
         .and()
         .haveNameNotMatching(
             ".*\\.(Futures|OperatorPort|Dispatcher|CertifiedLog|PublicRecord|TailCopy|WorkerStore"
-                + "|Directory|SegmentRetirer|Follower|MailCommand|TerminalVote|GatheredEvidence)(\\$.*)?")
+                + "|Directory|DiskWatch|Follower|MailCommand|TerminalVote|GatheredEvidence)(\\$.*)?")
         .should()
         .accessTargetWhere(
             DescribedPredicate.describe("a wait with no limit", ModuleRulesTest::isUntimedWait))

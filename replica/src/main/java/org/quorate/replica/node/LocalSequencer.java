@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.quorate.base.ByteWriter;
@@ -27,6 +28,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
+import org.quorate.replica.sequencer.ReplicaState;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.sequencer.StartPermit;
 import org.quorate.replica.sequencer.StretchMessage;
@@ -248,40 +250,31 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   }
 
   Health health() {
-    return sequencer
-        .diskSlowness()
-        .map(
-            cause ->
-                state().and(Health.of(NodeFault.Kind.DISK_SLOW, "its sequencer says: " + cause)))
-        .orElseGet(this::state);
+    Health slow =
+        sequencer
+            .diskSlowness()
+            .map(cause -> Health.of(NodeFault.Kind.DISK_SLOW, "its sequencer says: " + cause))
+            .orElse(Health.READY);
+    return healthIn(sequencer.facts())
+        .and(sequencer.hangs() ? Health.damaged(DiskWatch.CAUSE) : slow);
   }
 
-  private Health state() {
-    if (sequencer.isRetired()) {
-      return Health.halted("a restore has retired its data folder. Start it on the new one");
-    }
-    if (sequencer.isRestoredAlone()) {
-      return Health.joining(
-          "it was restored, and a quorum goes on without that. Start it on an empty folder");
-    }
-    if (sequencer.hangs()) {
-      return Health.damaged(DiskWatch.CAUSE);
-    }
-    if (sequencer.isDamaged()) {
-      return Health.damaged("its disk has lost history that no peer has sent yet");
-    }
-    if (sequencer.status().joining()) {
-      return LateStart.JOINING;
-    }
-    int awaited = sequencer.authoritiesAwaited();
-    Health starting =
-        awaited > 0
-            ? Health.of(NodeFault.Kind.AWAITS_AUTHORITIES, Witnesses.awaiting(awaited))
-            : Health.starting("it is catching up");
-    return sequencer
-        .lacking()
-        .map(LocalSequencer::lacks)
-        .orElse(sequencer.status().ready() ? Health.READY : starting);
+  private static Health healthIn(ReplicaState.Facts facts) {
+    return switch (facts.state()) {
+      case RETIRED ->
+          Health.halted("a restore has retired its data folder. Start it on the new one");
+      case RESTORED_ALONE ->
+          Health.joining(
+              "it was restored, and a quorum goes on without that. Start it on an empty folder");
+      case DAMAGED -> Health.damaged("its disk has lost history that no peer has sent yet");
+      case JOINING -> LateStart.JOINING;
+      case BEHIND_A_WITNESS -> lacks(Objects.requireNonNull(facts.lacking()));
+      case AWAITING_AUTHORITIES ->
+          Health.of(
+              NodeFault.Kind.AWAITS_AUTHORITIES, Witnesses.awaiting(facts.authoritiesAwaited()));
+      case STARTING -> Health.starting("it is catching up");
+      case ABSTAINING, VOTING -> Health.READY;
+    };
   }
 
   private static Health lacks(Witnesses.Saved saved) {

@@ -227,9 +227,9 @@ public final class Sequencer implements AutoCloseable {
     return core.restoredRound();
   }
 
-  /** Tells whether a quorum goes on without the restore that made this folder. */
-  public boolean isRestoredAlone() {
-    return core.isRestoredAlone();
+  /** As of its last turn. */
+  public ReplicaState.Facts facts() {
+    return feeds.view().facts();
   }
 
   /**
@@ -240,10 +240,6 @@ public final class Sequencer implements AutoCloseable {
     CompletableFuture<Void> retired = new CompletableFuture<>();
     inbox.offer(self, 0, new Inbox.FromOperator(retired));
     return retired;
-  }
-
-  public boolean isRetired() {
-    return core.isRetired();
   }
 
   public Status status() {
@@ -259,16 +255,6 @@ public final class Sequencer implements AutoCloseable {
     }
   }
 
-  /** For how many more authorities' {@linkplain Witnesses heads} it waits before it is ready. */
-  public int authoritiesAwaited() {
-    return feeds.view().authoritiesAwaited();
-  }
-
-  /** The witness's head for want of which this replica does not go on, if there is one. */
-  public Optional<Witnesses.Saved> lacking() {
-    return Optional.ofNullable(core.lacking());
-  }
-
   /** The witness's head that its folder keeps, which it does even before a quorum is up. */
   public Optional<Witnesses.Saved> witnessed() {
     return core.witnessedNote();
@@ -277,11 +263,6 @@ public final class Sequencer implements AutoCloseable {
   /** Tells whether the log has grown since this run first voted for new entries. */
   public boolean isUnderWay() {
     return core.isUnderWay();
-  }
-
-  /** Tells whether the disk has lost history that has not yet come back from the peers. */
-  public boolean isDamaged() {
-    return core.isDamaged();
   }
 
   /** Tells whether a turn is stuck, so that its status and its feed are stale. */
@@ -338,8 +319,8 @@ public final class Sequencer implements AutoCloseable {
       if (view.ready() && !feeds.view().ready()) {
         LOG.info("Sequencer {} is ready at round {}, size {}", self, view.round(), view.size());
       }
-      int awaited = view.authoritiesAwaited();
-      if (awaited > 0 && awaited != feeds.view().authoritiesAwaited()) {
+      int awaited = view.facts().authoritiesAwaited();
+      if (awaited > 0 && awaited != facts().authoritiesAwaited()) {
         LOG.info("Sequencer {} is not ready: {}", self, Witnesses.awaiting(awaited));
       }
       feeds.publish(view);

@@ -60,11 +60,17 @@ final class SequencerCore implements AutoCloseable {
       long size,
       long headSize,
       byte[] head,
-      boolean ready,
       boolean started,
-      boolean joining,
-      int authoritiesAwaited,
-      int quorumSyncMs) {}
+      ReplicaState.Facts facts,
+      int quorumSyncMs) {
+    boolean ready() {
+      return facts.serves();
+    }
+
+    boolean joining() {
+      return facts.joining() && !facts.retired();
+    }
+  }
 
   /** A replica that keeps up is fewer rounds than this past its last committed block. */
   private static final int ROUNDS_BEHIND = 3;
@@ -94,16 +100,20 @@ final class SequencerCore implements AutoCloseable {
   /** The steps whose messages wait for the sync of this turn. */
   private final List<Effects> unsent = new ArrayList<>();
 
-  private volatile Witnesses.@Nullable Saved lacking;
+  private Witnesses.@Nullable Saved lacking;
   private int authoritiesAwaited;
   private boolean diskIsSlow;
   private boolean poolIsStale;
   private long now;
+
+  // Other threads read these between turns.
   private volatile TreeHead committed;
   private volatile long restoredRound;
-  private volatile boolean restoredAlone;
+
   private volatile boolean peerIsAhead;
   private volatile long heardPeers;
+
+  /** The log's size when this run first voted for new entries. */
   private volatile long sizeAtFirstVote = Long.MAX_VALUE;
 
   /** Replays the disk. */
@@ -196,7 +206,7 @@ final class SequencerCore implements AutoCloseable {
     if (committed.size() < ledger.size()) {
       committed = ledger.head();
     }
-    restoredAlone = simplex.isRestoredAlone();
+
     heardPeers = simplex.heardPeers(now);
     peerIsAhead = simplex.hearsOfLaterCommit();
     updateJoining();
@@ -312,16 +322,6 @@ final class SequencerCore implements AutoCloseable {
     return restoredRound;
   }
 
-  /** Whether a quorum goes on without that restore. Any thread may ask. */
-  boolean isRestoredAlone() {
-    return restoredAlone;
-  }
-
-  /** The witness's head for want of which this replica does not go on. Any thread may ask. */
-  Witnesses.@Nullable Saved lacking() {
-    return lacking;
-  }
-
   /** The witness's head that this folder lacks, or else its own. Any thread may ask. */
   TreeHead witnessed() {
     return witnessed.head().orElse(committed);
@@ -338,10 +338,16 @@ final class SequencerCore implements AutoCloseable {
         ledger.size(),
         heads.certifiedSize(),
         heads.certifiedNote(),
-        simplex.isReady() && lacking == null && !isRetired(),
         simplex.hasCommitted(),
-        joining.isWaiting(simplex.hasCommitted()) && !isRetired(),
-        authoritiesAwaited,
+        new ReplicaState.Facts(
+            isRetired(),
+            simplex.isRestoredAlone(),
+            isDamaged(),
+            joining.isWaiting(simplex.hasCommitted()),
+            simplex.isReady(),
+            simplex.abstains(),
+            lacking,
+            authoritiesAwaited),
         simplex.quorumSyncMs());
   }
 
@@ -374,8 +380,8 @@ final class SequencerCore implements AutoCloseable {
     return (heardPeers >> peer & 1) != 0;
   }
 
-  /** Tells whether the disk shows that it has lost history. Any thread may call this. */
-  boolean isDamaged() {
+  /** Tells whether the disk shows that it has lost history. */
+  private boolean isDamaged() {
     return chain.committed().round() < onceCommitted || chain.stretches().hasLost();
   }
 

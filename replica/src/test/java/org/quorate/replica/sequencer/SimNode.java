@@ -135,7 +135,7 @@ final class SimNode {
     lastRoundVotedBeforeStart = lastRoundVoted;
     workers.restart();
     certifiedAtStart = world.checker.largestCertified;
-    view = new SequencerCore.View(0, 1, 0, new byte[0], false, false, false, 0, 0);
+    view = new SequencerCore.View(0, 1, 0, new byte[0], false, core.view().facts(), 0);
     observe();
     nextTurnAt = Long.MAX_VALUE;
     turnAt(world.now);

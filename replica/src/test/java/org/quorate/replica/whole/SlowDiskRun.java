@@ -42,20 +42,21 @@ public final class SlowDiskRun {
   /**
    * Returns the median wait in milliseconds.
    *
-   * @param alone whether only replica 1 is slow, while the last is down
+   * @param slow "all", or else "replica" or "workers" for those of replica 1 while the last is down
    */
-  public static long run(SimElection election, Path folder, int syncMs, boolean alone)
+  public static long run(SimElection election, Path folder, int syncMs, String slow)
       throws Throwable {
     SlowDiskRun run = new SlowDiskRun(election, folder);
     try {
-      run.threads.run(() -> run.vote(syncMs, alone));
+      run.threads.run(() -> run.vote(syncMs, slow));
       return run.waits.stream().sorted().toList().get(run.waits.size() / 2);
     } finally {
       run.threads.stop(run::closeAll);
     }
   }
 
-  private void vote(int syncMs, boolean alone) {
+  private void vote(int syncMs, String which) {
+    boolean alone = !which.equals("all");
     processes.forEach(SimProcess::start);
     threads.pause(1000);
     voters.vote(VOTERS, election.ballots().get(VOTERS), random);
@@ -68,6 +69,7 @@ public final class SlowDiskRun {
     List<Path> slow =
         processes.stream()
             .filter(one -> !alone || one.replica == 1)
+            .filter(one -> one.worker > 0 || !which.equals("workers"))
             .map(one -> one.folder)
             .toList();
     threads.files.syncMs = file -> slow.stream().anyMatch(file::startsWith) ? syncMs : 0;

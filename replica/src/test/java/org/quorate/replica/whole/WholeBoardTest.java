@@ -55,22 +55,23 @@ class WholeBoardTest {
 
   @ParameterizedTest
   @CsvSource({
-    "100,false",
-    "500,false",
-    "2000,false",
-    "5000,false",
-    "100,true",
-    "2000,true",
-    "5000,true"
+    "100,all",
+    "500,all",
+    "2000,all",
+    "5000,all",
+    "100,replica",
+    "2000,replica",
+    "5000,replica",
+    "5000,workers"
   })
-  void slowDisksSlowTheBoardInProportion(int syncMs, boolean alone) throws Throwable {
+  void slowDisksSlowTheBoardInProportion(int syncMs, String slow) throws Throwable {
     long median =
         (long)
             product
                 .loadClass(SlowDiskRun.class.getName())
-                .getMethod("run", SimElection.class, Path.class, int.class, boolean.class)
-                .invoke(null, election, folder.toRealPath(), syncMs, alone);
-    System.out.printf("syncs of %d ms, alone %b: median wait %d ms%n", syncMs, alone, median);
+                .getMethod("run", SimElection.class, Path.class, int.class, String.class)
+                .invoke(null, election, folder.toRealPath(), syncMs, slow);
+    System.out.printf("syncs of %d ms at %s: median wait %d ms%n", syncMs, slow, median);
     assertTrue(median < 10L * syncMs, "the median wait is " + median + " ms");
   }
 

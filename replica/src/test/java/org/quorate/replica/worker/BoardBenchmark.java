@@ -25,6 +25,7 @@ import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Group;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.lab.fixture.StandInAuthorities;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.HttpNetwork;
 import org.quorate.protocol.definition.Manifest;
@@ -161,7 +162,9 @@ public final class BoardBenchmark {
                 null,
                 CORES,
                 Fatal::stop);
-        var _ = ReplicaNode.start(config, network);
+        var _ =
+            ReplicaNode.start(
+                config, new StandInAuthorities(network, election.folder().definition()));
       }
       new LateStart(election.folder().manifest(), replica, networks.getLast().getFirst()).grant();
     }
