@@ -28,7 +28,23 @@ Only the chosen option was built. The others were weighed on paper.
 | What bounds the work? | Callers share a probe, and a worker starts four a second at most. An authority keeps to one worker while that works. |
 | B332 | An answer returns on the caller's connection, and a vote does not. So a sequencer calls the asker back before it signs. |
 | B409 | The probe names the latest entry that changes what the log admits. A worker that lacks it does not sign. |
+| The close | The first probe ignored the clocks once the deadline had passed. It passed while too few workers could confirm the time, and so acknowledge the close. A worker that has been in doubt for 10 s now does not sign. |
 | The page | It verifies no probe. It goes by the health of enough authorities for a ballot, of which one is honest. |
+
+## On real processes
+
+Three authorities and four replicas on one machine, some of them split into two workers and a sequencer, with links cut by the firewall. Each row ran once or twice, with a real member.
+
+| fault | `status` | authorities | receipt |
+|---|---|---|---|
+| none. The replicas' folders grew by 0 bytes in 10 s | 0 | 200 | yes |
+| the workers of two replicas cannot dial out (B285) | 0 | 200 | yes |
+| the sequencers of two cannot (B332) | 1 | 503 | no |
+| one replica is down, and two sequencers hear each other only through the third | 0 | 200 | yes |
+| one is down, and another's workers cannot call their sequencer (B403) | 0 | 200 | yes |
+| every sync takes 2 s | 0 | 200 | yes |
+
+In the B403 row `quorate close` failed, in both of two runs. The probe measures ballots, and not that command.
 
 ## What it does not show
 

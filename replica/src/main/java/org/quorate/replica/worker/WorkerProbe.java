@@ -100,7 +100,7 @@ final class WorkerProbe implements AutoCloseable {
   }
 
   private CompletableFuture<Response> acknowledge(Ask ask) {
-    if (disk.hangs() || (ask.ballots && !deadline.admitsBallots())) {
+    if (disk.hangs() || (ask.ballots ? !deadline.admitsBallots() : deadline.holdsUpTheClose())) {
       return Response.busy(BETWEEN).now();
     }
     if (ask.position < log.tree().size()) {

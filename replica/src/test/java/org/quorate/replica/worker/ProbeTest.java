@@ -105,6 +105,29 @@ class ProbeTest {
   }
 
   @Test
+  void pastTheDeadlineItFailsWhileTooFewWorkersCanAcknowledgeTheClose() throws Exception {
+    Instant closes = Instant.now().minus(Duration.ofDays(1)).truncatedTo(ChronoUnit.SECONDS);
+    try (TestBoard board =
+        new TestBoard(folder, 1, e -> e.opens(closes.minusSeconds(3600)).closes(closes))) {
+      String own = board.manifest.definition().replica(1).sequencer();
+      for (int replica : List.of(1, 3, 4)) {
+        board.start(replica, TestBoard.SEQUENCER, Clock.systemUTC());
+      }
+      restartUnable(board, 1, 1, to -> to.address().equals(own));
+      board.wrapper = wire -> wire;
+      for (int replica : List.of(3, 4)) {
+        board.start(replica, 1, Clock.systemUTC());
+      }
+      // Without its sequencer the first does not tell the time, so no quorum does.
+      assertEquals(
+          409, board.ask(3, 1, Request.post("/close", board.election.scheduledClose())).status());
+      assertFalse(anyPasses(board, 3, 4));
+      board.start(2, Clock.systemUTC());
+      TestBoard.eventually("a quorum knows the time", () -> probe(board, 3).join());
+    }
+  }
+
+  @Test
   void aSiblingAcknowledgesForAWorkerThatIsDown() throws Exception {
     try (TestBoard board = new TestBoard(folder, 2).startAll()) {
       board.stop(2, 1);
