@@ -54,11 +54,8 @@ public record CastingRequest(
   /** No request of any version is longer. */
   public static int maxBytes(Parameters parameters) {
     int frame = Sizes.HEADER + 2 + Integer.BYTES + Sizes.POINT + Sizes.SIGNATURE;
-    // A slot takes at most four words of 32 bytes, and a share one for each lane.
-    int commitWords = (parameters.authorities() + 1) * (4 + parameters.lanes()) + 2;
-    int responseWords = parameters.layout().sent() + parameters.lanes() + 7;
-    int proof = Math.max(commitWords, responseWords) * Sizes.SCALAR;
-    return frame + Math.max(proof, OpenRequest.maxBytes(parameters));
+    // A commit and a response are each shorter than the ballot that they lead to.
+    return Math.max(parameters.maxBallotBytes(), frame + OpenRequest.maxBytes(parameters));
   }
 
   public byte[] encode() {

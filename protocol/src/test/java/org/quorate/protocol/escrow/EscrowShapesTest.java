@@ -74,7 +74,7 @@ class EscrowShapesTest {
             .length);
   }
 
-  /** Each request passes the limit on its size, which is tightest with one escrow slot. */
+  /** Each request also passes the limit on its size. */
   @ParameterizedTest
   @CsvSource({"2,2,0", "3,2,1", "5,5,0", "9,2,1", "9,5,4", "9,8,1", "32,16,1", "32,16,15"})
   void anyThresholdCastsWithAsManyAbsentAsItAllows(int n, int t, int absent) {
