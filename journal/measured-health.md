@@ -42,9 +42,10 @@ Three authorities and four replicas on one machine, some of them split into two 
 | the sequencers of two cannot (B332) | 1 | 503 | no |
 | one replica is down, and two sequencers hear each other only through the third | 0 | 200 | yes |
 | one is down, and another's workers cannot call their sequencer (B403) | 0 | 200 | yes |
+| the same, 16 s after the grace period, with the close stuck | 1 | 503 | |
 | every sync takes 2 s | 0 | 200 | yes |
 
-In the B403 row `quorate close` failed, in both of two runs. The probe measures ballots, and not that command.
+In the B403 row `quorate close` failed, since it needs answers from the workers of a quorum. The probe measures ballots, and not that command.
 
 ## What it does not show
 
