@@ -42,7 +42,8 @@ class ElectionRepairTest {
   private final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
   ElectionRepairTest(@TempDir Path folder) throws IOException {
-    LocalElection local = LocalElection.offline(3, 4).members(300).create(folder);
+    // Version 2 has tables to repair, as well as a roll.
+    LocalElection local = LocalElection.offline(3, 4).version(2).members(300).create(folder);
     good = local.electionDir();
     own = copy(folder.resolve("own"));
     election = ElectionFolder.open(own);

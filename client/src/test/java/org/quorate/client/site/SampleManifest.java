@@ -5,7 +5,6 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.group.SigningKey;
@@ -60,7 +59,12 @@ final class SampleManifest {
             authorities,
             replicas);
     Manifest.Draft draft =
-        new Manifest.Draft(definition, filled(0), Collections.nCopies(7, filled(1)));
+        new Manifest.Draft(
+            definition,
+            filled(0),
+            IntStream.rangeClosed(1, 7)
+                .mapToObj(j -> secrets.get(j - 1).escrowKey(definition.hash(), j))
+                .toList());
     return draft.seal(
         IntStream.rangeClosed(1, 7).mapToObj(j -> draft.sign(j, secrets.get(j - 1))).toList());
   }
