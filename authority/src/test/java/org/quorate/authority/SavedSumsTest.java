@@ -10,13 +10,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.ByteWriter;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.tlog.Merkle;
 
 /** A copy of a counter's folder gives nothing away without the key file. */
 class SavedSumsTest extends CounterHarness {
-  private static final String TITLE = "quorate-sums/3\n";
+  private static final String TITLE = "quorate-sums/4\n";
 
   private String saved() throws IOException {
     return Files.readString(file(1, "sums"), ISO_8859_1);
@@ -28,13 +30,14 @@ class SavedSumsTest extends CounterHarness {
         .decrypt(Arrays.copyOfRange(file, TITLE.length(), file.length));
   }
 
-  @Test
-  void sumsUnderTheLastReleasesTitleAreResumedFrom() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"quorate-sums/2\n", "quorate-sums/3\n"})
+  void sumsUnderAnEarlierReleasesTitleAreResumedFrom(String title) throws IOException {
     useBoard(boardWith(5));
     start(1);
     awaitSize(1, 6);
     stop(1);
-    Files.writeString(file(1, "sums"), saved().replace(TITLE, "quorate-sums/2\n"), ISO_8859_1);
+    Files.writeString(file(1, "sums"), saved().replace(TITLE, title), ISO_8859_1);
     useBoard(boardWith(7));
     start(1);
     awaitSize(1, 8);
