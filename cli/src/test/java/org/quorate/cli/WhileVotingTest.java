@@ -178,7 +178,7 @@ class WhileVotingTest {
     small.ahead = Duration.ofMinutes(90);
     String later = inMinutes(180);
     assertHolds("So far: 1", extend(0, "a1", later));
-    assertHolds("Your counter did not take it", extend(0, "a2", later));
+    assertHolds("Your counter did not take the hold", extend(0, "a2", later));
     small.start("a2", "r1", "r2", "r3", "r4");
     small.awaitStatus(later.substring(11) + ":00 UTC\n");
     assertHolds("already", extend(0, "a3", later));
