@@ -7,6 +7,7 @@ import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.client.reading.CredentialStates;
@@ -35,6 +36,34 @@ class NewIdTest extends DeskFixture {
     roll(0, 1, "add", "01", "--name=Other", "--another-person", SITE);
     assertHolds("has not voted", roll(0, 1, "lookup", "01"));
     assertHolds("has voted", roll(0, 1, "lookup", "N1"));
+  }
+
+  @Test
+  void herOldIdGetsHerNoSecondCode() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "replace", "01", "--new-id=N1", SITE);
+    refused("has the id \"N1\" now", "add", "1", SITE);
+    roll(0, 1, "replace", "N1", "--new-id=01", SITE);
+    assertHolds("has not voted", roll(0, 1, "lookup", "01"));
+  }
+
+  @Test
+  void theNextHolderOfHerOldIdInheritsNothing() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "replace", "01", "--new-id=N1", SITE);
+    Path codes = dir.resolve("new.csv");
+    roll(0, 1, "add", "01", "--another-person", SITE, "--out", codes);
+    assertFalse(Files.readString(codes).contains("ada@example.org"), Files.readString(codes));
+  }
+
+  @Test
+  void herFirstIdLeadsToHerAndNotToTheNextHolderOfHerSecond() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "replace", "01", "--new-id=N1", SITE);
+    roll(0, 1, "replace", "N1", "--new-id=N2", SITE);
+    roll(0, 1, "add", "N1", "--name=Other", "--another-person", SITE);
+    assertHolds("has the id \"N2\" now", roll(0, 1, "lookup", "01"));
+    refused("has the id \"N2\" now", "replace", "01", "--new-id=N1", SITE);
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.tlog.Sha256;
@@ -51,7 +52,7 @@ final class ChangeJournal {
   /** Those that a pending change gives. */
   private final Set<Address> giving = new HashSet<>();
 
-  /** By each id that a member has given up, the one that she took. */
+  /** By each id that a member has given up, the one that she has now. */
   private final Map<String, String> renamed = new HashMap<>();
 
   private final List<Change> logged = new ArrayList<>();
@@ -142,12 +143,19 @@ final class ChangeJournal {
       codesBefore.compute(new Address(kind, id), (_, _) -> before);
     }
     renamed.remove(id);
+    renamed.replaceAll((_, now) -> now.equals(former) ? id : now);
     renamed.put(former, id);
     standing.accept(member.at(Amendment.NONE));
     standing.accept(member.withId(id));
   }
 
-  /** The id that the last holder of this one took in its place. */
+  /** The ids that members have given up, and that are like this one. */
+  Stream<String> givenUpLike(String id) {
+    String likeness = MemberIds.likeness(id);
+    return renamed.keySet().stream().filter(former -> MemberIds.likeness(former).equals(likeness));
+  }
+
+  /** The id that the last holder of this one has in its place. */
   Optional<String> renamedTo(String id) {
     return Optional.ofNullable(renamed.get(id));
   }

@@ -279,7 +279,7 @@ final class ChangePlan {
         && register.journal().codesOf(member).stream().anyMatch(code -> mailed.wentTo(code, email));
   }
 
-  /** Her record, before what was typed. A new person under a revoked id inherits nothing. */
+  /** Her record, before what was typed. A new person under a former id inherits nothing. */
   private Holder standing(Holder asked) {
     Change begun = pending.get(asked.id());
     if (begun != null) {
@@ -290,6 +290,7 @@ final class ChangePlan {
     }
     return register
         .find(asked.id())
+        .filter(_ -> register.journal().renamedTo(asked.id()).isEmpty())
         .filter(earlier -> earlier.hasCode() || isSamePerson(asked, earlier))
         .orElse(register.newcomer(asked.id()));
   }
@@ -356,6 +357,7 @@ final class ChangePlan {
     forms.add(newcomer);
     if (!anotherPerson) {
       forms.forEach(like::requireNobodyLike);
+      IdChange.requireUnlikeGivenUp(register, newcomer.id());
       String namesake = namesakes.get(newcomer.id());
       if (namesake != null) {
         throw new IllegalArgumentException(

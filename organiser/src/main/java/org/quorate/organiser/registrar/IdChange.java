@@ -41,6 +41,15 @@ record IdChange(String former, String id) {
     register.rename(member, id);
   }
 
+  /** Refuses a newcomer whose id is like one that another member has given up. */
+  static void requireUnlikeGivenUp(Register register, String id) {
+    ChangeJournal journal = register.journal();
+    journal
+        .givenUpLike(id)
+        .filter(former -> !journal.renamedTo(former).equals(Optional.of(id)))
+        .forEach(former -> requireCurrent(register, former));
+  }
+
   /** Refuses an id that its member has given up. */
   static void requireCurrent(Register register, String id) {
     Optional<String> now = register.journal().renamedTo(id);
