@@ -117,7 +117,9 @@ final class StoredBoard implements AutoCloseable {
             .limit(replicas)
             .toList();
     Path setUp = folder.resolve("set-up");
+    // The fake ballots have the header and the sizes of version 2.
     LocalElection.builder(authorities, addresses)
+        .version(entryBytes == 0 ? Definition.VERSION : 2)
         .members(realRoll ? (int) size + SPARE_MEMBERS : 100)
         .questions(questions)
         .create(setUp);
