@@ -44,6 +44,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [server-cost](server-cost.md) | What a server's arithmetic costs, step by step, and what made it cheaper |
 | [prepared-sessions](prepared-sessions.md) | What a seal costs, and what can be done before she arrives |
 | [counting-and-opening](counting-and-opening.md) | Counting each ballot once, and opening only one log |
+| [opening-by-groups](opening-by-groups.md) | Sums by band, openings in parts, what the tally takes, and the faults that its tests caught |
 | [counting-cost](counting-cost.md) | Why larger batches do not help a counter, and skipping proofs does |
 
 The line replaced these three designs. They show what it had to avoid.
