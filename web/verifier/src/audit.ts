@@ -2,7 +2,7 @@
 import { readFileSync } from "node:fs";
 import { availableParallelism } from "node:os";
 import { isDeepStrictEqual } from "node:util";
-import { type Bytes, equal, hex, join, nth, Tag, utf8, VERSION } from "./bytes.ts";
+import { type Bytes, equal, hex, join, nth, utf8, VERSION } from "./bytes.ts";
 import { readColumns } from "./columns.ts";
 import { Count, type Result } from "./count.ts";
 import { demandAll, type EntryEquation } from "./equations.ts";
@@ -13,6 +13,7 @@ import type { Output, Posted } from "./jobs.ts";
 import { readManifest } from "./manifest.ts";
 import type { Place } from "./period.ts";
 import { Pool } from "./pool.ts";
+import type { Help } from "./protocol.ts";
 import { checkReceipt } from "./receipt.ts";
 
 /** Entries in one job: enough to make each point cheap, and few enough to search quickly. */
@@ -22,7 +23,12 @@ const BATCH = 512;
 const SMALL = 256;
 
 /** `batch` is a power of two. */
-export type Options = { id?: string; receipts?: string[]; cores?: number; batch?: number };
+export type Options = Partial<Help> & {
+  id?: string;
+  receipts?: string[];
+  cores?: number;
+  batch?: number;
+};
 
 /** A receipt or a mirror's `result` that did not pass. It says nothing against the record. */
 type Finding = { file: string; verdict: "wrong" | "unknown"; cause: string };
@@ -49,7 +55,7 @@ export async function audit(path: string, options: Options = {}): Promise<Report
 
 async function check(
   folder: Folder,
-  { id: expectedId, receipts = [], cores, batch: size = BATCH }: Options,
+  { id: expectedId, receipts = [], cores, batch: size = BATCH, hints = [], progress }: Options,
 ) {
   const manifest = folder.read("manifest");
   const election = atEntry(0, () => readManifest(manifest));
@@ -58,8 +64,10 @@ async function check(
   const policy = atEntry(0, () => new Policy(election.id, election.replicas));
   const head = policy.certifiedHead(folder.read("checkpoint"));
   demand(equal(folder.read("policy"), utf8(policy.text())), "policy does not match the manifest");
-  const small = Math.max(head.size, election.parameters.members) <= SMALL;
+  const small = Math.max(head.size, election.rollSize) <= SMALL;
   const pool = new Pool(manifest, election, cores ?? (small ? 1 : availableParallelism()));
+  const isBallot = ({ entry }: Logged) =>
+    entry[0] === VERSION && entry[1] === election.protocol.ballotTag;
   let count: Count;
   try {
     const columns = await readColumns(folder, election, pool, 16 * size);
@@ -73,7 +81,7 @@ async function check(
       batches(folder, head, manifest, size),
       start,
     )) {
-      take(count, batch, checked);
+      take(count, batch, checked, isBallot);
     }
   } finally {
     pool.close();
@@ -91,26 +99,29 @@ async function check(
   const positions = receipts.map((file) =>
     apart(file, () => checkReceipt(readFileSync(file), policy, folder, head)),
   );
+  const mirrored = apart("result", () => folder.find("result"));
+  const claimed = mirrored && parsed(mirrored);
+  const { result, published } = count.finish({ hints: [...hints, claimed], progress });
   apart("result", () => {
-    const file = folder.find("result");
-    if (!file || holds(file, count.published())) return;
+    if (!mirrored || isDeepStrictEqual(claimed, published)) return;
     const now = policy.certifiedHead(folder.read("checkpoint"));
     if (now.size !== head.size) throw new Error("the record has grown since the audit began");
     throw new Fault("it differs from this count");
   });
   return {
-    ...count.result(),
+    ...result,
     election: id,
     ...(receipts.length > 0 && { receipts: positions }),
     ...(beside.length > 0 && { beside }),
   };
 }
 
-function holds(json: Bytes, value: object | null): boolean {
+/** Undefined if it is not JSON. */
+function parsed(json: Bytes): unknown {
   try {
-    return isDeepStrictEqual(JSON.parse(Buffer.from(json).toString()), value);
+    return JSON.parse(Buffer.from(json).toString());
   } catch {
-    return false;
+    return undefined;
   }
 }
 
@@ -134,8 +145,6 @@ function* batches(folder: Folder, head: Head, manifest: Bytes, size: number): Ge
   }
 }
 
-const isBallot = ({ entry }: Logged) => entry[0] === VERSION && entry[1] === Tag.ballot;
-
 /** A ballot that names no member gets no bytes, and is refused when it is read. */
 function posted({ position, entry }: Logged, columns: MemberFile[]): Posted {
   const member = entry.subarray(2, 6).reduce((n, byte) => 256 * n + byte, 0);
@@ -143,8 +152,13 @@ function posted({ position, entry }: Logged, columns: MemberFile[]): Posted {
 }
 
 /** Takes a batch in the log's order, so that the fault reported is always the first. */
-function take(count: Count, { entries, fault }: Batch, checked: Output<"ballots">): void {
-  count.addSums(checked);
+function take(
+  count: Count,
+  { entries, fault }: Batch,
+  checked: Output<"ballots">,
+  isBallot: (logged: Logged) => boolean,
+): void {
+  count.addSums(checked.sums);
   const members = checked.members.values();
   const pending: EntryEquation[] = [];
   try {

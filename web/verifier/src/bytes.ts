@@ -17,14 +17,19 @@ export type Element = { bytes: Bytes; point: Point };
 export type Signature = { R: Element; z: bigint };
 
 export const VERSION = 1;
+export const MAX_ENTRY_BYTES = 65_535;
+
+/** An entry that is named for version 2 is version 1's too. */
 export const Tag = {
   manifest: 0,
-  ballot: 1,
+  ballotVersion2: 1,
   closeVersion1: 2,
-  opening: 3,
+  openingVersion2: 3,
   extension: 4,
   amendment: 5,
   close: 6,
+  ballot: 7,
+  opening: 8,
   definition: 0x10,
   draft: 0x11,
 };

@@ -10,17 +10,17 @@ import type { Pool } from "./pool.ts";
  * `stretch` entries, which is a power of two, so that the jobs' roots join as leaves do.
  */
 export async function readColumns(folder: Folder, election: Election, pool: Pool, stretch: number) {
-  const { members } = election.parameters;
+  const { rollSize, rollRoot, protocol } = election;
   const columns: MemberFile[] = [];
-  for (const [k, expected] of [election.rollRoot, ...election.tableRoots].entries()) {
+  for (const [k, expected] of [rollRoot, ...protocol.tableRoots].entries()) {
     const [name, kind] = k === 0 ? ["roll", "roll"] : [`tables/${k}`, "table"];
     const file = folder.read(name);
     const header = utf8(`quorate-${kind}/1\n`.padEnd(32, "\0"));
     demand(equal(file.subarray(0, 32), header), `${name} has the wrong header`);
-    demand(file.length === 32 * (members + 1), `${name} has the wrong length`);
+    demand(file.length === 32 * (rollSize + 1), `${name} has the wrong length`);
     const entries = (from: number, count: number) =>
       file.subarray(32 * (from + 1), 32 * (from + count + 1));
-    const firsts = times(Math.ceil(members / stretch), (s) => s * stretch);
+    const firsts = times(Math.ceil(rollSize / stretch), (s) => s * stretch);
     const start = (first: number) =>
       pool.run("stretch", { bytes: entries(first, stretch), firstKey: k === 0 ? first : null });
     const outputs = [];
@@ -28,7 +28,7 @@ export async function readColumns(folder: Folder, election: Election, pool: Pool
     const actual = rootOf(outputs.map(({ root }) => root));
     demand(equal(actual, expected), `${name} does not have the manifest's root`);
     for (const { fault } of outputs) if (fault) throw new Fault(fault.cause);
-    if (k === 0) demandDistinct(entries(0, members));
+    if (k === 0) demandDistinct(entries(0, rollSize));
     columns.push((member) => entries(member, 1));
   }
   return columns;

@@ -2,8 +2,8 @@
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { type Bytes, base64, decodeText, hex, join, nth, Reader, u8, utf8 } from "./bytes.ts";
+import type { Replica } from "./definition.ts";
 import { demand } from "./fault.ts";
-import type { Replica } from "./manifest.ts";
 
 const MAX_HEAD_BYTES = 65_536;
 const MAX_SIGNATURES = 128;

@@ -1,11 +1,10 @@
 // The costly checks, as jobs that need nothing but their own bytes and can run on any core.
-import { sum } from "./algebra.ts";
-import { readBallot } from "./ballot.ts";
-import { type Bytes, nth, Point, Reader, times } from "./bytes.ts";
-import { demandAll, type EntryEquation, evaluate, type Term } from "./equations.ts";
+import { type Bytes, Reader } from "./bytes.ts";
+import { demandAll, type EntryEquation } from "./equations.ts";
 import { atEntry, Fault } from "./fault.ts";
 import { leafHash, root } from "./files.ts";
 import type { Election } from "./manifest.ts";
+import type { Ballot } from "./protocol.ts";
 
 /** A ballot, with what the roll and then each table hold for the member that it names. */
 export type Posted = { position: number; entry: Bytes; listed: Bytes };
@@ -24,13 +23,12 @@ function finding(work: () => void): Finding | null {
 }
 
 /** Checks each ballot by itself, and adds them up. The sums are of use only without a fault. */
-function ballots(election: Election, posted: Posted[]) {
-  const { n, L } = election.parameters;
-  const read: ReturnType<typeof readBallot>[] = [];
+function ballots({ protocol }: Election, posted: Posted[]) {
+  const read: Ballot[] = [];
   const equations: EntryEquation[] = [];
   const unreadable = finding(() => {
     for (const { position, entry, listed } of posted) {
-      const ballot = atEntry(position, () => readBallot(entry, election, listed));
+      const ballot = atEntry(position, () => protocol.readBallot(entry, listed));
       read.push(ballot);
       for (const equation of ballot.equations) equations.push({ ...equation, entry: position });
     }
@@ -39,15 +37,8 @@ function ballots(election: Election, posted: Posted[]) {
     // A false equation is from an earlier entry than an unreadable one.
     fault: finding(() => demandAll(equations)) ?? unreadable,
     members: read.map(({ member }) => member),
-    sumC: times(n, (k) => total(read.flatMap(({ C }) => nth(C, k))).toBytes()),
-    sumY: times(n, (k) => times(L, (l) => sum(read.map(({ y }) => nth(nth(y, k), l))))),
+    sums: protocol.sum(read),
   };
-}
-
-function total(terms: Term[]): Point {
-  const multiples = terms.filter(([x]) => x !== 1n);
-  const start = multiples.length > 0 ? evaluate(multiples) : Point.ZERO;
-  return terms.reduce((s, [x, point]) => (x === 1n ? s.add(point) : s), start);
 }
 
 /** The root of a stretch of the roll or a table. `firstKey` is its first index, if it is the roll's. */

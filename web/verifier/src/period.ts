@@ -1,10 +1,11 @@
 // Specification, sections 6 and 7: who may vote, until when, and how voting ends.
 import { signed } from "./algebra.ts";
 import { type Bytes, type Element, equal, nth, Reader, times } from "./bytes.ts";
+import { LAST_CLOSE_MS } from "./definition.ts";
 import type { Equation } from "./equations.ts";
 import { demand } from "./fault.ts";
 import type { MemberFile } from "./files.ts";
-import { type Election, LAST_CLOSE_MS } from "./manifest.ts";
+import type { Election } from "./manifest.ts";
 
 export type Proceedings = {
   deadline: string;
@@ -74,7 +75,7 @@ export class VotingPeriod {
   }
 
   amendment(r: Reader, { position }: Place): Equation[] {
-    const { id, members, spares, registrars } = this.election;
+    const { id, members, spares, registrars, protocol } = this.election;
     demand(registrars > 0, "an amendment to a roll that has no registrar");
     const [revoke, activate] = times(2, () =>
       r.flag("an amendment's flag") ? r.number(4, "a credential") : undefined,
@@ -98,6 +99,10 @@ export class VotingPeriod {
       demand(
         members <= activate && activate < members + spares && !this.activated.has(activate),
         "an amendment activates a credential that is not an inactive spare",
+      );
+      demand(
+        revoke === undefined || protocol.mayReplace(revoke, activate),
+        "an amendment replaces a credential with a spare of another band",
       );
       this.activated.add(activate);
     }
@@ -160,11 +165,11 @@ export class VotingPeriod {
 
   /** Reads t authorities in ascending order, each with whatever `statement` reads, and its signature. */
   private threshold(r: Reader, label: string, statement: () => Bytes[]): Equation[] {
-    const { id, version, authorities, parameters: p } = this.election;
+    const { id, version, authorities, n, t } = this.election;
     demand(version > 1, "a version 1 election has one deadline");
     let j = 0;
-    return times(p.t, () => {
-      j = r.number(1, "the next authority", j + 1, p.n);
+    return times(t, () => {
+      j = r.number(1, "the next authority", j + 1, n);
       const key: Element = nth(authorities, j - 1);
       const data = statement();
       const terms = signed(r.signature("an authority's signature"), key, label, id, ...data);

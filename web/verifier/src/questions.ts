@@ -59,19 +59,22 @@ function answerWeights({ abstain, m, k }: Rule): number[] {
   return [...times(m || (abstain ? 2 : 1), () => 1), ...(k > 1 ? [k] : [])];
 }
 
+export const answersOf = (rule: Rule) => answerWeights(rule).length;
+
 function slackWeights({ k }: Rule): number[] {
   const weights = [];
   for (let power = 2; power < k; power *= 2) weights.push(Math.min(power, k - power));
   return weights;
 }
 
+/** The questions of one ballot. */
 export class Questions {
   /** The numbers of answers, of responses in a ballot, and of bits. */
   readonly N: number;
   readonly F: number;
   readonly V: number;
 
-  constructor(private readonly rules: Rule[]) {
+  constructor(readonly rules: Rule[]) {
     this.N = rules.flatMap(answerWeights).length;
     this.F = this.N + rules.flatMap(slackWeights).length;
     this.V = this.F + rules.filter((rule) => rule.abstain).length;
@@ -89,24 +92,28 @@ export class Questions {
     });
     return [...sent, ...implied];
   }
+}
 
-  decide(counts: number[], ballots: number, quorum: number) {
-    const unread = [...counts];
-    return this.rules.map((rule) => {
-      const votes = unread.splice(0, answerWeights(rule).length);
-      if (!rule.abstain) votes.push(ballots - nth(votes, 0));
-      const abstain = rule.k > 1 ? (votes.pop() ?? 0) : votes.reduce((a, b) => a - b, ballots);
-      const decisions = times(rule.m || 1, (i) =>
-        ballots < quorum ? "not quorate" : decision(rule, nth(votes, i), votes, ballots - abstain),
-      );
-      return { votes, abstain, decisions };
-    });
-  }
+/** `cast` has the weight cast on each question. */
+export function decide(rules: Rule[], counts: number[], cast: number[], quorate: boolean) {
+  const unread = [...counts];
+  return rules.map((rule, question) => {
+    const all = nth(cast, question);
+    const votes = unread.splice(0, answersOf(rule));
+    if (!rule.abstain) votes.push(all - nth(votes, 0));
+    const abstain = rule.k > 1 ? (votes.pop() ?? 0) : votes.reduce((a, b) => a - b, all);
+    const decisions = times(rule.m || 1, (i) =>
+      quorate ? decision(rule, nth(votes, i), votes, all - abstain) : "not quorate",
+    );
+    return { votes, abstain, decisions };
+  });
 }
 
 function decision({ m, k, p, d, atLeast }: Rule, own: number, votes: number[], voting: number) {
   if (voting === 0) return "no votes";
-  const met = own > 0 && (atLeast ? own * d >= voting * p : own * d > voting * p);
+  // With weights, these products can pass 2^53.
+  const margin = BigInt(own) * BigInt(d) - BigInt(voting) * BigInt(p);
+  const met = own > 0 && (atLeast ? margin >= 0n : margin > 0n);
   const even = !atLeast && 2 * p === d && 2 * own === voting;
   const ahead = votes.filter((other) => other > own).length;
   const level = votes.filter((other) => other === own).length;

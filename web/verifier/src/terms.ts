@@ -1,7 +1,7 @@
-// Specification, section 3: the terms at the end of a version 2 definition.
+// Specification, section 3: the terms at the end of a definition, from version 2 on.
 import { type Bytes, Reader, times } from "./bytes.ts";
 import { demand } from "./fault.ts";
-import { PLAIN, Questions, readLanguages, readRule } from "./questions.ts";
+import { PLAIN, readLanguages, readRule } from "./questions.ts";
 
 export const TermTag = {
   minimumTurnout: 0x01,
@@ -10,6 +10,7 @@ export const TermTag = {
   rules: 0x10,
   quorum: 0x11,
   languages: 0x12,
+  layout: 0x20,
   ownReplicas: 0x38,
 };
 
@@ -54,9 +55,13 @@ export function readTerms(
     return times(count, () => f.number(1, "an authority's own replica", 0, nodes.replicas));
   })?.filter((replica) => replica > 0);
   demand(new Set(own).size === (own?.length ?? 0), "a replica is given to two authorities");
+  // Version 3 reads this one itself.
+  const layoutTerm =
+    version < 3 ? undefined : term(TermTag.layout, (f) => f.bytes(f.all.length, "a term"));
   demand(unread.size === 0, `term ${[...unread.keys()][0]} is unknown`);
   return {
-    questions: new Questions(rules),
+    rules,
+    layoutTerm,
     quorum,
     minimumTurnout: turnout ?? 0,
     registrars,

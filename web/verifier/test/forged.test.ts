@@ -1,9 +1,10 @@
 import assert from "node:assert/strict";
 import { before, describe, it } from "node:test";
-import { Slot } from "../src/ballot.ts";
 import { type Bytes, join, utf8 } from "../src/bytes.ts";
-import { type BallotPlan, forge, type Plan, term } from "./forge.ts";
+import { Slot } from "../src/versions-1-and-2/ballot.ts";
+import { type BallotPlan, forge, type Plan } from "./forge.ts";
 import { AT_ONCE, agreedReport, HOME, scratch, succeed } from "./programs.ts";
+import { term } from "./record.ts";
 
 const folder = scratch();
 const { fresh, standby, clear, padded } = Slot;
@@ -107,6 +108,7 @@ const INVALID: [name: string, Partial<Plan>, entry: number | null, cause: RegExp
   ],
   ["no minimum turnout", { terms: [] }, 0, /turnout is missing/],
   ["an unknown term", { terms: [term(1, new Uint8Array(4)), term(255, utf8(""))] }, 0, /unknown/],
+  ["version 3's term", { terms: [term(1, new Uint8Array(4)), term(0x20, utf8(""))] }, 0, /unknown/],
   ["an order with no officer", { officer: null }, 4, /no officer/],
   ["an opening's size of 2^63", { openings: [{ by: 1, size: 2n ** 63n }] }, 5, /2\^63/],
   ["a policy of 5 of 6 replicas", { replicas: 6, quorum: 5 }, null, /policy/],

@@ -4,8 +4,9 @@ import { numberToBytesBE } from "@noble/curves/utils.js";
 import { join, u8 } from "../src/bytes.ts";
 import type { Proceedings } from "../src/period.ts";
 import { TermTag } from "../src/terms.ts";
-import { forge, type Plan, term } from "./forge.ts";
+import { forge, type Plan } from "./forge.ts";
 import { AT_ONCE, agreedReport, HOME, scratch, succeed } from "./programs.ts";
+import { term } from "./record.ts";
 
 const folder = scratch();
 const voters = (...members: number[]) => members.map((member) => ({ member, answers: [1, 0, 1] }));

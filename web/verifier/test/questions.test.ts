@@ -3,8 +3,9 @@ import { before, describe, it } from "node:test";
 import { type Bytes, join, times, u8, u16 } from "../src/bytes.ts";
 import { PLAIN, type Rule } from "../src/questions.ts";
 import { TermTag } from "../src/terms.ts";
-import { forge, type Plan, term, text } from "./forge.ts";
+import { forge, type Plan } from "./forge.ts";
 import { AT_ONCE, agreedReport, HOME, scratch, succeed } from "./programs.ts";
+import { term, text } from "./record.ts";
 
 const folder = scratch();
 const MOTION: Rule = { ...PLAIN, abstain: true, p: 2, d: 3, atLeast: true };

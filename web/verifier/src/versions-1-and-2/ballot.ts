@@ -1,27 +1,31 @@
-// Specification, sections 4 and 6: one ballot.
-import { hash, reduce, signed } from "./algebra.ts";
-import { type Bytes, equal, Fn, join, nth, Reader, Tag, times, u8 } from "./bytes.ts";
-import { type Equation, scale, type Term } from "./equations.ts";
-import { demand } from "./fault.ts";
-import type { Election } from "./manifest.ts";
+// Versions 1 and 2: one ballot.
+import { hash, reduce, signed } from "../algebra.ts";
+import { type Bytes, equal, Fn, join, nth, Reader, Tag, times, u8 } from "../bytes.ts";
+import type { Definition } from "../definition.ts";
+import { type Equation, scale, type Term } from "../equations.ts";
+import { demand } from "../fault.ts";
+import type { Parameters } from "./parameters.ts";
 
 export const Slot = { fresh: 0, standby: 1, clear: 2, padded: 3 };
 const POINTS_IN_SLOT = [1, 1, 0, 3];
+
+type Context = Definition & { id: Bytes; parameters: Parameters };
+export type Read = ReturnType<typeof readBallot>;
 
 /**
  * Reads a ballot. It is valid only if all its equations hold. `listed` is its member's entry in the
  * roll, and then in each table.
  */
-export function readBallot(bytes: Bytes, election: Election, listed: Bytes) {
+export function readBallot(bytes: Bytes, election: Context, listed: Bytes) {
   const r = new Reader(bytes);
-  demand(r.header() === Tag.ballot, "the entry is not a ballot");
+  demand(r.header() === Tag.ballotVersion2, "the entry is not a ballot");
   const column = (k: number) => listed.subarray(32 * k, 32 * (k + 1));
   const { id, authorities, version, parameters: p } = election;
   const equations: Equation[] = [];
   const claim = (cause: string, terms: Term[]) => equations.push({ cause, terms });
 
   const start = r.at;
-  const member = r.number(4, "the member", 0, p.members - 1);
+  const member = r.number(4, "the member", 0, p.rollSize - 1);
   const sealer = r.number(1, "the sealer", 1, p.n);
   r.key("E");
   const session = r.since(start);
@@ -77,13 +81,7 @@ export function readBallot(bytes: Bytes, election: Election, listed: Bytes) {
   const f = p.questions.complete(sent, e);
   const D = w.flatMap((wj, k) => scale(wj, [...p.com(nth(y, k), 0n), ...scale(-1n, nth(C, k))]));
   claim("the shares are not the committed ones", [...p.bind(y, tau), [-1n, T]]);
-  claim("the proof that every answer is 0 or 1 fails", [
-    ...f.map((fq, q): Term => [fq, nth(p.K, q)]),
-    ...f.map((fq, q): Term => [fq * (e - fq), nth(p.U, q)]),
-    [z1, p.H],
-    [-e, X],
-    [-1n, Y],
-  ]);
+  equations.push(p.bits.equation(f, z1, e, X, Y));
   claim("the shares are not a sharing of the answers", [
     ...p.com(p.pack(f), z2),
     ...scale(-e, D),
