@@ -8,6 +8,8 @@ import java.util.List;
  */
 public interface DeliveryRule {
   /**
+   * What the rule asks of the detector, the gate and the links.
+   *
    * @param silentAfter how many ms an authority is behind when it is named, and gets only probes
    * @param stalledAfter how many ms a member waits for her masks before she is told that they are
    *     not coming
