@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import java.time.Duration;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,11 @@ import org.slf4j.LoggerFactory;
  */
 final class BundleCover {
   private static final Logger LOG = LoggerFactory.getLogger(BundleCover.class);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  /** A process that has just started is slow to connect, and on a full disk it has one try. */
+  private static final Duration PATIENCE_WHEN_FULL = Duration.ofSeconds(15);
 
   /** The owners of a bundle get this many steps to write it. */
   private static final int STEPS_FOR_OWNERS = 5;
@@ -73,13 +79,13 @@ final class BundleCover {
     if (covered < full) {
       cover(Math.min(full, covered + BundleHolders.SPAN));
     }
-    for (long bundle : unneeded(replica, worker, bundler.standIns())) {
-      bundler.handBack(bundle);
+    for (long bundle : unneeded(replica, worker, bundler.standIns(), PATIENCE)) {
+ bundler.handBack(bundle);
     }
   }
 
   private void cover(long end) throws IOException {
-    BundleHolders holders = new BundleHolders(replica, worker, covered, bundler::holds);
+    BundleHolders holders = new BundleHolders(replica, worker, covered, bundler::holds, PATIENCE);
     for (long bundle = covered; bundle < end; bundle++) {
       if (holders.everyOwnerHolds(bundle)
           || (isOlderThan(STEPS_FOR_OWNERS, bundle) && canDoWithoutOwners(bundle, holders))) {
@@ -113,7 +119,8 @@ final class BundleCover {
 
   /** Needs no index and writes nothing, so a worker can do it on a disk that is full. */
   static void handBackAtStart(Replica replica, int worker, BundleFiles files) throws IOException {
-    for (long bundle : unneeded(replica, worker, standIns(replica, worker, files))) {
+    Duration patience = files.freeBytes() < 2 * BatchStore.SEGMENT_BYTES ? PATIENCE_WHEN_FULL : PATIENCE;
+ for (long bundle : unneeded(replica, worker, standIns(replica, worker, files), patience)) {
       files.delete(bundle);
     }
   }
@@ -128,11 +135,10 @@ final class BundleCover {
   }
 
   /** Takes the stand-ins in order. */
-  private static List<Long> unneeded(Replica replica, int worker, List<Long> standIns)
-      throws IOException {
+  private static List<Long> unneeded(Replica replica, int worker, List<Long> standIns, Duration patience) throws IOException {
     List<Long> unneeded = new ArrayList<>();
     if (!standIns.isEmpty()) {
-      BundleHolders holders = new BundleHolders(replica, worker, standIns.getFirst(), _ -> false);
+      BundleHolders holders = new BundleHolders(replica, worker, standIns.getFirst(), _ -> false, patience);
       for (long bundle : standIns) {
         if (holders.anOwnerHolds(bundle) || holders.aQuorumHolds(bundle)) {
           unneeded.add(bundle);

@@ -86,7 +86,11 @@ public final class BundleFiles {
     checked(bundle, bytes);
   }
 
-  void delete(long bundle) throws IOException {
+  long freeBytes() {
+ return folder.toFile().getUsableSpace();
+ }
+
+ void delete(long bundle) throws IOException {
     known.remove(bundle);
     Files.deleteIfExists(path(bundle));
   }

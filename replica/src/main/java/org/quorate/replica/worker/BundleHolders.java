@@ -21,7 +21,7 @@ final class BundleHolders {
   /** An answer has a bit for each of this many bundles. */
   static final int SPAN = 1 << 16;
 
-  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  
 
   private record Keeper(int replica, int worker) {}
 
@@ -30,17 +30,19 @@ final class BundleHolders {
   private final int quorum;
   private final Keeper self;
   private final long from;
+ private final Duration patience;
   private final LongPredicate heldHere;
   private final Map<Keeper, BitSet> answers = new HashMap<>();
   private boolean askedOthers;
 
   /** Asks the siblings about the bundles from one on. Other replicas are asked only if need be. */
-  BundleHolders(Replica replica, int worker, long from, LongPredicate heldHere) throws IOException {
+  BundleHolders(Replica replica, int worker, long from, LongPredicate heldHere, Duration patience) throws IOException {
     peers = replica.peers();
     owners = new BundleOwners(replica.manifest().definition());
     quorum = replica.manifest().definition().quorum();
     self = new Keeper(peers.self(), worker);
     this.from = from;
+ this.patience = patience;
     this.heldHere = heldHere;
     ask(IntStream.of(peers.self()));
   }
@@ -61,11 +63,11 @@ final class BundleHolders {
         Keeper keeper = new Keeper(replica, worker);
         if (!keeper.equals(self)) {
           Request question = Request.get(PeerProtocol.BUNDLES + from).allowingAnswerOf(SPAN / 8);
-          replies.put(keeper, peers.ask(peers.worker(replica, worker, 0), question, TIMEOUT));
+          replies.put(keeper, peers.ask(peers.worker(replica, worker, 0), question, patience));
         }
       }
     }
-    Futures.awaitAll(replies.values(), TIMEOUT);
+    Futures.awaitAll(replies.values(), patience);
     replies.forEach(
         (keeper, reply) ->
             Futures.answer(reply)
