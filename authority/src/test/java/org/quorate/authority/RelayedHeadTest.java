@@ -7,75 +7,65 @@ import static org.quorate.authority.Fixture.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 
-/** What a server with no counter tells a starting board of the receipts that it has relayed. */
-class RelayedHeadTest {
-  private final MemoryNetwork network = new MemoryNetwork();
-  @TempDir Path folder;
-  private Fixture fixture;
-  private MockBoard board;
-  private AuthorityNode node;
+/** What servers with no counter tell a starting board of the receipts that they have relayed. */
+class RelayedHeadTest extends OnSockets {
+  private static final Request SAVED_HEAD = Request.get("/saved-checkpoint");
 
-  @BeforeEach
-  void startServer() throws IOException {
-    fixture = new Fixture(folder.resolve("set-up"), 5);
-    board = new MockBoard(fixture.election);
-    for (int r = 1; r <= 4; r++) {
-      network.handlers.put(
-          fixture.definition.replica(r).workers().getFirst().address(),
-          request ->
-              request.path().equals("/ballots")
-                  ? Response.ok(board.append(request.body()).lastReceipt()).now()
-                  : board.handle(request));
-    }
-    start("data");
+  /** Authority 7 has two servers, and its counter is off. */
+  private AuthorityNode.Config server(int index) {
+    return config(7, "server-" + index).withPart(new AuthorityPart.Server(index));
   }
 
-  @AfterEach
-  void stop() {
-    node.close();
-    network.close();
-  }
-
-  private void start(String data) throws IOException {
-    var config = fixture.config(7, folder.resolve(data), new TestClock(Fixture.OPENS));
-    node = AuthorityNode.start(config.withPart(new AuthorityPart.Server(0)), network);
-  }
-
-  private Response ask(Request request) {
-    String server = fixture.definition.authority(7).servers().getFirst();
-    return network.handlers.get(server).handle(request).join();
-  }
-
-  private Response savedHead() {
-    return ask(Request.get("/saved-checkpoint"));
+  private Response ask(int index, Request request) {
+    var server = new AddressBook(fixture.definition).servers(7).get(index);
+    return client.send(server, request, Duration.ofSeconds(60)).join();
   }
 
   @Test
-  void theHeadOfAReceiptOutlastsACrash() throws IOException {
-    assertEquals(404, savedHead().status());
-    assertEquals(200, ask(Request.post("/ballots", fixture.ballots(0, 1).getFirst())).status());
-    assertArrayEquals(board.head().note(), savedHead().body());
+  void theHeadOfAReceiptIsSavedWithNoShutdown() throws IOException {
+    MockBoard board = new MockBoard(fixture.election);
+    for (int replica = 1; replica <= 4; replica++) {
+      serveReplica(
+          replica,
+          request ->
+              request.path().equals("/ballots") ? receipt(board, request) : board.handle(request));
+    }
+    for (int authority = 1; authority <= 6; authority++) {
+      start(config(authority, "all"));
+    }
+    start(server(0));
+    assertEquals(404, ask(0, SAVED_HEAD).status());
+    eventually(
+        "links to every authority",
+        () -> ask(0, Request.get("/line")).text().matches("(?s).*\"silent\": ?\\[\\s*].*"));
+    Attempt voter = new Attempt(fixture.manifest, fixture.key(0), 7, request -> ask(0, request));
+    voter.ask("/ballots", voter.finishFrom(voter.ask("/open", voter.openRequest())));
+    assertArrayEquals(board.head().note(), ask(0, SAVED_HEAD).body());
 
-    Path saved = folder.resolve("data").resolve(RelayedHead.FILE);
+    // The other server starts on what a crash of the first would leave.
+    Path saved = server(0).data().resolve(RelayedHead.FILE);
     eventually("the head on disk", () -> saved.toFile().length() > 0);
-    Files.copy(saved, Files.createDirectory(folder.resolve("crashed")).resolve(RelayedHead.FILE));
-    node.close();
-    start("crashed");
-    assertArrayEquals(board.head().note(), savedHead().body());
+    Files.copy(saved, Files.createDirectory(server(1).data()).resolve(RelayedHead.FILE));
+    start(server(1));
+    assertArrayEquals(board.head().note(), ask(1, SAVED_HEAD).body());
+  }
+
+  /** A slow post may be repeated at another replica. */
+  private static synchronized CompletableFuture<Response> receipt(MockBoard board, Request post) {
+    return Response.ok((board.size() > 1 ? board : board.append(post.body())).lastReceipt()).now();
   }
 
   @Test
   void aDamagedHeadIsNotTakenForNone() throws IOException {
-    node.close();
-    Files.writeString(folder.resolve("data").resolve(RelayedHead.FILE), "rot");
-    start("data");
-    assertEquals(503, savedHead().status());
+    Files.writeString(Files.createDirectory(server(0).data()).resolve(RelayedHead.FILE), "rot");
+    start(server(0));
+    assertEquals(503, ask(0, SAVED_HEAD).status());
   }
 }

@@ -26,12 +26,9 @@ public final class DiskSpace implements AutoCloseable {
 
   /** {@code toCome} gives the bytes that the node stores if everyone votes who has not yet. */
   public DiskSpace(Path folder, LongSupplier toCome, Consumer<Throwable> onFatal) {
-    looks =
-        new RepeatedTask(
-            "disk-space",
-            EVERY,
-            () -> note(judge(folder.toFile().getUsableSpace(), toCome.getAsLong())),
-            onFatal);
+    Runnable look = () -> note(judge(folder.toFile().getUsableSpace(), toCome.getAsLong()));
+    look.run();
+    looks = new RepeatedTask("disk-space", EVERY, look::run, onFatal);
   }
 
   static Health judge(long free, long toCome) {

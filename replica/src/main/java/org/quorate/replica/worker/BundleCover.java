@@ -1,7 +1,7 @@
 package org.quorate.replica.worker;
 
-import java.time.Duration;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.quorate.tlog.Tile;
@@ -80,7 +80,7 @@ final class BundleCover {
       cover(Math.min(full, covered + BundleHolders.SPAN));
     }
     for (long bundle : unneeded(replica, worker, bundler.standIns(), PATIENCE)) {
- bundler.handBack(bundle);
+      bundler.handBack(bundle);
     }
   }
 
@@ -119,8 +119,9 @@ final class BundleCover {
 
   /** Needs no index and writes nothing, so a worker can do it on a disk that is full. */
   static void handBackAtStart(Replica replica, int worker, BundleFiles files) throws IOException {
-    Duration patience = files.freeBytes() < 2 * BatchStore.SEGMENT_BYTES ? PATIENCE_WHEN_FULL : PATIENCE;
- for (long bundle : unneeded(replica, worker, standIns(replica, worker, files), patience)) {
+    Duration patience =
+        files.freeBytes() < 2 * BatchStore.SEGMENT_BYTES ? PATIENCE_WHEN_FULL : PATIENCE;
+    for (long bundle : unneeded(replica, worker, standIns(replica, worker, files), patience)) {
       files.delete(bundle);
     }
   }
@@ -135,10 +136,12 @@ final class BundleCover {
   }
 
   /** Takes the stand-ins in order. */
-  private static List<Long> unneeded(Replica replica, int worker, List<Long> standIns, Duration patience) throws IOException {
+  private static List<Long> unneeded(
+      Replica replica, int worker, List<Long> standIns, Duration patience) throws IOException {
     List<Long> unneeded = new ArrayList<>();
     if (!standIns.isEmpty()) {
-      BundleHolders holders = new BundleHolders(replica, worker, standIns.getFirst(), _ -> false, patience);
+      BundleHolders holders =
+          new BundleHolders(replica, worker, standIns.getFirst(), _ -> false, patience);
       for (long bundle : standIns) {
         if (holders.anOwnerHolds(bundle) || holders.aQuorumHolds(bundle)) {
           unneeded.add(bundle);

@@ -87,10 +87,10 @@ public final class BundleFiles {
   }
 
   long freeBytes() {
- return folder.toFile().getUsableSpace();
- }
+    return folder.toFile().getUsableSpace();
+  }
 
- void delete(long bundle) throws IOException {
+  void delete(long bundle) throws IOException {
     known.remove(bundle);
     Files.deleteIfExists(path(bundle));
   }

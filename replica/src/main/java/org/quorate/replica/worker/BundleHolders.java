@@ -21,8 +21,6 @@ final class BundleHolders {
   /** An answer has a bit for each of this many bundles. */
   static final int SPAN = 1 << 16;
 
-  
-
   private record Keeper(int replica, int worker) {}
 
   private final PeerPorts peers;
@@ -30,19 +28,20 @@ final class BundleHolders {
   private final int quorum;
   private final Keeper self;
   private final long from;
- private final Duration patience;
+  private final Duration patience;
   private final LongPredicate heldHere;
   private final Map<Keeper, BitSet> answers = new HashMap<>();
   private boolean askedOthers;
 
   /** Asks the siblings about the bundles from one on. Other replicas are asked only if need be. */
-  BundleHolders(Replica replica, int worker, long from, LongPredicate heldHere, Duration patience) throws IOException {
+  BundleHolders(Replica replica, int worker, long from, LongPredicate heldHere, Duration patience)
+      throws IOException {
     peers = replica.peers();
     owners = new BundleOwners(replica.manifest().definition());
     quorum = replica.manifest().definition().quorum();
     self = new Keeper(peers.self(), worker);
     this.from = from;
- this.patience = patience;
+    this.patience = patience;
     this.heldHere = heldHere;
     ask(IntStream.of(peers.self()));
   }
