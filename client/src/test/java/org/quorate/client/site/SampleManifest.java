@@ -2,7 +2,6 @@ package org.quorate.client.site;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,6 +9,8 @@ import java.util.stream.IntStream;
 import org.quorate.group.SigningKey;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.definition.Terms;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.tlog.Ed25519SecretKey;
 
@@ -52,12 +53,14 @@ final class SampleManifest {
             160,
             Instant.parse("2020-01-01T00:00:00Z"),
             Instant.parse("2090-01-01T00:00:00Z"),
-            ZoneId.of("UTC"),
+            "UTC",
             Duration.ZERO,
             filled(0),
             null,
             authorities,
-            replicas);
+            replicas,
+            Definition.VERSION,
+            Terms.NONE.with(Term.MINIMUM_TURNOUT, Definition.defaultMinimumTurnout(160)));
     Manifest.Draft draft =
         new Manifest.Draft(
             definition,

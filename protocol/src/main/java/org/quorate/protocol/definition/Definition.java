@@ -123,39 +123,6 @@ public record Definition(
     DefinitionRules.checkParties(authorities, replicas, officerKey);
   }
 
-  /** A new definition, in a zone that is known here, with the default terms. */
-  public Definition(
-      String title,
-      List<String> questions,
-      int threshold,
-      int answersPerLane,
-      int members,
-      Instant opens,
-      Instant closes,
-      ZoneId zone,
-      Duration grace,
-      byte[] salt,
-      byte @Nullable [] officerKey,
-      List<Authority> authorities,
-      List<Replica> replicas) {
-    this(
-        title,
-        questions,
-        threshold,
-        answersPerLane,
-        members,
-        opens,
-        closes,
-        zone.getId(),
-        grace,
-        salt,
-        officerKey,
-        authorities,
-        replicas,
-        VERSION,
-        Terms.NONE.with(Term.MINIMUM_TURNOUT, defaultMinimumTurnout(members)));
-  }
-
   /** A tenth of the roll, and at least ten ballots or half the roll, whichever is less. */
   public static int defaultMinimumTurnout(int members) {
     return Math.max(Math.ceilDiv(members, 10), Math.min(SMALL_TURNOUT, Math.ceilDiv(members, 2)));
