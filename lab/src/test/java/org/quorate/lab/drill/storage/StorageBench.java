@@ -9,6 +9,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.SlowLink;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
+import org.quorate.protocol.definition.Definition;
 
 /**
  * Measures rebuilding and restarting. Its arguments are a scratch folder and one of:
@@ -46,7 +47,8 @@ public final class StorageBench {
   private static void link(Path folder, double megabits, int bundles) throws Exception {
     try (StoredBoard board = new StoredBoard(folder, 10, 9, bundles, 0)) {
       board.start(IntStream.rangeClosed(1, 9).toArray());
-      long columns = 8 * ElectionFolder.columnBytes(board.manifest.definition());
+      Definition definition = board.manifest.definition();
+      long columns = (1 + definition.tables()) * ElectionFolder.columnBytes(definition);
       time("mirror", HttpNetwork.client(2), megabits, board.logBytes + columns, board::mirror);
       Network authority = HttpNetwork.node(board.election.authorityKeys(1).tls(), 2);
       time("wiped counter", authority, megabits, board.logBytes, board::count);
