@@ -67,7 +67,7 @@ The four cases took turns in one process, 30 times. Each cell has the medians of
 The aim was at most 1.25 with no escrow slot. It is met narrowly: the middle half of the pairs ran from 1.19 to 1.27. Most of the rise is in the masks, whose commitments have ten terms and had three.
 Both versions ran in this code. The bench used to leave out wrapping, and count a signature check that servers no longer make, so its masks cannot be compared with 0.5.0's.
 
-**A wrong first figure.** Separate runs of `quorate bench`, five for each version, gave 1.04 to 1.44 with the verifiers. The load changed more between runs than the versions differ.
+**A wrong first figure.** Separate runs of `quorate bench`, five for each version, gave 1.04 to 1.47 with the verifiers. The load changed more between runs than the versions differ.
 
 ## Planted faults
 
