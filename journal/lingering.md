@@ -67,6 +67,7 @@ A server that stalls is still left out. In `one-core`, where each stops for up t
 Both columns have [B530](bugs/B530.md)'s fix. Without it, version 3's first figure was 355 / 6,736, so lingering alone would have gained nothing there.
 
 The p99 of the first 5 s is still over 1 s. A member whose sealer has paused tries dead nodes one after another, at 390 ms each. And a sealer that is short of CPU still holds its own members: in `starved` the p99 was 7.4 s, against 8.2 s in version 2.
+Letting such a sealer name itself in its greetings, though it has a line, only made that 6.0 s, so we left it.
 
 ## On real processes
 
