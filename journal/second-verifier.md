@@ -84,3 +84,49 @@ and it was wrong because with every virtual core busy a ballot took 7 to 10 ms.
 A profile gives half of the time to the library's multi-scalar multiplication and two fifths to decoding points, both in `BigInt`. By
 counting additions, a multiplication of our own that skips the zero digits of 128-bit coefficients would save about a sixth of the
 whole. It was left out, so that this verifier still has no curve code of its own.
+
+## Version 3
+
+Version 3 was added the same way, by a model that read the specification, the vectors and no Java or page source. It also read the counter's table of `/result` in
+`spec/authority-api.md`, which is the only place with the format of a mirror's `result`. The first run gave the frozen record's result, and the expected verdict and position on all
+62 spoiled records of version 3. A forger of its own then made 59 records, and the verifiers agreed on each. No hash input, layout or equation was wrong.
+
+As before, the gaps were in what has no effect on the counts. Each was settled by forging a record and running the Java on it.
+
+| gap | how it showed | outcome |
+|---|---|---|
+| the order of the authorities **used**, with several parts | a mirror's `result` is compared whole, so the order decides between exit 0 and 3. Openings in the log's order 1, 3, 3, 2, for parts 1, 0, 1, 0, gave `[3, 2, 1]` | it is part by part, and now stated and tested |
+| `excluded` in `/result` had "the log position of that opening" | the field is a list, `positions`, and an authority may sign several wrong openings. The list had only the first | now stated, with the fields' names and the order |
+| "the escrow keys must differ" did not say from what | the definition has its own rule against repeated keys. The Java passed an escrow key equal to a signing key | from each other only, and now stated |
+
+Three readings were checked too, and needed no change: the limit of 1,024 bits is for each section and not the election, 1,000 lanes pass and 1,200 do not, and `A` may exceed the number of answers.
+The rule for merging was compared on ten random elections of seven sections, each with at least two merged groups. Both verifiers made the same groups.
+
+### Planted faults
+
+| fault planted in the verifier | tests that then failed |
+|---|---|
+| one coefficient for all equations | errors that cancel in the two link equations, in `z1` and `z2`, and across ballots |
+| every `gamma` is 1 | errors that cancel across the lanes of an escrow slot, or of `Eph` |
+| every drawn `w` is 1 | errors that cancel across fresh slots, or escrow slots |
+| no link equations | a million votes behind a free `z4` |
+| no sharing equation | shares of a million votes; errors across a fresh slot's lanes; a veil swapped before the proof |
+| no `hv` in the digest | a veil swapped after the seal |
+| no bit equation; no limit on escrow slots | an answer of 2; too many escrow slots |
+| no key proof; keys may repeat; any spare replaces | a multiple of another's key; one key twice; a replacement across weights or sections |
+| every `phi` is 1 | a vote moved between groups |
+| no proof of an opening | a vote moved between lanes; another escrow key |
+| no range check | a hint that borrows from its neighbour |
+| a majority in floating point | a margin of 1 where the products pass 2^53, which only weights can reach |
+
+Where a fault changes a challenge, the forger was changed to match.
+
+### The search
+
+The search meets in the middle, and what it finds passes the same check as a hint, so an auditor need not read it.
+
+- **The key of a point.** An element's encoding takes a square root. Eight times its Edwards point has one value, and that point's `x` needs only a share of a batched inversion.
+  A step takes 10 µs. The cost is one read of a field that the library marks as protected.
+- **The space.** A lane has `2^(A b)` values, but each digit is at most the weight cast, and is a sum of ballots' weights. The search takes the smaller of those two spaces. Without the second,
+  three ballots that weigh 60 million between them would be beyond reach. With it they have 36 possible totals in a lane.
+- **The limit is in steps, and is known before the first.** A time limit would give one record different verdicts on different machines, after a long wait.

@@ -2,6 +2,9 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { audit } from "../src/audit.ts";
+import { times } from "../src/bytes.ts";
+import { PLAIN } from "../src/questions.ts";
+import { band, forge } from "./forge-version-3.ts";
 import { HOME, quorate, scratch, verifier } from "./programs.ts";
 
 const folder = scratch();
@@ -28,6 +31,32 @@ for (const version of [2, 3]) {
     }
   });
 }
+
+test("a mirror's result of two parts lists the authorities part by part, and passes", async () => {
+  const sections = times(6, () => [0]);
+  const last = { part: 1, groups: [[5]] };
+  forge(`${folder}/parts`, {
+    n: 3,
+    t: 2,
+    A: 1,
+    rules: times(171, () => PLAIN),
+    layout: {
+      minimum: 1,
+      quorum: 0n,
+      papers: [171],
+      sections,
+      bands: times(6, (s) => band(s, 1, 1)),
+    },
+    ballots: times(6, (s) => ({ answers: times(171, (q) => Number(q === s)) })),
+    groups: times(5, (s) => [s]),
+    openings: [{ by: 1, ...last }, { by: 3 }, { by: 3, ...last }, { by: 2 }],
+  });
+  const copy = `${folder}/parts-copy`;
+  assert.equal((await quorate("mirror", `${folder}/parts`, "--out", copy)).status, 0);
+  assert.deepEqual(JSON.parse(readFileSync(`${copy}/result`, "utf8")).used, [3, 2, 1]);
+  const { yes, beside } = await audit(copy);
+  assert.deepEqual([yes, beside], [times(171, (q) => Number(q < 6)), undefined]);
+});
 
 test("a receipt that cannot be checked leaves the record valid, and is not called wrong", async () => {
   const { status, stdout } = await verifier(frozen(2), `--receipt=${folder}/absent`);
