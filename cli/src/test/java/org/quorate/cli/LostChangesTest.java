@@ -145,6 +145,21 @@ class LostChangesTest extends DeskFixture {
     refused("a member already", "add", "N1", SITE);
   }
 
+  /** Registrar 2 has sent out her half of the spare, which registrar 1 never saw logged. */
+  @Test
+  void aSpareThatTheSecondRegistrarHasUsedIsNotRequestedAgain() throws Exception {
+    open(2, 10, "");
+    Object[] first = {"replace", "01", SITE, "--request", dir.resolve("request")};
+    roll(3, 1, first);
+    roll(0, 2, first);
+    loseTheLog();
+    small.vote(0, firstCode(0) + " " + codesIn(Files.readString(dir.resolve("codes-2"))).getFirst());
+    Object[] second = {"replace", "02", SITE, "--request", dir.resolve("request")};
+    roll(3, 1, second);
+    roll(0, 2, second);
+    roll(0, 1, second);
+  }
+
   /** Registrar 1 has not yet seen the second change logged. */
   @Test
   void twoRegistrarsRepeatAllOfHerChangesInOneRequest() throws Exception {

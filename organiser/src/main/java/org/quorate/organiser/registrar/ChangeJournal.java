@@ -26,6 +26,9 @@ final class ChangeJournal {
   private final Set<Integer> promised = new HashSet<>();
   private final Map<String, Change> pending = new LinkedHashMap<>();
 
+  /** The spares that were promised to a change which was then refused. */
+  private final Set<Integer> released = new HashSet<>();
+
   /** The spares that the log has activated, and that no command has begun to hand out. */
   private final Set<Integer> held = new HashSet<>();
 
@@ -124,6 +127,7 @@ final class ChangeJournal {
         pending.remove(id);
         addressesOf(id).forEach(giving::remove);
         promised.remove(change.activate());
+        released.add(change.activate());
         copied.remove(change.activate());
       }
       default -> {
@@ -223,6 +227,10 @@ final class ChangeJournal {
 
   boolean isPromised(int spare) {
     return promised.contains(spare);
+  }
+
+  boolean wasReleased(int spare) {
+    return released.contains(spare);
   }
 
   byte[] mark(Change change) {

@@ -407,9 +407,7 @@ final class ChangePlan {
 
   private int takeSpare(Holder holder, NavigableSet<Integer> spares) {
     int spare =
-        requests != null
-            ? requested(requests, holder).amendment().activate()
-            : spares.isEmpty() ? Amendment.NONE : spares.first();
+        requests != null ? requested(requests, holder).amendment().activate() : nextOf(spares);
     if (action == Action.REVOKE) {
       return Amendment.NONE;
     }
@@ -427,6 +425,18 @@ final class ChangePlan {
                   : "."));
     }
     return spare;
+  }
+
+  /**
+   * The first of two registrars takes the spare of a refused request last. The second may have used
+   * it, on a log that was then lost.
+   */
+  private int nextOf(NavigableSet<Integer> spares) {
+    boolean alone = desk.board().manifest().definition().registrars() == 1;
+    return spares.stream()
+        .filter(spare -> alone || !register.journal().wasReleased(spare))
+        .findFirst()
+        .orElse(spares.isEmpty() ? Amendment.NONE : spares.first());
   }
 
   /** The second registrar signs only what her own register shows to be this change for her. */
