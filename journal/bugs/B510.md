@@ -7,4 +7,5 @@ State: fixed
 - **Cause:** `resultOf` checked no length or range, and dropped what was not a number. The device kept the result, and the deadline in it, for good.
 - **Fix:** `isPossible` refuses figures that no valid ballots could give, from any source and from storage. It takes each question's total from `questionCounts`, as the view does. A deadline on the copy's word alone is mended with its result.
 - **Test:** Two tests of `copy.test.ts` failed before, in Chromium. `result.test.ts` has each kind of damage.
+- **Found later:** It showed "7 of 5,010 members" on a roll of 10. It now refuses more members than the roll has codes.
 - **Left:** Figures that are wrong but possible are still the host's word, as the page says. Only an audit recounts.

@@ -81,6 +81,7 @@ test("figures that no ballots could give are no result, whoever publishes them",
     { ballots: right?.close_size },
     { groups: [{ turnout: { weight: 3, cast: [4] } }] },
     { groups: [{ turnout: { weight: 2, cast: [3] } }] },
+    { proceedings: { amendments: { added: manifest.rollSize, revoked: 0 } } },
     { used: [] },
     { used: used.with(0, 99) },
   ];

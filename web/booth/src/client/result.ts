@@ -158,6 +158,7 @@ export function isPossible(manifest: Manifest, result: Result): boolean {
   };
   return (
     ballots <= members &&
+    members <= manifest.rollSize - manifest.registrars &&
     ballots < closeSize &&
     ballots <= total &&
     total <= totalWeight(sections) &&
