@@ -64,7 +64,7 @@ record HoldChange(
     return new Outcome(
         false,
         Optional.of(
-            "Your counter's hold has not changed (%s), so it may close too soon or wait for another time. Run this again once it is up, or on its machine with its key file."
+            "Your counter's hold has not changed (%s), so it may close too soon or wait for another time. Run this again once it is up, or on its machine with its key file if it has run there on this release."
                 .formatted(cause)));
   }
 
