@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** `BallotMaker` gathered t late tickets, but reported only t early ones.
 - **Fix:** It reports both, in Java and in the page. While she asks for more tickets the page waits, and then it shows no ballot unless the deadline is extended. The terminal asks no questions.
 - **Test:** The first test of `tabs.test.ts`, and `TerminalTest.oneWhoFirstComesInTheGracePeriodIsAskedNoQuestions`. Both failed before.
-- **Changed test:** "in the grace period voting is not called open" in `changes.test.ts` expected the wrong sentence for her. It now expects that only for one who came in time.
+- **Followed by:** [B563](B563.md), which this fix caused.

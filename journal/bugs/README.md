@@ -343,6 +343,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B560](B560.md) | After a change of id, `add` gives her a second code under the old one without its zeros | fixed |
 | [B561](B561.md) | The code of a newcomer who gets her old id is addressed to her | fixed |
 | [B562](B562.md) | After two changes of id, her first leads to someone else | fixed |
+| [B563](B563.md) | After an outage at the deadline, members who came in time get no ballot | fixed |
+| [B564](B564.md) | Two registrars can never finish a request whose spare a lost log had used | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |

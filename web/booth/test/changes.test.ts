@@ -38,8 +38,8 @@ test("in the grace period voting is not called open, until the deadline is moved
   await status.getByText("The deadline has passed. No new ballot").waitFor();
   await scan(status, "grace-phone");
   const late = await follow(0);
-  // Only the log can say that voting has closed, and it may yet show an extension.
-  const warning = late.getByText("it is too late to begin a ballot");
+  // The servers were down at the deadline, so she may have come in time.
+  const warning = late.getByText("the deadline has passed. A ballot that was begun in time");
   await warning.waitFor();
   assert.equal(await late.getByText(/Voting has closed/).count(), 0);
 

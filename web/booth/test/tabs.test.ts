@@ -1,10 +1,10 @@
 // What she is told in one tab of what happened in another, and when she comes after the deadline.
 // The tests run in order: the election begins in its grace period, and is then extended.
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
 import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { at } from "../src/protocol/bytes.ts";
+import { at, header } from "../src/protocol/bytes.ts";
+import { readGreeting } from "../src/protocol/line.ts";
 import { watchBallots } from "./support/ballots.ts";
 import {
   answer,
@@ -18,7 +18,8 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
-import { quorate } from "./support/programs.ts";
+import { manifestOf, nodeNetwork } from "./support/member.ts";
+import { java, quorate, ROOT } from "./support/programs.ts";
 
 const cluster = new Cluster();
 let browser: Browser;
@@ -39,6 +40,20 @@ async function twoTabs(code: string, script = ""): Promise<[Page, Page]> {
   return tabs;
 }
 
+/** These servers were down at the deadline. Her tickets are those of servers that were not. */
+async function greetAsLate(page: Page, member: number): Promise<void> {
+  const tool = `${ROOT}web/booth/test/support/Tickets.java`;
+  const tickets = (await java(tool, cluster.path("made"), "3", `${member}`)).trim().split("\n");
+  await page.route("**/hello/**", async (route) => {
+    const { host, pathname } = new URL(route.request().url());
+    const reply = await nodeNetwork(cluster)({ address: host, path: pathname, timeout: 5000 });
+    const { ticket } = readGreeting(manifestOf(cluster), reply.body);
+    const body = Buffer.from(reply.body);
+    body.write(at(tickets, ticket.authority - 1), header(0).length, "hex");
+    await route.fulfill({ headers: { "access-control-allow-origin": "*" }, body });
+  });
+}
+
 before(async () => {
   const plan = { title: "Tabs", questions: ["Agreed?"], members: 16, authorities: 3 };
   await cluster.setUp({ ...plan, replicas: 1, opensInHours: -2, overdue: true });
@@ -48,8 +63,16 @@ before(async () => {
 
 tidyAfterTests(cluster, () => browser);
 
+test("one whom an outage kept away until the grace period can vote", async () => {
+  const page = await newDevice(browser, PHONE);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await answer(page, () => true);
+  await cast(page);
+});
+
 test("one who first comes in the grace period gets no ballot, until the deadline moves", async () => {
   const page = await newDevice(browser, PHONE);
+  await greetAsLate(page, lastMember);
   await page.addInitScript(`new MutationObserver(() => {
     window.promised ||= document.body?.innerText.includes("may still be accepted");
   }).observe(document, { childList: true, subtree: true });`);
@@ -59,11 +82,6 @@ test("one who first comes in the grace period gets no ballot, until the deadline
     assert.equal(await page.getByRole("radio").count(), 0);
     assert.equal(await page.evaluate("promised"), false);
     await scan(page, "too-late-phone");
-
-    writeFileSync(cluster.path("code.txt"), nextCode());
-    const pinned = ["--election", cluster.election, "--id", cluster.id];
-    const own = ["--data", cluster.path("terminal"), "--code-file", cluster.path("code.txt")];
-    await assert.rejects(quorate("vote", ...pinned, ...own), /too late to begin a ballot/);
   } finally {
     const lastDay = new Date(Date.now() + 3 * 86_400_000).toISOString().slice(0, 10);
     for (const name of ["authority-1", "authority-2"] as const) {

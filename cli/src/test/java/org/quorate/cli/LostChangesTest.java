@@ -153,7 +153,8 @@ class LostChangesTest extends DeskFixture {
     roll(3, 1, first);
     roll(0, 2, first);
     loseTheLog();
-    small.vote(0, firstCode(0) + " " + codesIn(Files.readString(dir.resolve("codes-2"))).getFirst());
+    small.vote(
+        0, firstCode(0) + " " + codesIn(Files.readString(dir.resolve("codes-2"))).getFirst());
     Object[] second = {"replace", "02", SITE, "--request", dir.resolve("request")};
     roll(3, 1, second);
     roll(0, 2, second);

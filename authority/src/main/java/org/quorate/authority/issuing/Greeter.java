@@ -17,7 +17,12 @@ import org.quorate.protocol.line.Ticket;
 
 /** Answers a member's hello: with her ticket, or with proof that she needs none. */
 record Greeter(
-    Authority self, VotingHours hours, AuthorityLinks peers, LineReport line, BoardRelay board) {
+    Authority self,
+    VotingHours hours,
+    Doorway door,
+    AuthorityLinks peers,
+    LineReport line,
+    BoardRelay board) {
   static final String PATH = "/hello/";
 
   private static final Pattern ASKED = Pattern.compile(PATH + "([0-9]{1,9})(/look-up)?");
@@ -42,8 +47,8 @@ record Greeter(
   }
 
   private Response greeting(int member, boolean reading) {
-    long now = hours.now().toEpochMilli();
-    Ticket ticket = Ticket.issue(self.manifest(), self.number(), self.secrets(), member, now);
+    Ticket ticket =
+        Ticket.issue(self.manifest(), self.number(), self.secrets(), member, door.arrival());
     Response reply =
         Response.ok(new Greeting(ticket, peers.namedTo(self.number()), hours.extension()).encode())
             .withHeader("cache-control", "no-store");

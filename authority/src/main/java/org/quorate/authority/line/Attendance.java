@@ -44,6 +44,11 @@ public final class Attendance {
     shed = shedSoFar;
   }
 
+  /** The time on a ticket of the grace period. Whomever it would let in, it calls just in time. */
+  public long arrival(long deadline, long now) {
+    return now < admitsBefore(deadline) ? Math.min(now, deadline - 1) : now;
+  }
+
   /** In the grace period, it lets in tickets from before this time. Thread-safe. */
   public long admitsBefore(long deadline) {
     return missedAt < deadline - LOOKS_BACK ? deadline : Long.MAX_VALUE;

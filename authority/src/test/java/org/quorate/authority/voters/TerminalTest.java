@@ -250,6 +250,26 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void oneWhomAnOutageKeptFromHerTicketIsAskedHerQuestions() throws Exception {
+    cluster.atOnce(
+        () -> {
+          cluster.clock.now = Parties.CLOSES.plusSeconds(1);
+          cluster.pass(Duration.ofSeconds(5));
+        });
+    Path ticket = folder.resolve(parties.manifest.idHex()).resolve("member-7/ticket");
+    notice =
+        () -> {
+          eventually("her ticket", () -> Files.exists(ticket));
+          return "";
+        };
+    assertThrows(IOException.class, () -> session(client, "").run(code, null, folder));
+    assertTrue(screen.toString().contains("First?"), screen::toString);
+    assertFalse(screen.toString().contains("too late"), screen::toString);
+    Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
+    assertInstanceOf(Verdict.Receipt.class, verdict);
+  }
+
+  @Test
   void aReceiptWhoseBallotAClosedBoardLacksIsCalledLost() throws Exception {
     Path receipt = session(client, "").run(code, Parties.answers(), folder).receipt();
     FakeBoard restored = new FakeBoard(parties);
