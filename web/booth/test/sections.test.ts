@@ -2,9 +2,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Board } from "../src/client/board.ts";
-import { MIRROR, NO_REPLY } from "../src/client/network.ts";
+import { MAX_REPLY_BYTES, MIRROR, NO_REPLY } from "../src/client/network.ts";
 import { fetchEnding } from "../src/client/result.ts";
-import { at, times, utf8 } from "../src/protocol/bytes.ts";
+import { at, concat, times, u8, u16, u32, utf8 } from "../src/protocol/bytes.ts";
 import { decide, layoutOf, PLAIN } from "../src/protocol/questions.ts";
 import { shapeOf } from "../src/protocol/shape.ts";
 import { notFresh, watchBallots } from "./support/ballots.ts";
@@ -116,4 +116,30 @@ test("with sections, figures that lack the weights cast are no result", async ()
   ]) {
     assert.equal(await resultWith(groups), undefined);
   }
+});
+
+test("a result is read however many groups it has", async () => {
+  const count = 4096;
+  const section = (s: number) => concat(u16(4), utf8(`${1000 + s}`), u16(1), u16(0));
+  const term = concat(
+    ...[u32(1), u8(0), u16(1), u16(3), u16(count), ...times(count, section)],
+    ...[u16(1), u16(0), u32(1), u32(10), u32(0), u8(0)],
+  );
+  const { manifest } = smallElection(honestly, [[0x20, term]]);
+  const groups = times(count, (s) => {
+    const ballots = s < 3 ? 1 : 0;
+    return {
+      sections: [s],
+      turnout: { ballots, weight: ballots, cast: [ballots] },
+      yes: [0, 0, 0],
+    };
+  });
+  const outcome = { state: "final", ballots: 3, close_size: 5, yes: [0, 0, 0], used: [1, 2, 3, 4] };
+  const result = utf8(JSON.stringify({ ...outcome, groups }));
+  assert.ok(result.length > MAX_REPLY_BYTES);
+  const board = new Board(manifest, async ({ address, path, limit = MAX_REPLY_BYTES }) => {
+    const body = path === "/result" ? result : utf8(JSON.stringify({ election: manifest.idHex }));
+    return address === MIRROR || body.length > limit ? NO_REPLY : { status: 200, body };
+  });
+  assert.equal((await fetchEnding(board)).count.result?.ballots, 3);
 });

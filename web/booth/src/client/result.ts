@@ -6,7 +6,7 @@ import type { Manifest } from "../protocol/manifest.ts";
 import { decide, type QuestionCount } from "../protocol/questions.ts";
 import { isUniform, totalWeight } from "../protocol/sections.ts";
 import type { Board } from "./board.ts";
-import { fetchJson, isCount, type Json, MIRROR, type Network } from "./network.ts";
+import { fetchJson, isCount, type Json, MAX_REPLY_BYTES, MIRROR, type Network } from "./network.ts";
 import { PublicRecord } from "./record.ts";
 
 /** A count as an authority or a mirror publishes it. */
@@ -53,6 +53,13 @@ const NO_COUNT: Count = {
 
 const list = (value: unknown): unknown[] => (Array.isArray(value) ? value : []);
 
+/** The most that one count takes in JSON. */
+const COUNT_BYTES = 20;
+
+/** Each section may be a group, with a count for each answer and paper, and a few more. */
+const longestOutcome = ({ layout, sections: { sections, papers } }: Manifest) =>
+  MAX_REPLY_BYTES + sections.length * (layout.answers + papers.length + 5) * COUNT_BYTES;
+
 /** The mirror's figures are only the host's word, so they yield to those of t authorities. */
 export async function fetchEnding(board: Board): Promise<Ending> {
   const { manifest, network } = board;
@@ -71,7 +78,7 @@ export async function fetchEnding(board: Board): Promise<Ending> {
 async function outcomeAt({ manifest, network }: Board, counter: string): Promise<Json[]> {
   const [status, outcome] = await Promise.all([
     fetchJson(network, counter, "/status"),
-    fetchJson(network, counter, "/result"),
+    fetchJson(network, counter, "/result", longestOutcome(manifest)),
   ]);
   return outcome && status?.election === manifest.idHex ? [outcome] : [];
 }
@@ -88,7 +95,7 @@ const mirroredClose = async (record: PublicRecord) =>
 
 /** The host's word for the sums, which must be for the close in a certified log that has openings. */
 async function mirroredResult(manifest: Manifest, network: Network, record: PublicRecord) {
-  const outcome = await fetchJson(network, MIRROR, "/result");
+  const outcome = await fetchJson(network, MIRROR, "/result", longestOutcome(manifest));
   const count = countOf(manifest, outcome ? [outcome] : [], 1);
   const { result } = count;
   if (result === undefined) return undefined;

@@ -17,7 +17,6 @@ import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.election.Progress;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
@@ -32,12 +31,6 @@ import tools.jackson.databind.JsonNode;
  */
 public final class MirroredResult {
   static final String NAME = "result";
-
-  /** Room for all but the groups. */
-  private static final int MAX_BYTES = 256 << 10;
-
-  /** The most that one count takes in JSON. */
-  private static final int COUNT_BYTES = 20;
 
   private MirroredResult() {}
 
@@ -110,11 +103,8 @@ public final class MirroredResult {
   }
 
   private static byte[] read(PublicRecord record, Manifest manifest) throws IOException {
-    Parameters parameters = manifest.parameters();
-    long counts = parameters.answers() + parameters.sections().papers().size() + 5L;
-    long most = MAX_BYTES + parameters.shapes().size() * counts * COUNT_BYTES;
     try (InputStream in = record.sources().getFirst().open(NAME, 0)) {
-      return in.readNBytes(Math.clamp(most, MAX_BYTES, 1 << 28));
+      return in.readNBytes(Outcome.maxBytes(manifest.parameters()));
     }
   }
 

@@ -26,9 +26,9 @@ import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.tally.GroupCount;
 
-/** Counters in an election with so many sections that each opens in two parts. */
+/** Counters in an election with so many sections that each opens in two parts, and a shard's sums are longer than a usual answer. */
 class SectionsCounterTest {
-  private static final int SECTIONS = 60;
+  private static final int SECTIONS = 90;
   private static final int WEIGHT = 3;
 
   /** Each section has two members. The last has one ballot, and so joins the first. */
@@ -78,7 +78,11 @@ class SectionsCounterTest {
     Handler shard = network.handlers.get("shard:1");
     network.handlers.put(
         "shard:1",
-        request -> shard.handle(request).whenComplete((reply, _) -> counted.set(reply.status())));
+        request ->
+            shard
+                .handle(request)
+                .thenCompose(reply -> MemoryNetwork.taken(request, reply))
+                .whenComplete((reply, _) -> counted.set(reply.status())));
     nodes.add(AuthorityNode.start(config(1, "1").withShards(List.of("shard:1")), network));
     for (int j = 2; j <= 4; j++) {
       nodes.add(AuthorityNode.start(config(j, "" + j), network));

@@ -69,8 +69,9 @@ public final class Shard implements Handler {
   static CompletableFuture<Count.Segment> ask(
       Authority self, Network network, Endpoint shard, CertifiedLog log, long from, long to) {
     byte[] order = Json.MAPPER.writeValueAsBytes(new Order(VERSION, log.head().note(), from, to));
+    // The reply has the sums of each band in the range, and any openings.
     return network
-        .send(shard, Request.post(PATH, order), TIMEOUT)
+        .send(shard, Request.post(PATH, order).allowingAnswerOf(Request.LONGEST_ANSWER), TIMEOUT)
         .thenApplyAsync(response -> decode(self, response, from, to), Thread::startVirtualThread);
   }
 

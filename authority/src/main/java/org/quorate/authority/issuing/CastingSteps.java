@@ -207,6 +207,7 @@ final class CastingSteps implements AutoCloseable {
               order.wanted(),
               Order.Kind.SESSION,
               entrant.waiting(),
+              session::ended,
               (notes, leftOut) -> deliveries.deliver(entrant, opened, notes, leftOut)));
     }
   }
@@ -219,6 +220,7 @@ final class CastingSteps implements AutoCloseable {
         request.order().wanted(),
         Order.Kind.FETCH,
         job.waiting(),
+        () -> false,
         (notes, _) -> job.waiting().answer(Response.ok(new Delivery(NONE, notes, NONE).encode())));
   }
 

@@ -4,9 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
 
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -22,12 +26,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.authority.Attempt;
 import org.quorate.authority.voters.Cluster.Call;
 import org.quorate.client.casting.Visit;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
 import org.quorate.client.member.Verdict;
 import org.quorate.lab.fixture.memory.Altered;
+import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
 import org.quorate.protocol.ballot.FreshSlot;
@@ -47,6 +53,27 @@ class EscrowTest extends ClientFixture {
     assertEquals(1, count("opens"));
     assertEquals(3, count("standby_slots"));
     assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
+  }
+
+  /** Such an open has passed the gate, and waits for as long as that authority is away. */
+  @Test
+  void opensThatInsistOnADeadAuthorityEndWithTheirSessions() {
+    cluster.conduct = Cluster.without(Set.of(7));
+    Counter admitted = cluster.metrics(1).registry().get("quorate.line.admitted").counter();
+    List<CompletableFuture<Response>> opens = new ArrayList<>();
+    for (int i = 0; i < 10; i++) {
+      Attempt hers = attempt(0);
+      byte[] open = hers.openRequest(hers.order(List.of(1, 2, 3, 7)), null);
+      opens.add(cluster.handle(1, Request.post("/open", open)));
+      eventually("her turn", () -> admitted.count() == opens.size());
+    }
+
+    cluster.await(Duration.ofSeconds(2));
+
+    assertEquals(4, opens.stream().filter(open -> !open.isDone()).count());
+    assertTrue(opens.subList(0, 6).stream().allMatch(open -> open.join().status() == 404));
+    cluster.conduct = Cluster.without(Set.of());
+    assertEquals(200, opens.getLast().join().status());
   }
 
   @Test

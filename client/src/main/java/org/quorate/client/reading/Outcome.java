@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Turnout;
@@ -37,6 +38,12 @@ public record Outcome(
     @Nullable String closeRoot,
     @Nullable Proceedings proceedings,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<GroupCount> groups) {
+
+  /** Room for all but the groups. */
+  private static final int FIXED_BYTES = 256 << 10;
+
+  /** The most that one count takes in JSON. */
+  private static final int COUNT_BYTES = 20;
 
   /** The three stages of a count. */
   public enum State {
@@ -95,6 +102,12 @@ public record Outcome(
         Hash.of(closeRoot).hex(),
         null,
         definition.terms().get(Term.SECTIONS).isPresent() ? tally.groups() : null);
+  }
+
+  /** How much of an outcome's JSON a reader takes. */
+  public static int maxBytes(Parameters parameters) {
+    long counts = parameters.answers() + parameters.sections().papers().size() + 5L;
+    return (int) Math.min(FIXED_BYTES + parameters.shapes().size() * counts * COUNT_BYTES, 1 << 28);
   }
 
   /** The outcome of a log with no close entry. */

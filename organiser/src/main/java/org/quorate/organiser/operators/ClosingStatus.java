@@ -54,6 +54,8 @@ public final class ClosingStatus {
   /** Asks every counter, and does not wait. */
   ClosingStatus(Definition definition, Network network, Duration timeout) {
     this.definition = definition;
+    Request result =
+        Request.get("/result").allowingAnswerOf(Outcome.maxBytes(definition.parameters()));
     for (int j = 1; j <= definition.authorities().size(); j++) {
       replies.put(
           j,
@@ -63,7 +65,7 @@ public final class ClosingStatus {
               .handle((state, _) -> state));
       outcomes.add(
           network
-              .send(Endpoints.counter(definition, j), Request.get("/result"), timeout)
+              .send(Endpoints.counter(definition, j), result, timeout)
               .thenApply(reply -> Json.read(reply.body(), Outcome.class))
               .handle((outcome, _) -> Optional.ofNullable(outcome)));
     }
