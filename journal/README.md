@@ -15,6 +15,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 |---|---|
 | [ballot-protocol](ballot-protocol.md) | How a ballot is shared, proven and sealed, and the pitfalls that became tests |
 | [ballot-version-3](ballot-version-3.md) | Escrow slots, hidden parts and the veil: how they were built, what they cost, and the faults that the tests were seen to catch |
+| [review-of-version-3](review-of-version-3.md) | What a second model read and tried in version 3, and what it found |
+| [hidden-parts-from-a-seed](hidden-parts-from-a-seed.md) | A cheaper way to the hidden parts, which keeps blame and deniability, and is not built |
 | [finding-the-counts](finding-the-counts.md) | Two searches for the counts in a point, and why nobody waits for a table |
 | [standby-pads](standby-pads.md) | Why a standby slot has three pads, and what they cost at set-up |
 | [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |

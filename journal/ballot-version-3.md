@@ -115,6 +115,6 @@ Jazzer made 118,000 runs over all the project's targets in 100 s, and found noth
 
 ## Not done
 
-- Deriving the hidden parts from a seed that the sealer commits to, in place of seven Diffie-Hellman values.
+- Deriving the hidden parts from a seed that the sealer commits to, in place of seven Diffie-Hellman values. [On paper it is sound](hidden-parts-from-a-seed.md).
 - No test has an authority talk with a coercer's program through orders and notes. That attack works, and is in [B132](bugs/B132.md).
 - `Voter` does not stop a client from using one unwrapping key for two sessions, and so one set of masks twice. The clients draw a new key for each open.

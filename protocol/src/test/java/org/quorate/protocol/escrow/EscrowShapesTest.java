@@ -2,6 +2,7 @@ package org.quorate.protocol.escrow;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.protocol.escrow.Sitting.ANSWERS;
 import static org.quorate.protocol.escrow.Sitting.ELECTION;
@@ -39,6 +40,8 @@ import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.protocol.scheme.TallyScheme;
+import org.quorate.protocol.tally.Opening;
 
 /** Ballots of every size and section, and of other versions. */
 class EscrowShapesTest {
@@ -153,6 +156,24 @@ class EscrowShapesTest {
             BallotScheme.of(reader.manifest()).verifier(reader).verify(List.of(entry)).getFirst();
         assertEquals(maker.equals(reader), verdict.ok());
         assertTrue(verdict.ok() || verdict.refusal() == Refusal.MALFORMED, verdict.toString());
+      }
+    }
+  }
+
+  @Test
+  void noVersionTakesAnothersOpening() {
+    List<Rehearsal> elections = List.of(Sitting.election(2), ELECTION);
+    for (Rehearsal maker : elections) {
+      byte[] made = maker.openings(List.of(), 2, new byte[32]).getFirst();
+      Opening opening = TallyScheme.of(maker.manifest()).opening(made);
+      for (Rehearsal reader : elections) {
+        byte[] entry = opening.sign(reader.manifest(), reader.secrets(1));
+        TallyScheme scheme = TallyScheme.of(reader.manifest());
+        if (maker.equals(reader)) {
+          assertEquals(1, scheme.opening(entry).authority());
+        } else {
+          assertThrows(IllegalArgumentException.class, () -> scheme.opening(entry));
+        }
       }
     }
   }
