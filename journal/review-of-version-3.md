@@ -69,7 +69,7 @@ Three cases belong to features that are not built: rankings, the scalar of a dev
 
 - The field and curve arithmetic, Schnorr's batch equations, ML-KEM and the page's curve library. No timing was measured.
 - The second verifier, the forger and the coercer's checker, and the set-up's commands.
-- The `standby` package's arithmetic, which was only moved.
+- The arithmetic of versions 1 and 2.
 - Anything under real load, or in a browser.
 - That three authorities cannot tell her lie from the truth. It is still an argument.
 

@@ -23,8 +23,10 @@ class VotingPeriodTest {
     period.amendment(1, new Amendment(2, 6));
 
     var refusal =
-        assertThrows(IllegalArgumentException.class, () -> period.amendment(2, new Amendment(0, 7)));
+        assertThrows(
+            IllegalArgumentException.class, () -> period.amendment(2, new Amendment(0, 7)));
 
-    assertEquals("an amendment replaces a credential with one of another band", refusal.getMessage());
+    assertEquals(
+        "an amendment replaces a credential with one of another band", refusal.getMessage());
   }
 }

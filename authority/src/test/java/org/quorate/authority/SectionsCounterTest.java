@@ -26,7 +26,10 @@ import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.tally.GroupCount;
 
-/** Counters in an election with so many sections that each opens in two parts, and a shard's sums are longer than a usual answer. */
+/**
+ * Counters in an election with so many sections that each opens in two parts, and a shard's sums
+ * are longer than a usual answer.
+ */
 class SectionsCounterTest {
   private static final int SECTIONS = 90;
   private static final int WEIGHT = 3;
