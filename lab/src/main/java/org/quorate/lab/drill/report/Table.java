@@ -154,7 +154,7 @@ record Table(List<String> headings, List<List<String>> rows) {
       rows.add(row("connections for a visit, mean", "%.2f", connections.mean()));
       rows.add(row("  most", "%d", connections.most()));
     }
-    rows.add(row("standby slots", "%d", report.clientCounters().get(Counters.STANDBY_SLOTS)));
+    rows.add(row("slots not fresh", "%d", report.clientCounters().get(Counters.STANDBY_SLOTS)));
     return new Table(List.of("the crowd", "figure"), rows);
   }
 
