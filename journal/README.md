@@ -108,7 +108,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [the-twin](the-twin.md) | How the page is held to the decisions of Java's member, and where it differs |
 | [one-device](one-device.md) | Double taps, second tabs, shared devices, and who posts a saved ballot |
 | [what-she-is-told](what-she-is-told.md) | One function from evidence to what a member is told, and how tabs tell each other |
-| [page-on-a-phone](page-on-a-phone.md) | What runs in the worker, and how a slow phone is timed |
+| [page-on-a-phone](page-on-a-phone.md) | What runs in the worker, how a slow phone is timed, and what keeps version 3 quick there |
 | [site-after-the-close](site-after-the-close.md) | Showing the result and checking receipts once the nodes are off |
 | [words-for-members](words-for-members.md) | Descriptions, languages, the preview and the printed result |
 | [watching-the-page](watching-the-page.md) | How the monitor checks the hosted page, and what it cannot see |

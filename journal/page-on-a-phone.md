@@ -60,4 +60,49 @@ Medians, in ms, with the worker slowed too. The machine has 32 cores, and was sh
 We expected a quick reviewer to wait for the commit after Cast. She hardly can: it is back in about the time for which the page ignores a second tap. The spare session
 saves about 0.2 s of that, though the two rows were not measured at one load. With silent replicas the spread is in the post, which took 208 to 529 ms.
 
-Fixed-base tables and WebAssembly were not built. No real phone was measured.
+## Version 3
+
+A ballot of Kestrel's shape has 9 lanes where it had 2, and each escrow slot adds 18 secret products. The aim was to be no slower than version 2 from the review to the seal.
+
+Each change by itself, in Node on one busy core with no slowdown. Each figure is the best of 60, in ms.
+
+| secret sum of | the library, term by term | shared doublings, fixed sequence | shared doublings, variable time |
+|---|---|---|---|
+| 1 term | 1.30 | 1.28 | 1.16 |
+| 10 terms, as in `Com` | 13.0 | 4.7 | 3.7 |
+| 18 terms, as in `Y~` | 23.3 | 10.2 | 6.1 |
+
+The library shares doublings only in variable time, which will not do for masks and nonces. So `secretSum` is ours, on the library's additions. It writes
+each scalar in 64 odd digits from -15 to 15, so that no step adds the identity, and each choice reads a whole row. JavaScript's big integers are not constant-time in any case.
+
+| an escrow key's table | to build | a product | both, for the 12 products of one slot |
+|---|---|---|---|
+| none | | 1.30 | 15.6 |
+| 3 bits | 3.3 | 0.46 | 8.8 |
+| 4 bits | 5.1 | 0.60 | 12.3 |
+| 5 bits | 8.9 | 0.41 | 13.8 |
+| 6 bits | 12.4 | 0.24 | 15.3 |
+
+These are noisy: 3 bits cannot really beat 4 on a product. Any width repays itself within one slot, and all seven tables are built while she reads, since she cannot know who will
+be absent. We kept 4 bits. We first wrote our own table too. It took 0.44 ms a product against the library's 0.51, so we deleted it.
+
+Three more things keep work out of the review. `Eph~`, and `Z~` both with and without escrow, are made while she reads. One folded residue replaces seven. Each of her
+equations moves all its `Com` to one side, and so is one sum. They were not timed apart.
+
+The whole page, in turn with 0.5.0, with the worker slowed too. Each figure is a median of 3 runs, in ms. The machine's load was 50 to 143 on 32 cores.
+
+| silent | | review to seal | Cast to receipt | of that, the post |
+|---|---|---|---|---|
+| Nothing | version 2 | 1,191; 1,023; 1,152 | 644; 542; 656 | 274; 287; 283 |
+| | version 3 | 1,047; 930; 1,075 | 745; 615; 682 | 267; 275; 274 |
+| 1 authority | version 2 | 1,117; 1,104; 1,166 | 462; 614; 513 | 218; 248; 241 |
+| | version 3 | 1,004; 1,041; 1,034 | 545; 585; 670 | 250; 270; 332 |
+| 3 authorities and 3 replicas | version 2 | 1,134; 1,178; 1,103 | 841; 584; 623 | 532; 305; 316 |
+| | version 3 | 1,090; 989; 1,000 | 1,075; 793; 632 | 677; 533; 296 |
+
+The seal came sooner in all nine pairs, by 44 to 189 ms. About 650 ms of it is the three requests. We expected escrow slots to show, and they are lost in the noise.
+
+The receipt came later in eight pairs of nine, by 9 to 234 ms, and we do not know why. No arithmetic of the ballot follows Cast, and its extra bytes take at most 6 ms on this link.
+The two sides also differ in how the page saves a ballot and tells other tabs, and in the nodes, which shared the phone's four cores. Versions 2 and 3 on one release and a quiet machine would tell these apart.
+
+WebAssembly was not built. No real phone was measured, nor an authority that had only just fallen silent, for which a sealer lingers.
