@@ -9,6 +9,8 @@ State: fixed
   what a certificate promises. Failing that, one sibling writes the bundle as a stand-in, and deletes it once an owner or such a quorum has it. It also tries that first at each start, with no write. `DiskSpace` warns when a disk has less room than the rest of the roll may need.
 - **Test:** `DeadWorkerTest.whileAQuorumHoldsItsBundlesItsSiblingStoresNothingForIt` failed with `it never came to be that the first segment goes`. Its other two tests cover stand-ins.
   The first reproduction passes. A real worker with stand-ins was also started on a tmpfs with no byte free. With 6,000 ballots it freed 4 MB and became healthy. With 2,600 it freed 1.8 MB, which was less than its scratch files need, and exited with 74.
+- **In a drill:** `workloads/dead-worker.json`, at 40 ballots a second for want of cores, kept one of a replica's three workers dead for 15 minutes. Every promise held, with 38,478 ballots, or 111 MB of log.
+  The data folders rise and fall by a segment. At 855 s its siblings had 91 and 67 MB, where a whole replica's workers had 96, 75 and 79. At 495 s those were 86 and 63, against 77, 55 and 57. The dead one caught up within 15 s of its return.
 - **Cost:** While a worker is down, each sibling asks every worker of the definition for a few bytes once a second. With stand-ins, the live workers together store the replica's whole share.
 - **What is left:** A disk that is too small for the worker's own share, or that something else has filled, still needs its operator. Old segments are deleted only once the worker has rebuilt its index, which needs the room that its scratch files had.
 - **Tried and failed:** On paper. Not waiting for a silent sibling at all loses ballots if the same bundle's owners are down in many replicas. The quorum alone fills the disks again when a worker and f replicas are down, or one worker of each replica.
