@@ -7,7 +7,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 
 *Kestrel* is the election that Quorate is sized for: 4.2 million members, 18 questions, and 9,000 ballots a second at the peak.
 
-[Bugs](bugs/README.md) has a page for each bug of 0.4.0: how it showed, its cause, its fix and its test.
+[Bugs](bugs/README.md) has a page for each bug of 0.4.0 and 0.5.0: how it showed, its cause, its fix and its test.
 
 ## The protocol
 
