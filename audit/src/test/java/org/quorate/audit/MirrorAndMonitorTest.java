@@ -19,9 +19,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.reading.PublicRecord;
@@ -30,16 +32,18 @@ import org.quorate.election.Progress;
 import org.quorate.tlog.Merkle;
 
 /** Neither tool reads entries, so these logs hold short texts in place of ballots. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 class MirrorAndMonitorTest {
   private static final int FORK_AT = 300;
   private static TestElection test;
 
+  @Parameter int version;
   @TempDir Path dir;
 
-  @BeforeAll
-  static void setUp(@TempDir Path secrets) throws IOException {
-    // Version 2 has more files to copy.
-    test = new TestElection(secrets, 50, 2);
+  @BeforeParameterizedClassInvocation
+  static void setUp(int version, @TempDir Path secrets) throws IOException {
+    test = new TestElection(secrets, 50, version);
   }
 
   private Path record(String name, String branch, int size, int... signers) throws IOException {
@@ -93,8 +97,10 @@ class MirrorAndMonitorTest {
     byte[] roll = Files.readAllBytes(copy.resolve("roll"));
     Files.write(copy.resolve("roll.part"), Arrays.copyOf(roll, 100));
     Files.delete(copy.resolve("roll"));
-    Files.write(copy.resolve("tables/2.part"), new byte[100]);
-    Files.delete(copy.resolve("tables/2"));
+    if (version == 2) {
+      Files.write(copy.resolve("tables/2.part"), new byte[100]);
+      Files.delete(copy.resolve("tables/2"));
+    }
 
     List<String> asked = new CopyOnWriteArrayList<>();
     RecordSource counting =

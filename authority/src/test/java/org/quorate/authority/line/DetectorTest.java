@@ -12,21 +12,31 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.line.Detector.PeerLink;
-import org.quorate.authority.line.standby.WitnessRule;
+import org.quorate.authority.line.escrow.LingerRule;
 
 /** Server 4/2 is the third of authority 4. The detector is authority 1's. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
 final class DetectorTest {
-  private final Detector<String> detector =
-      new Detector<>(1, 7, 4, 4, new WitnessRule(4, 4).limits(), new SplittableRandom(1));
+  private final Detector<String> detector;
+  private final int silent;
   private long now;
+
+  DetectorTest(int version) {
+    detector =
+        new Detector<>(1, 7, 4, 4, RelayFixture.ruleOf(version).limits(), new SplittableRandom(1));
+    silent = version == 2 ? SILENT : LingerRule.LONG;
+  }
 
   @Test
   void anAuthorityIsNamedOnceItIsFarBehindTheOthers() {
     list(1);
-    probe(SILENT, false, link -> link.authority != 7);
+    probe(silent, false, link -> link.authority != 7);
     assertEquals(List.of(), detector.reported());
     probe(200, false, link -> link.authority != 7);
     assertEquals(List.of(7), detector.reported());
@@ -36,15 +46,15 @@ final class DetectorTest {
   @Test
   void aServerWithALineWaitsAsLong() {
     list(1);
-    probe(SILENT, true, link -> link.authority != 7);
+    probe(silent, true, link -> link.authority != 7);
     assertEquals(List.of(), detector.reported());
     probe(200, true, link -> link.authority != 7);
     assertEquals(List.of(7), detector.reported());
   }
 
   @ParameterizedTest
-  @CsvSource({"true, 0", "false, " + SILENT})
-  void aServerThatFailsEveryFrameIsNamedAtOnceOnlyIfItIsDown(boolean down, int owes) {
+  @ValueSource(booleans = {true, false})
+  void aServerThatFailsEveryFrameIsNamedAtOnceOnlyIfItIsDown(boolean down) {
     list(1);
     for (; detector.reported().isEmpty(); now += 50) {
       for (PeerLink<String> link : detector.toProbe(now)) {
@@ -57,7 +67,7 @@ final class DetectorTest {
       }
       detector.judge(false, now);
     }
-    assertEquals(owes, (double) now, 200.0);
+    assertEquals(down ? 0 : silent, (double) now, 200.0);
   }
 
   @Test

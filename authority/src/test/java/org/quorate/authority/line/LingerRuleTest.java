@@ -7,6 +7,7 @@ import static org.quorate.authority.line.escrow.LingerRule.SHORT;
 
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +49,36 @@ final class LingerRuleTest extends RelayFixture {
     answer(j -> j != 7, _ -> List.of());
     answer(_ -> true, _ -> List.of());
     assertEquals(List.of(ALL.subList(0, 6), ALL), notes());
+  }
+
+  @Test
+  void anAuthorityThatRefusesEveryFrameDelaysHerOneLinger() {
+    pass(LAG, _ -> true);
+    order();
+    for (long end = now + SHORT + LAG; now < end; now += 50) {
+      answer(j -> j != 7, _ -> List.of());
+      List.copyOf(sent).forEach(frame -> relay.failed(frame, false));
+      sent.clear();
+      relay.tick(false, now);
+    }
+    assertEquals(List.of(ALL.subList(0, 6)), notes());
+  }
+
+  @Test
+  void anAuthorityWhoseManyServersAnswerOnlyProbesDelaysHerOneLinger() {
+    detector.setServers(7, IntStream.range(100, 220).boxed().toList());
+    order();
+    for (; now < SHORT + LAG; now += 50) {
+      answer(j -> j != 7, _ -> List.of());
+      for (var probe : List.copyOf(sent)) {
+        if (probe.jobs().isEmpty()) {
+          sent.remove(probe);
+          relay.answered(probe, new RelayFrame.Reply(List.of(), List.of()), now);
+        }
+      }
+      relay.tick(false, now);
+    }
+    assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
   }
 
   @Test

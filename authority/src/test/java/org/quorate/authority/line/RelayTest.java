@@ -16,17 +16,6 @@ final class RelayTest extends RelayFixture {
   }
 
   @Test
-  void theGateIsFreedAtTheFourthMaskButSheWaitsForAll() {
-    order();
-    answer(j -> j <= 4, _ -> List.of());
-    assertEquals(1, masked);
-    assertEquals(List.of(), delivered);
-    answer(_ -> true, _ -> List.of());
-    assertEquals(List.of(new Delivered(ALL, List.of())), delivered);
-    assertEquals(1, masked);
-  }
-
-  @Test
   void aSilentAuthorityIsLeftOutIfFourNotesNameIt() {
     order();
     pass(SILENT / 3 + 300, j -> j != 7, j -> j <= 4 ? List.of(7) : List.of());
@@ -49,14 +38,6 @@ final class RelayTest extends RelayFixture {
         _ -> true,
         j -> j <= 3 ? List.of(6, 7) : j == 4 ? List.of(6) : j == 6 ? List.of(7) : List.of());
     assertEquals(List.of(new Delivered(List.of(1, 2, 3, 4, 5, 7), List.of(6))), delivered);
-  }
-
-  @Test
-  void nothingIsOrderedForAMemberWhoHasLeft() {
-    relay.cancel(relay.place("hers", ALL, Order.Kind.SESSION, false));
-    relay.flush(now);
-    assertEquals(List.of(), sent);
-    assertEquals(1, masked);
   }
 
   @Test

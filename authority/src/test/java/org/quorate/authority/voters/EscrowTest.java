@@ -177,13 +177,20 @@ class EscrowTest extends ClientFixture {
     assertEquals(1, hers("/commit").stream().filter(call -> call.node() == 1).count());
   }
 
-  @Test
-  void theTrialOrderKeepsALiarsWrongMasksFromHer() {
+  @ParameterizedTest
+  @EnumSource
+  void aMissingOrUnreadableNoteBlamesNobodyAndTheNextSealerBringsIt(Meddling how) {
     cluster.conduct =
-        (call, honest) ->
-            call.is("/relay") && call.isTo(Set.of(5))
-                ? cluster.giveMasks(call, List.of(), Parties::spoiled)
-                : honest.get();
+        (call, honest) -> call.is("/open") && call.node() == 1 ? meddle(honest, how) : honest.get();
+    assertAllFresh(receipt(patientlyAt(1)));
+    assertEquals(1, hers("/commit").size());
+    assertEquals(0, count("lies_caught"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theTrialOrderKeepsACrudeLiarsNotesFromHer(BadNote bad) {
+    cluster.conduct = bad.from(5, cluster);
     cluster.doChores();
     cluster.awaitSilent(Set.of(5));
     assertEquals(Set.of(5), absent(receipt(patientlyAt(1))));

@@ -1,19 +1,24 @@
 package org.quorate.authority.voters;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.casting.Prepared;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.member.Observer;
+import org.quorate.client.member.Verdict;
 import org.quorate.net.Response;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.masking.RelayFrame;
 
 /** What a sealer, as her relay, and other authorities' reports cannot make a member do. */
 class RelayLiesTest extends ClientFixture {
@@ -95,5 +100,34 @@ class RelayLiesTest extends ClientFixture {
     assertEquals(Set.of(5), absent(ballot));
     assertTrue(hers("/open").stream().allMatch(call -> call.node() == 1));
     assertEquals(0, count("lies_caught"));
+  }
+
+  /** Neither liar is named by t authorities, and no honest sealer has both their masks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoLiarsWhoWithholdFromDifferentSealersDoNotStopCasting(boolean refusing) {
+    cluster.conduct =
+        (call, honest) -> {
+          boolean withholds =
+              call.isTo(Set.of(6, 7))
+                  && (call.from() == 0 || call.node() == (call.from() <= 3 ? 6 : 7));
+          if (!withholds) {
+            return honest.get();
+          }
+          return !refusing
+              ? Cluster.silent()
+              : call.is("/relay")
+                      && RelayFrame.decode(parameters, call.request().body()).jobs().isEmpty()
+                  ? honest.get()
+                  : Cluster.dead();
+        };
+    IntStream.rangeClosed(1, 5)
+        .mapToObj(sealer -> arriveAt(sealer, sealer).cast(Parties.answers()))
+        .toList()
+        .forEach(
+            verdict -> {
+              byte[] ballot = assertInstanceOf(Verdict.Receipt.class, verdict.join()).ballot();
+              assertTrue(slots(ballot, Slot.Kind.FRESH).containsAll(List.of(1, 2, 3, 4, 5)));
+            });
   }
 }

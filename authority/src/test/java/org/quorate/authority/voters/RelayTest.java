@@ -12,14 +12,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.Attempt;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskOrder;
@@ -132,5 +136,25 @@ class RelayTest extends ClusterFixture {
       }
       assertEquals(List.of(), cluster.line(1).silent());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"connection timed out", "No route to host", "Network is unreachable"})
+  void sheWhoWaitsThroughAnOutageGetsEveryMaskThoughSomeLinksReturnLater(String failure) {
+    cluster.await(Duration.ofSeconds(1));
+    IntFunction<Cluster.Conduct> cutFrom =
+        first ->
+            (call, honest) ->
+                call.node() >= first
+                    ? CompletableFuture.failedFuture(new Unreachable(failure, false))
+                    : honest.get();
+    cluster.conduct = cutFrom.apply(1);
+    Attempt voter = attempt(3);
+    var reply = cluster.handle(1, Request.post("/open", voter.openRequest()));
+    cluster.await(LONG);
+    cluster.conduct = cutFrom.apply(6);
+    cluster.await(Duration.ofSeconds(1));
+    cluster.conduct = Cluster.HONEST;
+    assertEquals(Set.copyOf(Parties.ALL), delivery(reply.join().body()).notes().keySet());
   }
 }

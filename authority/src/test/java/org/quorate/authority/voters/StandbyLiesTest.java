@@ -1,31 +1,24 @@
 package org.quorate.authority.voters;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.member.Observer;
-import org.quorate.client.member.Verdict;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Response;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.masking.Delivery;
-import org.quorate.protocol.masking.RelayFrame;
 
 /** The same in an election of version 2, where no lie may put an honest slot on standby. */
 class StandbyLiesTest extends RelayLiesTest {
@@ -34,29 +27,10 @@ class StandbyLiesTest extends RelayLiesTest {
     return 2;
   }
 
-  enum Meddling {
-    DROP,
-    SWAP,
-    SPOIL,
-    CUT
-  }
-
   @ParameterizedTest
   @EnumSource
   void aMissingOrUnreadableNoteBlamesNobodyAndAHelperFetchesItForTheSameSession(Meddling how) {
-    UnaryOperator<Delivery> change =
-        real -> {
-          SortedMap<Integer, byte[]> notes = new TreeMap<>(real.notes());
-          SortedMap<Integer, byte[]> others = notes.tailMap(2);
-          switch (how) {
-            case DROP -> others.clear();
-            case SWAP -> others.replaceAll((j, _) -> real.notes().get(1 + j % 7));
-            case SPOIL -> others.forEach((j, note) -> note[j * 181] ^= 1);
-            case CUT -> others.replaceAll((j, _) -> new byte[j]);
-          }
-          return Altered.notes(real, notes);
-        };
-    cluster.conduct = (call, honest) -> call.is("/open") ? meddle(honest, change) : honest.get();
+    cluster.conduct = (call, honest) -> call.is("/open") ? meddle(honest, how) : honest.get();
     assertAllFresh(receipt(arriveAt(1, 0, Duration.ofMillis(500), Observer.NONE)));
     assertEquals(1, count("opens"));
     assertEquals(1, count("fetches"));
@@ -104,35 +78,6 @@ class StandbyLiesTest extends RelayLiesTest {
                       : honest.get();
         };
     assertAllFresh(receipt(arriveAt(1, 0)));
-  }
-
-  /** Neither liar is named by t authorities, and no honest sealer has both their masks. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void twoLiarsWhoWithholdFromDifferentSealersDoNotStopCasting(boolean refusing) {
-    cluster.conduct =
-        (call, honest) -> {
-          boolean withholds =
-              call.isTo(Set.of(6, 7))
-                  && (call.from() == 0 || call.node() == (call.from() <= 3 ? 6 : 7));
-          if (!withholds) {
-            return honest.get();
-          }
-          return !refusing
-              ? Cluster.silent()
-              : call.is("/relay")
-                      && RelayFrame.decode(parameters, call.request().body()).jobs().isEmpty()
-                  ? honest.get()
-                  : Cluster.dead();
-        };
-    IntStream.rangeClosed(1, 5)
-        .mapToObj(sealer -> arriveAt(sealer, sealer).cast(Parties.answers()))
-        .toList()
-        .forEach(
-            verdict -> {
-              byte[] ballot = assertInstanceOf(Verdict.Receipt.class, verdict.join()).ballot();
-              assertTrue(slots(ballot, Slot.Kind.FRESH).containsAll(List.of(1, 2, 3, 4, 5)));
-            });
   }
 
   @Test

@@ -4,19 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.Attempt;
-import org.quorate.net.Request;
-import org.quorate.net.Unreachable;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.roll.StandbyProofs;
@@ -41,26 +35,6 @@ class StandbyRelayTest extends RelayTest {
     assertEquals(Set.of(4), slots(voter.finishWith(notes), Slot.Kind.STANDBY));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"connection timed out", "No route to host", "Network is unreachable"})
-  void sheWhoWaitsThroughAnOutageGetsEveryMaskThoughSomeLinksReturnLater(String failure) {
-    cluster.await(Duration.ofSeconds(1));
-    IntFunction<Cluster.Conduct> cutFrom =
-        first ->
-            (call, honest) ->
-                call.node() >= first
-                    ? CompletableFuture.failedFuture(new Unreachable(failure, false))
-                    : honest.get();
-    cluster.conduct = cutFrom.apply(1);
-    Attempt voter = attempt(3);
-    var reply = cluster.handle(1, Request.post("/open", voter.openRequest()));
-    cluster.await(LONG);
-    cluster.conduct = cutFrom.apply(6);
-    cluster.await(Duration.ofSeconds(1));
-    cluster.conduct = Cluster.HONEST;
-    assertEquals(Set.copyOf(Parties.ALL), delivery(reply.join().body()).notes().keySet());
-  }
-
   @Test
   void anAuthorityThatOnlyThisSealerCannotReachIsFetchedByAHelperForTheSameSession() {
     cluster.conduct =
@@ -75,24 +49,10 @@ class StandbyRelayTest extends RelayTest {
     assertAllFresh(voter.finishWith(notes));
   }
 
-  enum BadNote {
-    WRONG_MASK,
-    RUBBISH,
-    EMPTY
-  }
-
   @ParameterizedTest
   @EnumSource
   void theTrialOrderFindsACrudeLiarBeforeAnyMemberDoes(BadNote bad) {
-    cluster.conduct =
-        (call, honest) ->
-            !call.isTo(Set.of(5))
-                ? honest.get()
-                : switch (bad) {
-                  case WRONG_MASK -> cluster.giveMasks(call, List.of(), Parties::spoiled);
-                  case RUBBISH -> cluster.giveNotes(call, List.of(), _ -> new byte[1200]);
-                  case EMPTY -> cluster.giveNotes(call, List.of(), _ -> new byte[0]);
-                };
+    cluster.conduct = bad.from(5, cluster);
     cluster.doChores();
     cluster.awaitSilent(Set.of(5));
 

@@ -142,6 +142,29 @@ class ElectionRepairTest {
   }
 
   @Test
+  void aFolderOfVersion3IsScrubbedAndRepairedToo(@TempDir Path other) throws Exception {
+    Path sound =
+        LocalElection.offline(3, 4).members(300).create(other.resolve("made")).electionDir();
+    Path copy = other.resolve("copy");
+    ElectionFolder.open(sound).copyTo(copy);
+    ElectionFolder damaged = ElectionFolder.open(copy);
+    flip(copy.resolve("roll"), 32 + 32 * MEMBER);
+    assertThrows(IllegalStateException.class, () -> damaged.rollKey(MEMBER));
+    flip(copy.resolve("manifest"), 100);
+    Files.delete(copy.resolve("policy"));
+    try (var _ =
+        new ElectionRepair(damaged, () -> List.of(RecordSource.folder(sound)), fatal::add)) {
+      for (String name : List.of("roll", "manifest", "policy")) {
+        while (!Files.exists(copy.resolve(name))
+            || Files.mismatch(copy.resolve(name), sound.resolve(name)) >= 0) {
+          Thread.sleep(20);
+        }
+      }
+    }
+    assertEquals(List.of(), fatal);
+  }
+
+  @Test
   void aNodeStartsOnADamagedRollThatItOnceChecked() throws Exception {
     flip(own.resolve("roll"), 32 + 32 * MEMBER);
     Files.setLastModifiedTime(own.resolve("roll"), FileTime.fromMillis(0));

@@ -24,6 +24,26 @@ final class LingeringTest {
   }
 
   @Test
+  void aPauseOfThreeSecondsLosesNobodyAndLeavesNoOtherMaskOut() {
+    Setting setting = Runs.small().arrive(10, 100);
+    setting.reading = 0;
+    setting.at(3, crowd -> crowd.harm(7, machine -> machine.pauses++));
+    setting.at(6, crowd -> crowd.harm(7, machine -> machine.pauses--));
+    CrowdFigures run = Crowd.run(setting);
+    assertEquals(run.members(), run.receipts());
+    assertEquals(0, run.count(Count.HEALTHY_ABSENT_SLOTS));
+  }
+
+  @Test
+  void aServerThatStallsInABacklogLeavesNoOtherMaskOut() {
+    Setting setting =
+        Runs.storm(2, 8)
+            .at(5, crowd -> crowd.harm(7, machine -> machine.pauses++))
+            .at(6, crowd -> crowd.harm(7, machine -> machine.pauses--));
+    assertEquals(0, Crowd.run(setting).count(Count.HEALTHY_ABSENT_SLOTS));
+  }
+
+  @Test
   void threeSitesThatPauseAtThePeakCostHerOnlyTheTriesOfThoseSites() {
     Setting setting = Scenarios.far(Runs.small()).arrive(16, 700).window("first", 10, 15);
     setting.reading = 8_000;

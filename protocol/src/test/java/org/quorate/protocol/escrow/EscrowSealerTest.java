@@ -1,8 +1,10 @@
 package org.quorate.protocol.escrow;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.protocol.escrow.Sitting.ELECTION;
 import static org.quorate.protocol.escrow.Sitting.MANIFEST;
@@ -14,6 +16,7 @@ import static org.quorate.protocol.escrow.Sitting.THREE;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,16 +33,22 @@ import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Tape;
+import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.masking.Authentic;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.CommitReply;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskReply;
 import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.masking.SealerSession;
 import org.quorate.protocol.masking.TrialOrder;
+import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.protocol.scheme.BallotScheme;
 
 /** What a sealer gives out, and to whom. */
@@ -204,5 +213,79 @@ class EscrowSealerTest {
         new EscrowCommit(
             c.slots(), c.veilHash(), c.shares(), Point.BASE.encode(), c.first(), c.challengeHash());
     return sitting.request(CastingRequest.Step.COMMIT, wrong.encode());
+  }
+
+  @Test
+  void strayRequestsLeaveASessionAsItWas() {
+    Sitting sitting = new Sitting(ONE);
+    byte[] commit = sitting.commit();
+    byte[] body = Sitting.body(commit);
+    MemberMessage.Draft strangers =
+        CastingRequest.draft(
+            ELECTION.key(2), CastingRequest.Step.COMMIT, SEALER, sitting.name.id(), body);
+    for (byte[] stray :
+        List.of(
+            MemberMessage.all(MANIFEST, Label.REQUEST, List.of(strangers)).getFirst(),
+            new Sitting(ONE).commit(),
+            sitting.openRequest)) {
+      assertEquals(Refusal.WRONG_STEP, sitting.sendCommit(stray).refusal());
+    }
+    byte[] cut = sitting.request(CastingRequest.Step.COMMIT, Arrays.copyOf(body, body.length - 1));
+    assertEquals(Refusal.MALFORMED, sitting.sendCommit(cut).refusal());
+
+    byte[] response = sitting.respond(sitting.sendCommit(commit).value()).value();
+    assertEquals(Refusal.WRONG_STEP, sitting.sendCommit(commit).refusal());
+    SealReply reply = sitting.sendResponse(response).value();
+    assertEquals(Refusal.WRONG_STEP, sitting.sendResponse(response).refusal());
+    assertTrue(sitting.finish(reply).ok());
+  }
+
+  @Test
+  void anEndedSessionAnswersNothing() {
+    Sitting sitting = new Sitting(ONE);
+    byte[] response = sitting.response();
+    sitting.opened.session().end();
+    assertEquals(Refusal.WRONG_STEP, sitting.sendResponse(response).refusal());
+  }
+
+  @Test
+  void aSpoiledResponseDoesNotHarmOthersInItsBatch() {
+    Sitting honest = new Sitting(THREE);
+    Sitting cheat = new Sitting(ONE);
+    byte[] body = Sitting.body(cheat.response());
+    body[0] ^= 1;
+    Sealer.Call spoiled = cheat.call(cheat.request(CastingRequest.Step.RESPOND, body));
+    var replies = honest.sealer.respond(List.of(spoiled, honest.call(honest.response())));
+    assertFalse(replies.get(0).ok());
+    assertArrayEquals(
+        Sitting.ANSWERS, ELECTION.read(honest.finish(replies.get(1).value()).value()));
+  }
+
+  /** Otherwise a later session would confirm an old mask, which would be a receipt. */
+  @Test
+  void anOldSessionsSlotsFailInANewOne() {
+    byte[] old = Sitting.body(new Sitting(ONE).commit());
+    Sitting later = new Sitting(ONE);
+    assertInstanceOf(
+        CommitReply.Mismatch.class,
+        later.sendCommit(later.request(CastingRequest.Step.COMMIT, old)).value());
+  }
+
+  @Test
+  void theSameOrderNeverGetsTheSameMask() {
+    Sitting sitting = new Sitting(NONE);
+    byte[] note = Sitting.note(3, new MaskJob(1, SEALER, sitting.name.id(), null), mask -> mask);
+    MaskReply again = MaskReply.decode(SHAPE, MaskNote.decode(MANIFEST.parameters(), note).mask());
+    assertFalse(Arrays.equals(sitting.mask(3).serial(), again.serial()));
+    assertTrue(Collections.disjoint(sitting.mask(3).mask(), again.mask()));
+    assertNotEquals(sitting.mask(3).rho(), again.rho());
+  }
+
+  /** With the identity as E, everyone would know the hidden part. */
+  @Test
+  void noMaskIsIssuedForTheIdentity() {
+    MaskJob job = new MaskJob(1, SEALER, Point.IDENTITY.encode(), null);
+    var issuer = BallotScheme.of(MANIFEST).issuer(3, ELECTION.secrets(3));
+    assertFalse(issuer.issue(List.of(job), (_, mask) -> Unwrapped.note(mask)).getFirst().ok());
   }
 }

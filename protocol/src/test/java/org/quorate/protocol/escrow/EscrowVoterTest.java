@@ -3,6 +3,7 @@ package org.quorate.protocol.escrow;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.protocol.escrow.Sitting.ANSWERS;
 import static org.quorate.protocol.escrow.Sitting.ELECTION;
@@ -27,6 +28,7 @@ import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
 import org.quorate.lab.fixture.memory.Answers;
+import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Sharing;
@@ -36,10 +38,12 @@ import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.Mask;
 import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.OpenReply;
 import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.masking.Step;
 import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
+import org.quorate.protocol.masking.VoterSession;
 
 /** The voter's checks, and whom she blames. */
 class EscrowVoterTest {
@@ -252,5 +256,53 @@ class EscrowVoterTest {
 
   private static List<String> blamed(List<Blame> blame) {
     return blame.stream().map(each -> each.role() + " " + each.authority()).toList();
+  }
+
+  @Test
+  void anOpenReplyWithTheIdentityOrABadPointIsBlamedOnTheSealer() {
+    Sitting sitting = new Sitting(NONE);
+    OpenReply honest = sitting.opened.reply();
+    List<byte[]> blinders = new ArrayList<>(honest.blinders());
+    blinders.set(3, Scalar.ONE.encode()); // No point's encoding is odd.
+    for (OpenReply reply :
+        List.of(
+            new OpenReply(Point.IDENTITY.encode(), honest.blinders()),
+            new OpenReply(honest.session(), blinders))) {
+      VoterSession session = sitting.voter.begin(ELECTION.key(1), SEALER);
+      assertTrue(
+          sitting
+              .voter
+              .open(List.of(new Voter.In<>(session, Unwrapped.open(1, SEALER))))
+              .getFirst()
+              .ok());
+      Step<byte[]> step =
+          sitting.voter.takeOpen(List.of(new Voter.In<>(session, reply.encode()))).getFirst();
+      assertEquals(List.of("SEALER 2"), blamed(step.blame()));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("org.quorate.protocol.escrow.Sitting#outages")
+  void aWrongMaskIsCaughtThoughTheSealerCoversForIt(Set<Integer> absent) {
+    Sitting sitting = new Sitting(absent);
+    sitting.masks.put(3, Sitting.shifted(sitting.mask(3), 0, Scalar.ONE));
+    EscrowCommit c = EscrowCommit.decode(SHAPE, Sitting.body(sitting.commit()));
+    // The sealer acts as if her residue were the true one.
+    Sums residue = new Sums();
+    Scalar kappa = HiddenMasks.kappa(MANIFEST, sitting.name, c.challengeHash()).get(2);
+    residue.next().add(Point.decode(c.residue())).add(kappa, SHAPE.generators().g.getFirst());
+    EscrowCommit covered =
+        new EscrowCommit(
+            c.slots(),
+            c.veilHash(),
+            c.shares(),
+            residue.evaluate()[0].encode(),
+            c.first(),
+            c.challengeHash());
+    CommitReply reply =
+        sitting.sendCommit(sitting.request(CastingRequest.Step.COMMIT, covered.encode())).value();
+    assertInstanceOf(EscrowCommitReply.class, reply);
+    SealReply seal = sitting.sendResponse(sitting.respond(reply).value()).value();
+    assertEquals(List.of("SEALER 2"), blamed(sitting.finish(seal).blame()));
   }
 }

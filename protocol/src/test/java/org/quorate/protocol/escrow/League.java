@@ -1,9 +1,5 @@
 package org.quorate.protocol.escrow;
 
-import static org.quorate.protocol.escrow.Sitting.ELECTION;
-import static org.quorate.protocol.escrow.Sitting.MANIFEST;
-import static org.quorate.protocol.escrow.Sitting.SHAPE;
-
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -14,9 +10,12 @@ import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
+import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.Responses;
 import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.definition.Generators;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.masking.Mask;
@@ -34,9 +33,9 @@ final class League {
   static final int O = 3;
 
   /** A ballot, and what its maker knows of it. */
-  record Draft(EscrowBallot ballot, Weights weights, Contribution shares) {
+  record Draft(Rehearsal election, EscrowBallot ballot, Weights weights, Contribution shares) {
     byte[] entry() {
-      return ballot.sign(MANIFEST, ELECTION.key(ballot.member()));
+      return ballot.sign(election.manifest(), election.key(ballot.member()));
     }
   }
 
@@ -65,6 +64,8 @@ final class League {
   boolean fitSharing;
 
   private final Sitting sitting;
+  private final Manifest manifest;
+  private final BallotShape shape;
   private final List<Slot> slots = new ArrayList<>();
   private final EscrowChoices choices;
 
@@ -74,14 +75,16 @@ final class League {
 
   League(Sitting sitting) {
     this.sitting = sitting;
-    for (int j = 1; j <= MANIFEST.parameters().authorities(); j++) {
+    manifest = sitting.manifest;
+    shape = manifest.parameters().shape(sitting.name.member());
+    for (int j = 1; j <= manifest.parameters().authorities(); j++) {
       slots.add(sitting.absent.contains(j) ? new EscrowSlot() : sitting.mask(j).slot());
     }
-    roles = SlotRoles.of(MANIFEST.parameters(), slots);
-    choices = EscrowChoices.draw(SHAPE, roles.hasEscrow(), Entropy.secure());
+    roles = SlotRoles.of(manifest.parameters(), slots);
+    choices = EscrowChoices.draw(shape, roles.hasEscrow(), Entropy.secure());
     veil = choices.veil();
-    writtenErrors = new Scalar[roles.written().size() * SHAPE.lanes()];
-    ciphertextErrors = new Scalar[(1 + roles.escrow().size()) * SHAPE.lanes()];
+    writtenErrors = new Scalar[roles.written().size() * shape.lanes()];
+    ciphertextErrors = new Scalar[(1 + roles.escrow().size()) * shape.lanes()];
     Arrays.fill(writtenErrors, Scalar.ZERO);
     Arrays.fill(ciphertextErrors, Scalar.ZERO);
     Arrays.fill(added, Point.IDENTITY);
@@ -92,70 +95,74 @@ final class League {
   }
 
   Draft draft() {
-    Mask offset = veil.offset(MANIFEST, sitting.name);
+    Mask offset = veil.offset(manifest, sitting.name);
     Contribution meant =
         Contribution.of(
             roles,
-            Sharing.plus(SHAPE.pack(shared), offset.values()),
+            Sharing.plus(shape.pack(shared), offset.values()),
             sitting::wholeMask,
             choices.ephemeral());
     Sums sums = new Sums();
     Iterator<Scalar> errors = List.of(ciphertextErrors).iterator();
-    meant.encrypt(MANIFEST, () -> sums.next().add(errors.next(), FixedBase.BASE));
+    meant.encrypt(manifest, () -> sums.next().add(errors.next(), FixedBase.BASE));
     Shares shares =
         new Shares(
             Sharing.plus(meant.written(), List.of(writtenErrors)),
             List.of(Point.encodeAll(sums.evaluate())));
     List<byte[]> first = first();
     Weights weights =
-        Weights.of(MANIFEST, sitting.name, slots, veil.hash(MANIFEST, sitting.name), shares, first);
+        Weights.of(manifest, sitting.name, slots, veil.hash(manifest, sitting.name), shares, first);
 
     LinkScalars nonce = new LinkScalars(choices.o(), choices.c());
     Sums pair = new Sums();
     Iterator<Point> onO = List.of(added).listIterator(O);
-    weights.link(MANIFEST, roles, nonce, () -> pair.next().add(onO.next()));
+    weights.link(manifest, roles, nonce, () -> pair.next().add(onO.next()));
     List<byte[]> o = List.of(Point.encodeAll(pair.evaluate()));
     Scalar e = EscrowProof.e(weights.digest(), o);
 
     Mask masks = Lanes.fold(roles.fresh(), weights.w(), sitting::wholeMask);
     Responses responses =
         new Responses(
-            Lanes.multiplyAdd(e, proven, choices.a()),
+            Lanes.multiplyAdd(e, proven, choices.a()).subList(0, shape.layout().sent()),
             choices.xi().multiplyAdd(e, choices.eta()),
             choices.zeta().subtract(e.multiply(masks.blinding().add(offset.blinding()))));
     LinkScalars witness = meant.witness(weights);
     if (fitSharing) {
       List<Scalar> lacking =
-          Sharing.plus(Sharing.plus(SHAPE.pack(proven), offset.values()), masks.values());
+          Sharing.plus(Sharing.plus(shape.pack(proven), offset.values()), masks.values());
       for (int j : roles.written()) {
         lacking = Lanes.multiplyAdd(weights.w(j).negate(), shares.masked(roles, j), lacking);
       }
       witness = new LinkScalars(lacking, witness.single());
     }
     LinkScalars link =
-        new LinkScalars(nonce.listOrZeros(SHAPE.lanes()), nonce.single()).plus(e, witness);
+        new LinkScalars(nonce.listOrZeros(shape.lanes()), nonce.single()).plus(e, witness);
     EscrowProof proof = new EscrowProof(o, responses, link);
     byte[] seal =
-        ELECTION
+        sitting
+            .election
             .secrets(Sitting.SEALER)
-            .sign(Label.SEAL, proof.sealStatement(MANIFEST, weights.digest()));
+            .sign(Label.SEAL, proof.sealStatement(manifest, weights.digest()));
     return new Draft(
-        new EscrowBallot(sitting.name, slots, veil, shares, first, proof, seal), weights, meant);
+        sitting.election,
+        new EscrowBallot(sitting.name, slots, veil, shares, first, proof, seal),
+        weights,
+        meant);
   }
 
   private List<byte[]> first() {
-    Generators bases = SHAPE.generators();
+    Generators bases = shape.generators();
     List<Scalar> a = choices.a();
     List<Scalar> cross = new ArrayList<>();
     for (int q = 0; q < a.size(); q++) {
       cross.add(a.get(q).multiply(Scalar.ONE.subtract(proven.get(q).add(proven.get(q)))));
     }
     List<Scalar> minusSquares = a.stream().map(x -> x.square().negate()).toList();
-    List<Scalar> o = new LinkScalars(choices.o(), Scalar.ZERO).listOrZeros(SHAPE.lanes());
+    List<Scalar> o = new LinkScalars(choices.o(), Scalar.ZERO).listOrZeros(shape.lanes());
     Sums sums = new Sums();
     bases.blind(bases.digits(sums.next().add(added[0]), proven, cross), choices.xi());
     bases.blind(bases.digits(sums.next().add(added[Y]), a, minusSquares), choices.eta());
-    bases.com(sums.next().add(added[Z]), Sharing.minus(SHAPE.pack(a), o), choices.zeta());
+    bases.com(sums.next().add(added[Z]), Sharing.minus(shape.pack(a), o), choices.zeta());
     return List.of(Point.encodeAll(sums.evaluate()));
   }
 }

@@ -57,10 +57,12 @@ final class Sitting {
 
   private static final BallotScheme SCHEME = BallotScheme.of(MANIFEST);
 
+  final Rehearsal election;
+  final Manifest manifest;
   final Set<Integer> absent;
-  final Voter voter = SCHEME.voter();
+  final Voter voter;
   final VoterSession session;
-  final Sealer sealer = SCHEME.sealer(SEALER, ELECTION, ELECTION.secrets(SEALER));
+  final Sealer sealer;
   final byte[] openRequest;
   final Sealer.Opened opened;
   final SessionName name;
@@ -72,18 +74,30 @@ final class Sitting {
     this(1, absent, Entropy.secure());
   }
 
-  /** Runs steps 1 and 2, but for her taking the masks. */
   Sitting(int member, Set<Integer> absent, RandomGenerator random) {
+    this(ELECTION, member, absent, random);
+  }
+
+  /** Runs steps 1 and 2, but for her taking the masks. */
+  Sitting(Rehearsal election, int member, Set<Integer> absent, RandomGenerator random) {
+    this.election = election;
     this.absent = absent;
-    session = voter.begin(ELECTION.key(member), SEALER, random);
+    manifest = election.manifest();
+    voter = BallotScheme.of(manifest).voter();
+    sealer = BallotScheme.of(manifest).sealer(SEALER, election, election.secrets(SEALER));
+    session = voter.begin(election.key(member), SEALER, random);
     openRequest = step(voter::open, Unwrapped.open(1, SEALER)).value();
-    opened = sealer.open(List.of(authentic(openRequest))).getFirst().value();
+    opened = sealer.open(List.of(authentic(election, openRequest))).getFirst().value();
     name = opened.session().name();
     var _ = step(voter::takeOpen, opened.reply().encode()).value();
     for (int j : session.missing()) {
       if (!absent.contains(j)) {
-        byte[] note = note(j, new MaskJob(member, SEALER, name.id(), null), mask -> mask);
-        masks.put(j, MaskReply.decode(SHAPE, MaskNote.decode(MANIFEST.parameters(), note).mask()));
+        byte[] note = note(election, j, new MaskJob(member, SEALER, name.id(), null), mask -> mask);
+        masks.put(
+            j,
+            MaskReply.decode(
+                manifest.parameters().shape(member),
+                MaskNote.decode(manifest.parameters(), note).mask()));
       }
     }
   }
@@ -99,16 +113,25 @@ final class Sitting {
   }
 
   static byte[] note(int authority, MaskJob job, UnaryOperator<MaskReply> lie) {
-    return SCHEME
-        .issuer(authority, ELECTION.secrets(authority))
+    return note(ELECTION, authority, job, lie);
+  }
+
+  private static byte[] note(
+      Rehearsal election, int authority, MaskJob job, UnaryOperator<MaskReply> lie) {
+    return BallotScheme.of(election.manifest())
+        .issuer(authority, election.secrets(authority))
         .issue(List.of(job), (_, mask) -> Unwrapped.note(lie.apply(mask)))
         .getFirst()
         .value();
   }
 
   static Authentic authentic(byte[] request) {
-    CastingRequest decoded = CastingRequest.decode(MANIFEST.parameters(), request);
-    return new Authenticator(MANIFEST, decoded.recipient(), ELECTION)
+    return authentic(ELECTION, request);
+  }
+
+  private static Authentic authentic(Rehearsal election, byte[] request) {
+    CastingRequest decoded = CastingRequest.decode(election.manifest().parameters(), request);
+    return new Authenticator(election.manifest(), decoded.recipient(), election)
         .authenticate(List.of(decoded))
         .getFirst()
         .value();
@@ -151,7 +174,7 @@ final class Sitting {
 
   /** M_j and r_j. */
   Mask wholeMask(int authority) {
-    return Mask.fresh(MANIFEST, ELECTION.secrets(authority), name, mask(authority).serial());
+    return Mask.fresh(manifest, election.secrets(authority), name, mask(authority).serial());
   }
 
   /** Gives her the masks, and returns whom she blames. */
@@ -167,7 +190,7 @@ final class Sitting {
   }
 
   Sealer.Call call(byte[] request) {
-    return new Sealer.Call(opened.session(), authentic(request));
+    return new Sealer.Call(opened.session(), authentic(election, request));
   }
 
   Result<CommitReply> sendCommit(byte[] request) {
@@ -198,7 +221,7 @@ final class Sitting {
 
   /** A request with any body, signed by her. */
   byte[] request(CastingRequest.Step step, byte[] body) {
-    return MemberMessage.all(MANIFEST, Label.REQUEST, List.of(session.toSealer(name, step, body)))
+    return MemberMessage.all(manifest, Label.REQUEST, List.of(session.toSealer(name, step, body)))
         .getFirst();
   }
 }

@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.base.PendingFile;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -42,11 +44,13 @@ class DamagedRollTest {
     }
   }
 
-  @Test
-  void noDownloadOfTheElectionsFilesHoldsADamagedByte() throws IOException {
-    // Version 2 has every kind of file.
-    try (TestBoard board = new TestBoard(folder, 1, election -> election.version(2)).startAll()) {
-      for (String name : List.of("roll", "tables/1", "manifest", "policy")) {
+  @ParameterizedTest
+  @CsvSource({"2, roll tables/1 manifest policy", "3, roll manifest policy"})
+  void noDownloadOfTheElectionsFilesHoldsADamagedByte(int version, String names)
+      throws IOException {
+    try (TestBoard board =
+        new TestBoard(folder, 1, election -> election.version(version)).startAll()) {
+      for (String name : names.split(" ", -1)) {
         Path file = board.election.electionDir().resolve(name);
         byte[] whole = Files.readAllBytes(file);
         Request all = Request.get("/" + name);

@@ -1,0 +1,36 @@
+package org.quorate.authority.line;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the relay does under the rule of any version. */
+@ParameterizedClass
+@ValueSource(ints = {2, 3})
+final class EveryRuleTest extends RelayFixture {
+  EveryRuleTest(int version) {
+    super(ruleOf(version));
+  }
+
+  @Test
+  void theGateIsFreedAtTheFourthMaskButSheWaitsForAll() {
+    order();
+    answer(j -> j <= 4, _ -> List.of());
+    assertEquals(1, masked);
+    assertEquals(List.of(), delivered);
+    answer(_ -> true, _ -> List.of());
+    assertEquals(List.of(new Delivered(ALL, List.of())), delivered);
+    assertEquals(1, masked);
+  }
+
+  @Test
+  void nothingIsOrderedForAMemberWhoHasLeft() {
+    relay.cancel(relay.place("hers", ALL, Order.Kind.SESSION, false));
+    relay.flush(now);
+    assertEquals(List.of(), sent);
+    assertEquals(1, masked);
+  }
+}
