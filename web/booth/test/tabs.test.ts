@@ -120,6 +120,20 @@ test("a tab that slept through the news reads it when it is shown again", async 
   await heading(left, "You have already voted");
 });
 
+test("a tab that missed the news posts no second ballot when she presses Cast there", async () => {
+  const [left, used] = await twoTabs(
+    nextCode(),
+    "BroadcastChannel.prototype.postMessage = () => {}",
+  );
+  const ballots = watchBallots(left);
+  await cast(used);
+  await press(left, "Cast my ballot");
+  await heading(left, "You have already voted");
+  await left.getByText("in this tab were not used").waitFor();
+  assert.equal(await left.locator(".tick").count(), 0);
+  assert.equal(ballots.size, 1, "the device has posted one ballot");
+});
+
 test("leaving in one tab hides her answers in another, until her code is given", async () => {
   const code = nextCode();
   const [kept, left] = await twoTabs(code);

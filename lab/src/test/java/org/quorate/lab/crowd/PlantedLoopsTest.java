@@ -3,6 +3,8 @@ package org.quorate.lab.crowd;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -47,9 +49,26 @@ final class PlantedLoopsTest {
                 .at(0, Scenarios::makeUnequal)
                 .with(Variant.ACCEPTS_ALL)
                 .with(Variant.VERSION_2),
-        run ->
-            run.count(Count.ABSENT_SLOTS) + run.count(Count.FETCHES) == 0
-                && run.shareOfCapacity(5, 25) >= 0.45);
+        PlantedLoopsTest::keepsUpWithEveryMask);
+  }
+
+  /** These are the speeds that version 2 draws. The same seed gives version 3 slower machines. */
+  @Test
+  void framesThatShareLoopsWithStrangersInVersion3() {
+    Consumer<Crowd> unequal =
+        crowd -> {
+          var speeds = List.of(1.08, 0.64, 1.41, 1.47, 1.07, 0.92, 0.75).iterator();
+          crowd.vary(machine -> machine.speed = speeds.next());
+        };
+    assertFinds(
+        Variant.SHARES_LOOPS,
+        () -> Runs.storm(3, 25).at(0, unequal).with(Variant.ACCEPTS_ALL),
+        PlantedLoopsTest::keepsUpWithEveryMask);
+  }
+
+  private static boolean keepsUpWithEveryMask(CrowdFigures run) {
+    return run.count(Count.ABSENT_SLOTS) + run.count(Count.FETCHES) == 0
+        && run.shareOfCapacity(5, 25) >= 0.45;
   }
 
   @Test
