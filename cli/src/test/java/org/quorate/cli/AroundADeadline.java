@@ -272,12 +272,12 @@ abstract class AroundADeadline {
     }
     told.add(j + " on " + time + ": " + said);
     if (said.matches(
-        ".*(in effect|as soon as the board is running|later deadline still|moved later).*")) {
+        "(?s).*(in effect|as soon as the board is running|later deadline still|moved later).*")) {
       promised = time.isAfter(promised) ? time : promised;
     } else if (said.contains("has closed")) {
       saidClosed = true;
     } else {
-      assertTrue(said.matches(".*(before|unless) the close is logged.*"), said);
+      assertTrue(said.matches("(?s).*(before|unless) the close is logged.*"), said);
     }
     return said;
   }

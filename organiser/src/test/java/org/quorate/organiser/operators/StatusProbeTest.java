@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.ClosingState;
@@ -260,6 +261,17 @@ class StatusProbeTest {
     List.of(1, 2, 3, 4).forEach(r -> replica(r, 10, false));
     List.of(1, 2, 3).forEach(j -> authority(j, 11));
     return ask();
+  }
+
+  /** Their sealers still seal, and members then post to the replicas themselves. */
+  @Test
+  @KnownBug(id = "B572", failsWith = "Casting needs")
+  void authoritiesThatReachNoReplicaAreNotSaidToStopCasting() {
+    askAll();
+    health = Health.cutOff("no probe gets through the board");
+    List.of(1, 2, 3).forEach(j -> authority(j, 11));
+    String problems = ask().problems().toString();
+    assertFalse(problems.contains("Casting needs"), problems);
   }
 
   @Test
