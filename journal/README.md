@@ -134,6 +134,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [kestrel-on-many-machines](kestrel-on-many-machines.md) | Voters in booths: from a p99 of 905 ms to 245, power loss, and 30,000 a second |
 | [home-on-many-machines](home-on-many-machines.md) | Voters at home at the peak, with faults and overload |
 | [against-the-release-before](against-the-release-before.md) | Release 0.4.0 and 0.3.0, run in turn on the same machines |
+| [version-3-against-0.5.0](version-3-against-0.5.0.md) | What version 3 gains when sites fail, and what it costs |
 | [overload-rig](overload-rig.md) | Overloading real servers on one machine, and 0.3.0's collapse there |
 | [distance-in-drills](distance-in-drills.md) | Far sites and bad disks on one machine, and the worst five seconds |
 

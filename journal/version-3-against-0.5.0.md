@@ -1,0 +1,88 @@
+# Version 3 against 0.5.0
+
+In 0.5.0 a silent authority stopped nearly all casting for some seconds. These runs ask whether version 3 ends that, and what it costs.
+They compare 87a59de0, which is 0.5.0, with 5d9345c2. That commit has many fixes besides version 3, and the runs cannot tell their shares apart.
+
+## Sites fail, with no distance
+
+The two ran in turn, 0.5.0 first, on 32 virtual cores of an AMD EPYC that ran nothing else. Members at home cast 600 ballots a second.
+One site pauses from 45 to 60 s, and three are cut off from 80 to 95 s.
+
+```sh
+jq 'del(.round_trip_ms, .hasty_share) | .seed = 61' workloads/far-sites-fail.json > sites-fail.json
+./quorate drill sites-fail.json --out sites-run
+```
+
+The file that both ran names each site as two targets, such as `authority:3` and `replica:3`.
+0.5.0's report has no `worst`, so the rows for faults come from `history.jsonl` for both: attempts of kind `first` that cast before the close, to any answer, in windows that slide by a second.
+Every promise held in all six runs, and nobody was lost. Waits are in ms.
+
+| in the order of the runs | 0.5.0 | version 3 |
+|---|---|---|
+| Ballots | 59,425; 59,342; 59,412 | 59,436; 59,431; 59,409 |
+| Healthy p50 / p99 | 49 / 83; 49 / 75; 54 / 150 | 51 / 77; 50 / 76; 50 / 76 |
+| p99 while one site is paused | 7,028; 7,921; 7,330 | 358; 394; 371 |
+| The same, after its first 5 s | 4,523; 5,268; 4,671 | 86; 92; 89 |
+| p99 while three are cut off | 6,697; 6,579; 6,746 | 671; 668; 669 |
+| The same, after its first 5 s | 3,880; 3,729; 3,962 | 99; 99; 94 |
+| p99 of the worst 5 s | 7,607; 8,545; 8,128 | 960; 959; 956 |
+| The same, without those who reviewed for under a second | 7,594; 8,475; 8,081 | 960; 959; 956 |
+| Longest wait | 9,374; 9,966; 9,726 | 1,286; 1,327; 1,260 |
+| The same, without them | 9,374; 9,890; 9,726 | 1,286; 1,327; 1,260 |
+| The report's `longest_ms`, which also counts members who race two ballots | | 4,564; 3,832; 3,007 |
+| Receipts in the worst second from 40 to 117 s | 1; 1; 0 | 477; 504; 486 |
+| Slots that were not fresh | 36,295; 36,135; 36,205 | 39,982; 40,059; 39,996 |
+| Warmed CPU a ballot, ms: authorities | 11.4; 11.5; 12.1 | 13.1; 13.0; 12.5 |
+| Replicas | 11.2; 11.1; 11.6 | 12.1; 11.9; 11.5 |
+| All servers | 22.6; 22.6; 23.7 | 25.2; 24.9; 24.0 |
+| Generators | 8.6; 8.7; 9.1 | 9.3; 9.1; 8.8 |
+| Close to tally, s | 0.62; 0.59; 0.86 | 1.15; 1.17; 0.99 |
+| Generators that were short of CPU for some seconds | 5; 5; 5 | 2; 2; 0 |
+| CPU seconds that the host took | 5; 10; 197 | 10; 4; 8 |
+
+The stop is gone, and the worst 5 s are eight times shorter. The servers' median CPU is 10% higher, a tenth more slots are not fresh, and the tally takes half a second longer.
+The warmed time includes the three sites' fault, so this is no figure for a healthy cluster.
+
+## Sites fail, 60 ms apart: a starved run
+
+`./quorate drill workloads/far-sites-fail.json --out far-run` ran once, with version 3 alone, on another such machine, which has AVX2 and no AVX-512.
+The host kept its cores waiting for 1,595 s in all, a sixth of their time, and all five generators were short of CPU for 25 to 37 s.
+**So its waits say little about distance.** It was not repeated, and it does not show whether this workload fits an undisturbed machine.
+
+| what | measured |
+|---|---|
+| Ballots; promises | 51,710; all held, and nobody was lost |
+| Healthy p50 / p99 | 5,240 / 33,322 |
+| p99 while one site is paused, and while three are cut off | 31,424 and 34,962 |
+| p99 of the worst 5 s, and the longest wait: all, and those who reviewed | 49,722 and 64,108 |
+| The same for the hasty | 55,116 and 57,412 |
+| Receipts in the worst second | 144 |
+| Slots that were not fresh | 35,475 |
+| Warmed CPU a ballot, ms: authorities, replicas, generators | 19.0, 12.3, 16.9 |
+| Close to tally | 8.2 s |
+
+These are the upper ends of the buckets that hold each step's median, in ms. The three runs with no distance agreed.
+
+| | `hello` | `open-ahead` | `commit-ahead` | `respond-ahead` | `open` | `commit` | `respond` | `post` | `gather` | `certify` | `order` | `head` |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| No distance | 15 | 100 | 35 | 25 | 10 | 5 | 5 | 70 | 25 | 10 | 15 | 10 |
+| Far and starved | 2,000 | 5,000 | 700 | 500 | 5,000 | 1,000 | 700 | 2,000 | 140 | 250 | 700 | 140 |
+
+## One ballot's arithmetic
+
+`./quorate bench --json --ballot-version V --absent N` ran three times in turn, after that drill and on its machine. Times are µs, in the order of the runs.
+
+| version, absent | bytes | voter | mask | seal | verify |
+|---|---|---|---|---|---|
+| 2, 0 | 2,206 | 1,766; 1,758; 1,837 | 175; 168; 174 | 749; 773; 792 | 141; 149; 148 |
+| 3, 0 | 2,878 | 1,835; 1,979; 2,237 | 207; 217; 339 | 805; 877; 1,327 | 154; 160; 246 |
+| 3, 1 | 3,438 | 2,117; 2,588; 2,748 | 211; 282; 329 | 1,232; 1,543; 1,684 | 244; 355; 397 |
+| 3, 3 | 3,214 | 2,260; 2,813; 3,376 | 212; 222; 347 | 1,487; 1,671; 2,275 | 320; 413; 531 |
+
+One command's runs differ by up to two thirds, so the ratios are rough.
+
+## The next bottleneck: a guess
+
+No profile was taken. Seven masks and a seal are 2.4 ms of the authorities' 13, so at this rate most CPU probably goes to connections, messages and rounds.
+At a higher rate, escrow may matter first: three absent authorities about double the seal and the verifying, just when fewer servers are left.
+The worst 5 s are now the first of the three sites' fault, and nearly equal in every run, which suggests a timer for noticing silence and no queue.
