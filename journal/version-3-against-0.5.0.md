@@ -47,7 +47,7 @@ The warmed time includes the three sites' fault, so this is no figure for a heal
 
 `./quorate drill workloads/far-sites-fail.json --out far-run` ran once, with version 3 alone, on another such machine, which has AVX2 and no AVX-512.
 The host kept its cores waiting for 1,595 s in all, a sixth of their time, and all five generators were short of CPU for 25 to 37 s.
-**So its waits say little about distance.** It was not repeated, and it does not show whether this workload fits an undisturbed machine.
+**So its waits say little about distance.** The next section has three undisturbed runs.
 
 | what | measured |
 |---|---|
@@ -67,6 +67,36 @@ These are the upper ends of the buckets that hold each step's median, in ms. The
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | No distance | 15 | 100 | 35 | 25 | 10 | 5 | 5 | 70 | 25 | 10 | 15 | 10 |
 | Far and starved | 2,000 | 5,000 | 700 | 500 | 5,000 | 1,000 | 700 | 2,000 | 140 | 250 | 700 | 140 |
+
+## Sites fail, 60 ms apart
+
+The same command ran three times on 57b3fdfc, on another such machine. The host kept its cores waiting for 19, 3 and 11 s. Every promise held, and nobody was lost. Waits are p50 / p99 in ms, from the report.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| Ballots | 59,302 | 59,520 | 59,333 |
+| Healthy | 419 / 692 | 416 / 691 | 418 / 693 |
+| One site paused: the first 5 s | 438 / 1,265 | 436 / 1,275 | 465 / 1,506 |
+| The rest of that fault | 433 / 702 | 431 / 718 | 440 / 742 |
+| From 5 s after its end | 419 / 897 | 417 / 1,157 | 420 / 1,011 |
+| Three cut off: the first 5 s | 523 / 1,789 | 508 / 1,670 | 508 / 1,687 |
+| The rest of that fault | 459 / 1,000 | 458 / 927 | 462 / 1,002 |
+| From 5 s after its end | 420 / 629 | 415 / 628 | 416 / 632 |
+| p99 of the worst 5 s: reviewing, hasty | 1,791, 2,480 | 1,709, 1,803 | 1,774, 2,348 |
+| Longest wait, with members who race | 6,438 | 6,190 | 4,203 |
+| Cast before the close and refused; none over 2 s before | 91 | 0 | 60 |
+| From the close to the last answer, s | 5.05 | 5.03 | 5.02 |
+| Warmed CPU a ballot, ms: authorities, replicas, generators | 12.6, 9.7, 9.6 | 12.4, 9.7, 9.5 | 13.0, 10.0, 10.0 |
+
+In each run the steps' medians fell in the buckets that end at: gather 25 ms, certify 70, order 190, head 50, and her whole post 500.
+
+Three things to follow up:
+
+- The healthy p99 is 270 ms above the median. The 5% of hasty members are in it, and they add their session's round trips.
+- The window after the pause also holds those who cast just before the three sites were cut. That probably explains its p99, and was not checked.
+- The last answer comes 5.0 s after the close in every run, which looks like one timer. We have not found it.
+
+The checker of the promises also saw a sealer that cannot call out hold each open for about 5 s, even with its `/health` at `cut_off`. With three such, 18 of 57 members waited 5 to 11.7 s.
 
 ## One ballot's arithmetic
 
