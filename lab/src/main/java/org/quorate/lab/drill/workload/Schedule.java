@@ -35,6 +35,12 @@ public final class Schedule {
   /** A member who does so for less than this is hasty. */
   private static final long HASTY_MICROS = 1_000_000;
 
+  /** Members keep their pace for this long after the close, the last arrival and the last fault. */
+  private static final long UNHURRIED_MICROS = 10_000_000;
+
+  /** From then on, those who still read do so this many times as fast. */
+  private static final int HURRY = 20;
+
   private static final List<Behaviour> SPOILS =
       List.of(Behaviour.BAD_PROOF, Behaviour.BAD_SHARE, Behaviour.BAD_SIGNATURE);
 
@@ -69,7 +75,7 @@ public final class Schedule {
       if (behaviour == Behaviour.VOTE && member < Amending.spares(workload)) {
         behaviour = Behaviour.AMEND;
       }
-      drawn.add(new Arrival(at, at + readingMicros(workload, member), behaviour, member, booth));
+      drawn.add(new Arrival(at, castMicros(workload, member, at), behaviour, member, booth));
       if (behaviour != Behaviour.ABANDON) {
         casters[casterCount++] = i;
       }
@@ -154,6 +160,16 @@ public final class Schedule {
   /** Mixed, because servers are chosen by member index and a share should use all of them. */
   private static int shareOf(int member, int shares) {
     return (int) (((member * 0x9E3779B97F4A7C15L) >>> 33) % shares) + 1;
+  }
+
+  /** A slow reader would hold every machine for minutes after the close, only to be refused. */
+  private static long castMicros(Workload workload, int member, long arrivedMicros) {
+    long read = arrivedMicros + readingMicros(workload, member);
+    if (workload.closesS() == 0) {
+      return read;
+    }
+    long over = Math.round(workload.lastEventS() * 1e6) + UNHURRIED_MICROS;
+    return read <= over ? read : over + (read - over) / HURRY;
   }
 
   /** Log-normal, with the workload's reading time as its median. */

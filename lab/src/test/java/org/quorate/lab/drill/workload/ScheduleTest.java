@@ -58,6 +58,21 @@ class ScheduleTest {
   }
 
   @Test
+  void thoseWhoStillReadLongAfterTheCloseHurryAndNobodyElseDoes() {
+    Workload open = Workloads.steady(20, 100, "'reading_s': 25");
+    List<Arrival> slow = Schedule.draw(open, 1, 1);
+    List<Arrival> hurried = Schedule.draw(open.with("close_at_s", 20), 1, 1);
+
+    for (int i = 0; i < slow.size(); i++) {
+      assertEquals(
+          Math.min(30_000_000, slow.get(i).castMicros()),
+          Math.min(30_000_000, hurried.get(i).castMicros()));
+    }
+    assertTrue(slow.stream().anyMatch(a -> a.castMicros() > 100_000_000));
+    assertTrue(hurried.stream().allMatch(a -> a.castMicros() < 40_000_000));
+  }
+
+  @Test
   void readingTimesAreLogNormalAndChangeNoArrival() {
     Workload quick = Workloads.steady(10, 2000, "");
     List<Arrival> readers = Schedule.draw(quick.with("reading_s", 60), 1, 1);
