@@ -20,6 +20,9 @@ final class DressRehearsal {
   /** Below this many voters a second, cold JVMs keep up. */
   private static final double WORTHWHILE_PER_S = 500;
 
+  /** The same for voters at home, each of whom also brings a handshake. */
+  private static final double WORTHWHILE_AT_HOME_PER_S = 200;
+
   /** What a core carries while its code is still being compiled. */
   private static final double PER_S_PER_CORE = 50;
 
@@ -49,7 +52,9 @@ final class DressRehearsal {
   /** The throwaway election's workload, if this one is fast enough or its servers are confined. */
   static Optional<Workload> before(Workload real) {
     boolean confined = real.serverCores() > 0;
-    if (real.peakPerS() < WORTHWHILE_PER_S && !confined) {
+    double worthwhile =
+        real.voters() == Workload.Voters.HOME ? WORTHWHILE_AT_HOME_PER_S : WORTHWHILE_PER_S;
+    if (real.peakPerS() < worthwhile && !confined) {
       return Optional.empty();
     }
     double wanted = confined ? WORTHWHILE_PER_S : real.peakPerS();
