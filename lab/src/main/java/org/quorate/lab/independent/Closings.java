@@ -53,7 +53,8 @@ final class Closings {
 
   /**
    * Four authorities are down at the deadline, so the close cannot be logged. Ballots that were
-   * made in time and are posted after the grace must not count.
+   * made in time and are posted after the grace must not count, even once every replica has
+   * restarted in turn. The board then restarts as a whole, and must wait for a fourth authority.
    */
   static void deadline(LiveElection e) throws Exception {
     long deadline = e.manifest.definition().closes().toEpochMilli();
@@ -74,12 +75,26 @@ final class Closings {
           });
     }
     Thread.sleep(3000);
+    for (Machine replica : e.replicas()) {
+      e.kill(List.of(replica));
+      e.start(List.of(replica));
+      e.awaitHealthy(e.replicas());
+    }
+    Thread.sleep(3000);
     e.kill(e.replicas());
     e.start(e.replicas());
-    e.awaitHealthy(e.replicas());
-    Thread.sleep(3000);
+    for (Machine replica : e.replicas()) {
+      e.await(replica + " answers", () -> e.headPoller.get(replica, "/health").status() == 503);
+    }
+    Thread.sleep(5000);
+    for (Machine replica : e.replicas()) {
+      e.expect(
+          e.headPoller.get(replica, "/health").status() != 200,
+          replica + " started on the word of three authorities");
+    }
     e.seen.mayClose = System.currentTimeMillis();
     e.start(e.authorities(7));
+    e.awaitHealthy(e.replicas());
   }
 
   static void extend(LiveElection e, List<Machine> signers, long until)
