@@ -35,6 +35,19 @@ test("the authorities' probes decide whether a member can vote, and not the repl
   assert.equal((await saying({ state: "ready" }, 503)).canCast, false);
 });
 
+test("where the authorities reach no replica, the page's own probe decides", async () => {
+  const canCast = async (faults: string[], passing: string[]) => {
+    const network: Network = async ({ address, path }) => {
+      const passes = /^\/probe\/[0-9a-f]{64}$/.test(path) && passing.includes(address);
+      return { status: passes ? 200 : 503, body: new Uint8Array(), faults };
+    };
+    return (await fetchNodes(manifest, network)).canCast;
+  };
+  assert.equal(await canCast(["no_board", "disk_slow"], ["r1", "r4"]), true);
+  assert.equal(await canCast(["no_board"], ["r4"]), false);
+  assert.equal(await canCast(["no_board", "few_authorities"], ["r1", "r4"]), false);
+});
+
 for (const state of ["constructor", "__proto__", { toString: 1 }, ["ready"]]) {
   test(`a node whose state is ${JSON.stringify(state)} is faulty, and spoils nothing else`, async () => {
     const network: Network = async ({ address }) => {

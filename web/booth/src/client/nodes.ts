@@ -1,6 +1,7 @@
 // What the nodes say of themselves, and whether that lets a member vote. None of it is signed.
+import { bytesToHex } from "@noble/hashes/utils.js";
 import type { Manifest } from "../protocol/manifest.ts";
-import { fetchJson, isCount, type Json, type Network } from "./network.ts";
+import { fetchJson, isCount, type Json, type Network, type Reply } from "./network.ts";
 import { REQUEST } from "./timing.ts";
 
 /** An organisation's health. "partly" is serving, but not on all of its servers. */
@@ -9,7 +10,7 @@ export type Health = "up" | "opened" | "partly" | "starting" | "cut-off" | "faul
 export interface Nodes {
   readonly authorities: Health[];
   readonly replicas: Health[];
-  /** Enough authorities for a ballot are healthy. Each is so only while its probes pass the board. */
+  /** Enough authorities for a ballot can seal, and probes get through the board. */
   readonly canCast: boolean;
   /** Undefined if no replica answers. */
   readonly turnout: Turnout | undefined;
@@ -48,17 +49,35 @@ function together(parts: Health[]): Health {
   return parts.some(serves) ? "partly" : (parts.find((part) => part !== "down") ?? "down");
 }
 
+/** The faults with which a server still seals. */
+const SEALS_WITH = new Set(["no_board", "disk_slow", "disk_nearly_full"]);
+
+const serverHealth = ({ status }: Reply): Health =>
+  status === 200 ? "up" : status === 503 ? "starting" : "down";
+
+const isHealthy = ({ status }: Reply) => status === 200;
+
+const seals = (reply: Reply) =>
+  isHealthy(reply) || (reply.faults?.every((kind) => SEALS_WITH.has(kind)) ?? false);
+
+/** Whether so many replicas get a probe through the board that one of them is honest. */
+async function boardOrders(manifest: Manifest, network: Network): Promise<boolean> {
+  const path = `/probe/${bytesToHex(crypto.getRandomValues(new Uint8Array(32)))}`;
+  const probe = (address: string) => network({ address, path, timeout: REQUEST });
+  const replies = await Promise.all(
+    manifest.replicas.map(({ workers }) => Promise.all(workers.map(probe))),
+  );
+  return replies.filter((all) => all.some(isHealthy)).length > manifest.faults;
+}
+
 export async function fetchNodes(manifest: Manifest, network: Network): Promise<Nodes> {
   const status = (address: string) => fetchJson(network, address, "/status");
-  const server = async (address: string): Promise<Health> => {
-    const reply = await network({ address, path: "/health", timeout: REQUEST });
-    return reply.status === 200 ? "up" : reply.status === 503 ? "starting" : "down";
-  };
+  const server = (address: string) => network({ address, path: "/health", timeout: REQUEST });
   const authority = async ({ counter, servers }: Manifest["authorities"][number]) => {
     const counting = status(counter).then((reply) => healthOf(manifest, reply));
     const [issuing, counts] = await Promise.all([Promise.all(servers.map(server)), counting]);
-    const others = issuing.filter((_, i) => servers[i] !== counter);
-    return { health: together([counts, ...others]), issues: issuing.includes("up") };
+    const others = issuing.filter((_, i) => servers[i] !== counter).map(serverHealth);
+    return { health: together([counts, ...others]), issuing };
   };
   const [authorities, statuses] = await Promise.all([
     Promise.all(manifest.authorities.map(authority)),
@@ -73,11 +92,13 @@ export async function fetchNodes(manifest: Manifest, network: Network): Promise<
   };
   const { value: ballots, confirmed } = middle("ballots");
   const [members, time] = [middle("members").value ?? manifest.members, middle("time_ms")];
-  const missing = authorities.filter(({ issues }) => !issues).length;
+  const enough = (test: (reply: Reply) => boolean) =>
+    authorities.filter(({ issuing }) => !issuing.some(test)).length <= manifest.maxAbsent;
   return {
     authorities: authorities.map(({ health }) => health),
     replicas,
-    canCast: missing <= manifest.maxAbsent,
+    // A healthy server has probed the board itself.
+    canCast: enough(isHealthy) || (enough(seals) && (await boardOrders(manifest, network))),
     turnout: ballots === undefined ? undefined : { ballots, members, confirmed },
     time: time.confirmed ? time.value : undefined,
   };

@@ -323,7 +323,7 @@ public final class AuthorityNode implements AutoCloseable {
     Routes routes = new Routes();
     Metrics metrics = new Metrics();
     CastingServer casting =
-        servers().contains(address) ? startCasting(address, routes, metrics) : null;
+        servers().contains(address) ? startCasting(address, board, routes, metrics) : null;
     Supplier<Health> outside =
         HealthChecks.of(
             () -> network.place(address, self.keys().tls()), config.certificate(), board, metrics);
@@ -372,7 +372,8 @@ public final class AuthorityNode implements AutoCloseable {
     return counting.get().state() == Health.State.DAMAGED;
   }
 
-  private CastingServer startCasting(String address, Routes routes, Metrics metrics) {
+  private CastingServer startCasting(
+      String address, ProbeWatch board, Routes routes, Metrics metrics) {
     BallotPoster poster = new BallotPoster(self.manifest(), network);
     relayed.follow(poster::highestHead);
     // The other sockets are for members who are reading, or are past the gate.
@@ -385,7 +386,7 @@ public final class AuthorityNode implements AutoCloseable {
                 hours,
                 network.over(
                     new MovingServers(sockets, self.parameters().authorities(), network::book)),
-                new BoardRelay(poster::post, poster::lookUp),
+                new BoardRelay(poster::post, poster::lookUp, board::reachesReplica),
                 new CastingServer.Capacity(
                     config.threads(), SessionTable.capacityForHeap(), places),
                 () -> System.nanoTime() - startedAt,

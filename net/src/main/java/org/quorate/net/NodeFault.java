@@ -33,6 +33,11 @@ public record NodeFault(Kind kind, String cause) {
     CUT_OFF(State.CUT_OFF),
     /** A server reaches too few authorities to seal a ballot. It still gives masks. */
     FEW_AUTHORITIES(State.CUT_OFF),
+    /**
+     * An authority's probes do not get through the board. Its servers still seal ballots, which
+     * members can post to the replicas themselves.
+     */
+    NO_BOARD(State.CUT_OFF),
     BAD_CERTIFICATE(State.BAD_CERTIFICATE),
     DAMAGED(State.DAMAGED),
     WRONG_ELECTION(State.WRONG_ELECTION),

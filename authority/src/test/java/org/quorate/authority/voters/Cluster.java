@@ -282,6 +282,9 @@ final class Cluster implements AutoCloseable {
     return Objects.requireNonNull(nodes.get("a" + authority + ":1"));
   }
 
+  /** What the servers' own probes would find. */
+  volatile boolean serversReachBoard = true;
+
   private Clock clockOf(int authority) {
     InstantSource own = () -> clock.instant().plus(fast.getOrDefault(authority, Duration.ZERO));
     return own.withZone(ZoneOffset.UTC);
@@ -291,7 +294,7 @@ final class Cluster implements AutoCloseable {
     Network network = from(self.number());
     VotingHours hours = new VotingHours(self.definition(), clockOf(self.number()));
     BallotPoster poster = new BallotPoster(parties.manifest, network);
-    BoardRelay relay = new BoardRelay(poster::post, poster::lookUp);
+    BoardRelay relay = new BoardRelay(poster::post, poster::lookUp, () -> serversReachBoard);
     Metrics metrics = new Metrics();
     CastingServer server =
         new CastingServer(self, address, hours, network, relay, capacity, this::readTime, metrics);

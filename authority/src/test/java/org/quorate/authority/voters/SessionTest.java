@@ -61,6 +61,19 @@ class SessionTest extends ClusterFixture {
   }
 
   @Test
+  void aSealerThatReachesNoReplicaHandsHerPostBack() {
+    Attempt voter = attempt(3);
+    byte[] opened = voter.ask("/open", voter.openRequest());
+    byte[] committed = voter.ask("/commit", voter.commitRequest(opened));
+    byte[] ballot = voter.finish(voter.ask("/respond", voter.respondRequest(committed)));
+    cluster.serversReachBoard = false;
+    assertEquals(421, status("/ballots", ballot));
+    assertEquals(0, cluster.board.ballots());
+    cluster.serversReachBoard = true;
+    assertEquals(200, status("/ballots", ballot));
+  }
+
+  @Test
   void aReplayedOrHeldBackOpenEndsNoSessionOfHersAndSpendsNothing() {
     List<byte[]> heldBack = Stream.generate(() -> attempt(3).openRequest()).limit(20).toList();
     Attempt voter = attempt(3);

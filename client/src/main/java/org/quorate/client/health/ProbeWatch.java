@@ -12,6 +12,7 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
+import org.quorate.net.NodeFault;
 import org.quorate.net.Request;
 import org.quorate.net.Routes;
 import org.quorate.protocol.definition.Definition;
@@ -44,6 +45,7 @@ public final class ProbeWatch implements Supplier<Health>, AutoCloseable {
   private final Map<Integer, BoardHealth.Answer> answers = new ConcurrentHashMap<>();
 
   private volatile long provenAt = System.nanoTime();
+  private volatile long answeredAt = provenAt;
   private volatile boolean closed;
 
   public ProbeWatch(Manifest manifest, Network network) {
@@ -79,6 +81,7 @@ public final class ProbeWatch implements Supplier<Health>, AutoCloseable {
                     .send(way.worker, Request.get(path), TIMEOUT)
                     .thenApply(
                         answer -> {
+                          answeredAt = System.nanoTime();
                           String named = answer.headers().get(Routes.ELECTION_HEADER);
                           if (named != null) {
                             answers.put(
@@ -96,6 +99,11 @@ public final class ProbeWatch implements Supplier<Health>, AutoCloseable {
         });
   }
 
+  /** Whether any worker has answered of late, if only to say that the board has no quorum. */
+  public boolean reachesReplica() {
+    return System.nanoTime() - answeredAt < TIMEOUT.toNanos();
+  }
+
   @Override
   public Health get() {
     return board
@@ -103,7 +111,8 @@ public final class ProbeWatch implements Supplier<Health>, AutoCloseable {
         .and(
             System.nanoTime() - provenAt < VALID.toNanos()
                 ? Health.READY
-                : Health.cutOff(
+                : Health.of(
+                    NodeFault.Kind.NO_BOARD,
                     "no probe has got through the board for %d s. It reaches no replica, or they have no quorum"
                         .formatted(VALID.toSeconds())));
   }

@@ -1,6 +1,9 @@
 package org.quorate.organiser.operators;
 
 import static java.util.stream.Collectors.joining;
+import static org.quorate.net.NodeFault.Kind.CATCHING_UP;
+import static org.quorate.net.NodeFault.Kind.FEW_AUTHORITIES;
+import static org.quorate.net.NodeFault.Kind.NO_BOARD;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +78,10 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
     if (casting) {
       int needed = Math.max(threshold, authorities.size() - threshold + 1);
       long serving =
-          authorities.stream().filter(a -> seals(a) || lacksOnlyPeers(a, "server")).count();
+          authorities.stream()
+              .filter(
+                  a -> seals(a) || lacksOnly(a, "server", FEW_AUTHORITIES, NO_BOARD, CATCHING_UP))
+              .count();
       if (serving < needed) {
         problems.add(
             tooFew(
@@ -99,7 +105,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
                 a ->
                     opened.contains(a.number())
                         || anyUp(a, "counter")
-                        || lacksOnlyPeers(a, "counter")
+                        || lacksOnly(a, "counter", FEW_AUTHORITIES, CATCHING_UP)
                         || (casting && isCatchingUp(a, "counter")))
             .count();
     if (counting < threshold && (openings != null || phase != Phase.CLOSED)) {
@@ -158,14 +164,19 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   }
 
   private static boolean seals(Node authority) {
-    return anyUp(authority, "server") || isCatchingUp(authority, "server");
+    return anyUp(authority, "server")
+        || isCatchingUp(authority, "server")
+        || lacksOnly(authority, "server", NO_BOARD, CATCHING_UP);
   }
 
-  /** It still gives masks to those that reach it, and counts. */
-  private static boolean lacksOnlyPeers(Node authority, String role) {
+  /**
+   * Whether a process is cut off in these ways alone. One that reaches too few authorities still
+   * gives masks and counts. One that does not get through the board still gives masks and seals.
+   */
+  private static boolean lacksOnly(Node authority, String role, NodeFault.Kind... kinds) {
     return authority.parts().stream()
         .filter(part -> part.role().contains(role) && part.state() == State.CUT_OFF)
-        .anyMatch(part -> part.isUpBut(NodeFault.Kind.FEW_AUTHORITIES, NodeFault.Kind.CATCHING_UP));
+        .anyMatch(part -> part.isUpBut(kinds));
   }
 
   private static boolean takesBallots(Node replica) {

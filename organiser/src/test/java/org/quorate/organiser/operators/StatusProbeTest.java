@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.ClosingState;
@@ -265,13 +264,13 @@ class StatusProbeTest {
 
   /** Their sealers still seal, and members then post to the replicas themselves. */
   @Test
-  @KnownBug(id = "B572", failsWith = "Casting needs")
   void authoritiesThatReachNoReplicaAreNotSaidToStopCasting() {
     askAll();
-    health = Health.cutOff("no probe gets through the board");
+    health = Health.of(NodeFault.Kind.NO_BOARD, "no probe gets through the board");
     List.of(1, 2, 3).forEach(j -> authority(j, 11));
     String problems = ask().problems().toString();
-    assertFalse(problems.contains("Casting needs"), problems);
+    assertEquals(1, ask().problems().size(), problems);
+    assertTrue(problems.contains("The count needs"), problems);
   }
 
   @Test
