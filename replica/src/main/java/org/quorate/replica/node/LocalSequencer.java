@@ -26,6 +26,8 @@ import org.quorate.net.Routes;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.LogRule;
+import org.quorate.replica.sequencer.Ack;
+import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.ReplicaState;
@@ -191,6 +193,14 @@ final class LocalSequencer implements Ordering, AutoCloseable {
               submit(Certificate.decode(request.body()));
               return DONE.now();
             }));
+    routes.post(
+        paths.of(SequencerPaths.ACKED),
+        own(
+            request -> {
+              Certificate partial = Certificate.decode(request.body());
+              partial.acks().forEach(ack -> acked(partial.header(), ack));
+              return DONE.now();
+            }));
     routes.get(
         PeerProtocol.FEED,
         own(
@@ -286,6 +296,11 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   @Override
   public void submit(Certificate certificate) {
     sequencer.submit(certificate);
+  }
+
+  @Override
+  public void acked(BatchHeader header, Ack ack) {
+    // The sequencer makes no use of acks yet.
   }
 
   @Override

@@ -12,6 +12,8 @@ import org.quorate.client.orders.WillingSpans;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.replica.sequencer.Ack;
+import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Committee;
 import org.quorate.replica.sequencer.Feed;
@@ -47,6 +49,12 @@ final class RemoteSequencer implements Ordering {
   @Override
   public void submit(Certificate certificate) {
     peers.tell(sequencer, Request.post(PeerProtocol.SUBMIT, certificate.encode()));
+  }
+
+  @Override
+  public void acked(BatchHeader header, Ack ack) {
+    byte[] body = new Certificate(header, List.of(ack)).encode();
+    peers.tell(sequencer, Request.post(paths.of(SequencerPaths.ACKED), body));
   }
 
   @Override

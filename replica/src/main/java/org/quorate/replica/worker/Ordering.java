@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.client.orders.WillingSpans;
+import org.quorate.replica.sequencer.Ack;
+import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Sequencer;
@@ -13,6 +15,12 @@ import org.quorate.tlog.Hash;
 public interface Ordering {
   /** May be lost; the worker repeats it until the log has decided the batch. */
   void submit(Certificate certificate);
+
+  /**
+   * Tells of an ack that this worker gives, and may be lost. A leader can make a certificate from
+   * it, so it must wait for all that the answer to the batch's origin waits for.
+   */
+  void acked(BatchHeader header, Ack ack);
 
   /**
    * A long poll for the entries from a position on, and for a newer certified head. It fails once

@@ -29,6 +29,9 @@ public final class SequencerPaths {
    */
   public static final String WILLING = "/own/1/willing/";
 
+  /** Worker to its sequencer: a certificate that holds only the worker's own ack. */
+  public static final String ACKED = "/own/1/acked";
+
   /** A header of a feed: the round of the latest restore, or 0. */
   public static final String RESTORED = "restored-round";
 
