@@ -33,6 +33,11 @@ public final class Held {
     add(0, waiter, now);
   }
 
+  /** As {@link #add}, for a request that has just been sent its first beat. */
+  public void addBeaten(Waiter waiter, long now) {
+    add(1, waiter, now);
+  }
+
   /** Sends the beats that are due. Call it from one timer. */
   public void tick(long now) {
     for (int beats = 0; beats < queues.size(); beats++) {

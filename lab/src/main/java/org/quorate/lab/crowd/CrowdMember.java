@@ -104,6 +104,12 @@ final class CrowdMember implements World {
     }
   }
 
+  void vouched(HeldCall call, Set<Integer> authorities) {
+    if (call.equals(call.connection.awaited)) {
+      errand.vouched(call.ask, authorities);
+    }
+  }
+
   void landed(HeldCall call, Answer answer, boolean closed) {
     Connection connection = call.connection;
     if (call.equals(connection.awaited)) {

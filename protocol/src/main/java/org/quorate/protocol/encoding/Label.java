@@ -41,6 +41,7 @@ public enum Label {
   ESCROW_KEY_FILE,
   MANIFEST,
   TICKET,
+  WAITING,
   REQUEST,
   SLOT,
   SEAL,
