@@ -50,9 +50,11 @@ public final class Main {
     // Some locales have digits of their own, which would get into files, pages and requests.
     Locale.setDefault(Locale.Category.FORMAT, Locale.ROOT);
     configureLogging();
+    WebProxy.properties(System.getenv()).forEach(System.getProperties()::putIfAbsent);
     int status = commandLine(args).execute(args);
     if (System.out.checkError()) {
-      System.err.println("quorate: could not write its output. Is the disk full?");
+      System.err.println(
+          "quorate: could not write its output. The program that reads it has ended, or the disk is full.");
       status = Math.max(status, CommandLine.ExitCode.SOFTWARE);
     }
     System.exit(status);

@@ -1,10 +1,11 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.Callable;
 import org.quorate.base.Json;
-import org.quorate.client.addresses.Directory;
+import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -12,8 +13,8 @@ import org.quorate.organiser.operators.ClusterStatus;
 import org.quorate.organiser.operators.StatusProbe;
 import org.quorate.organiser.operators.StatusTable;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -22,21 +23,36 @@ import picocli.CommandLine.Option;
     footer = {
       "%nExits 1, and says why, if members cannot vote or will not be served in time,",
       "the close or the count is held up, or the board has gone back or forked.",
-      "It needs only the folder's manifest.",
+      "It needs only the manifest.",
       "%nExamples:",
       "  quorate status --election election",
       "  quorate status --election election --json"
     })
 final class StatusCommand implements Callable<Integer> {
-  @Mixin private ElectionCommand.Folder folder;
+  @Option(
+      names = "--election",
+      required = true,
+      paramLabel = "DIR_OR_URL",
+      converter = VotingSite.Address.class,
+      description = "Where the manifest is: the election folder, or the voting page's address.")
+  private String place;
 
   @Option(names = "--json", description = "Print one line of JSON.")
   private boolean json;
 
+  private Manifest manifest() throws IOException {
+    if (!place.contains("://")) {
+      return ElectionFolder.readManifest(Path.of(place));
+    }
+    try (PublicRecord site = PublicRecord.at(place)) {
+      return Manifest.decode(site.read("manifest", Entry.MAX_BYTES));
+    }
+  }
+
   @Override
   public Integer call() throws IOException {
-    Manifest manifest = ElectionFolder.readManifest(folder.dir);
-    try (Network network = Directory.open(HttpNetwork.knocking(), manifest, folder.dir)) {
+    Manifest manifest = manifest();
+    try (Network network = VotingSite.network(HttpNetwork.knocking(), manifest, place)) {
       ClusterStatus status = new StatusProbe(manifest, network).ask(Instant.now());
       System.out.println(
           json

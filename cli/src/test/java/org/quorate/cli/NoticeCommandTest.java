@@ -8,7 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.SimpleFileServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -222,6 +225,18 @@ class NoticeCommandTest {
     }
     voteUntilServed(this::atHome, "server respond", "server relay", "worker verify");
     assertTrue(Cli.run(0, "status", "--election", election.electionDir()).contains(server));
+    var site =
+        SimpleFileServer.createFileServer(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            election.electionDir().toAbsolutePath(),
+            SimpleFileServer.OutputLevel.NONE);
+    site.start();
+    try {
+      String page = "http://127.0.0.1:" + site.getAddress().getPort() + "/status.html";
+      assertTrue(Cli.run(0, "status", "--election", page).contains(server));
+    } finally {
+      site.stop(0);
+    }
 
     Cli.run(0, "close", "--election", operators, "--keys", election.officerKeyFile(), "--yes");
     while (!Cli.run(0, "status", "--election", operators)

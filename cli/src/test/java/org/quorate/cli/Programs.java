@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -71,6 +72,8 @@ final class Programs implements AutoCloseable {
             .replace("127.0.0.1:8443", back)
             .replace("bind :443", "bind " + front)
             .replace("listen 443", "listen " + front)
+            .replaceAll(
+                "(.*)\\[::]:443(.*)", hasIpv6() ? "$1[::1]:" + front.split(":", -1)[1] + "$2" : "")
             .replace("user www-data;", "")
             .replaceAll("/run|/var/log/nginx", own.toString())
             .replace("worker_processes auto", "worker_processes 1")
@@ -82,6 +85,10 @@ final class Programs implements AutoCloseable {
             ? List.of(binary, "-e", "stderr", "-g", "daemon off;", "-c", file)
             : List.of(binary, "-db", "-f", file),
         front);
+  }
+
+  private static boolean hasIpv6() throws IOException {
+    return NetworkInterface.getByInetAddress(InetAddress.ofLiteral("::1")) != null;
   }
 
   @Override

@@ -3,8 +3,8 @@ package org.quorate.net;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.netty.util.NetUtil;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -22,6 +22,7 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -31,17 +32,15 @@ import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.openssl.PEMKeyPair;
 import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.util.io.pem.PemReader;
 
 /** A private key, and a certificate chain that starts with its public key. */
 record CertifiedKey(PrivateKey key, List<X509Certificate> chain) {
   static CertifiedKey read(Path chainFile, Path keyFile) {
-    try (InputStream pem = Files.newInputStream(chainFile)) {
-      List<X509Certificate> chain =
-          CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
-              .map(X509Certificate.class::cast)
-              .toList();
+    try {
+      List<X509Certificate> chain = readChain(chainFile);
       if (chain.isEmpty()) {
-        throw new CertificateException("the first file holds no certificate");
+        throw new CertificateException("the first file holds no PEM certificate");
       }
       PublicKey certified = chain.getFirst().getPublicKey();
       return new CertifiedKey(matching(certified, readKey(keyFile)), chain);
@@ -51,6 +50,22 @@ record CertifiedKey(PrivateKey key, List<X509Certificate> chain) {
               .formatted(chainFile, keyFile, e instanceof FileSystemException ? e : e.getMessage()),
           e);
     }
+  }
+
+  /** The file may hold the key too. */
+  private static List<X509Certificate> readChain(Path file)
+      throws IOException, CertificateException {
+    List<X509Certificate> chain = new ArrayList<>();
+    try (PemReader pem = new PemReader(Files.newBufferedReader(file, ISO_8859_1))) {
+      for (var item = pem.readPemObject(); item != null; item = pem.readPemObject()) {
+        if (item.getType().endsWith("CERTIFICATE") || item.getType().equals("PKCS7")) {
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(new ByteArrayInputStream(item.getContent()))
+              .forEach(one -> chain.add((X509Certificate) one));
+        }
+      }
+    }
+    return chain;
   }
 
   private static PrivateKeyInfo readKey(Path file) throws IOException {

@@ -2,8 +2,10 @@ package org.quorate.net;
 
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,6 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class PublicCertificate {
   private static final Logger LOG = LoggerFactory.getLogger(PublicCertificate.class);
+  private static final Set<Integer> BROWSERS_CURVE_BITS = Set.of(256, 384);
 
   private final Path chainFile;
   private final Path keyFile;
@@ -56,7 +59,10 @@ public final class PublicCertificate {
     return current.leaf().getNotAfter().toInstant();
   }
 
-  /** Whether a browser that asks for this {@code host:port} would accept its dates and its name. */
+  /**
+   * Whether a browser that asks for this {@code host:port} would accept its dates, its key and its
+   * name.
+   */
   public Health health(String address, Instant now) {
     X509Certificate leaf = current.leaf();
     String host = Addresses.parse(address).host();
@@ -65,6 +71,10 @@ public final class PublicCertificate {
     }
     if (now.isBefore(leaf.getNotBefore().toInstant())) {
       return bad("is not valid before " + leaf.getNotBefore().toInstant());
+    }
+    if (leaf.getPublicKey() instanceof ECPublicKey key
+        && !BROWSERS_CURVE_BITS.contains(key.getParams().getCurve().getField().getFieldSize())) {
+      return bad("has a key on another curve than P-256 or P-384");
     }
     return current.covers(host) ? Health.READY : bad("is for " + current.names() + ", not " + host);
   }

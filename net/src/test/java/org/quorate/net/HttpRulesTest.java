@@ -79,6 +79,8 @@ class HttpRulesTest {
   void aPathHasALongestLength() throws Exception {
     assertStatus(200, "GET /echo/" + "a".repeat(506) + " HTTP/1.0");
     assertStatus(414, "GET /echo/" + "a".repeat(507) + " HTTP/1.0");
+    String toHead = answer("HEAD /echo/" + "a".repeat(507) + " HTTP/1.0");
+    assertTrue(toHead.startsWith("HTTP/1.1 414") && toHead.endsWith("\r\n\r\n"), toHead);
   }
 
   @Test

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -40,6 +42,32 @@ class PublicCertificateTest {
     }
     assertTrue(refusal(own.chain(), own.chain()).contains("no unencrypted private key"));
     assertTrue(refusal(own.key(), own.chain()).contains("cannot load"));
+  }
+
+  @Test
+  void oneFileMayHoldTheKeyAndTheChainInEitherOrder() throws Exception {
+    TestCertificate own = TestCertificate.write(folder, "EC", "a.org", EXPIRES);
+    String key = Files.readString(own.key());
+    String chain = Files.readString(own.chain());
+    for (String text : List.of(key + chain, chain + key, "subject=CN = a.org\n" + chain + key)) {
+      Path both = Files.writeString(folder.resolve("both.pem"), text.replace("\n", "\r\n"));
+      assertEquals(Health.READY, new PublicCertificate(both, both).health("a.org:443", NOW));
+    }
+  }
+
+  @Test
+  void aCurveThatChromiumLacksIsABadCertificate() throws Exception {
+    assertEquals(Health.READY, onCurve(256));
+    assertEquals(Health.READY, onCurve(384));
+    assertEquals(Health.State.BAD_CERTIFICATE, onCurve(521).state());
+  }
+
+  private Health onCurve(int bits) throws Exception {
+    KeyPairGenerator keys = KeyPairGenerator.getInstance("EC");
+    keys.initialize(bits);
+    return TestCertificate.write(folder, keys.generateKeyPair(), "a.org", EXPIRES)
+        .load()
+        .health("a.org:443", NOW);
   }
 
   private static String refusal(Path chain, Path key) {

@@ -22,7 +22,12 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 record TestCertificate(Path chain, Path key, Pin pin) {
   static TestCertificate write(Path folder, String algorithm, String host, Instant expires)
       throws Exception {
-    KeyPair pair = KeyPairGenerator.getInstance(algorithm).generateKeyPair();
+    return write(folder, KeyPairGenerator.getInstance(algorithm).generateKeyPair(), host, expires);
+  }
+
+  static TestCertificate write(Path folder, KeyPair pair, String host, Instant expires)
+      throws Exception {
+    String algorithm = pair.getPublic().getAlgorithm();
     X500Name name = new X500Name("CN=test");
     int kind = Character.isDigit(host.charAt(0)) ? GeneralName.iPAddress : GeneralName.dNSName;
     var certificate =

@@ -7,6 +7,7 @@ import java.io.SequenceInputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.net.UnknownHostException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -149,6 +150,9 @@ final class WebSource implements RecordSource {
               + " has no publicly trusted certificate. If it is a replica, give the election"
               + " folder and --replicas, which pins their keys",
           e);
+    } catch (UnknownHostException e) {
+      throw new IOException(
+          "cannot fetch " + url + ": cannot look up the host " + e.getMessage(), e);
     } catch (IOException e) {
       throw new IOException("cannot fetch " + url + ": " + e.getMessage(), e);
     }

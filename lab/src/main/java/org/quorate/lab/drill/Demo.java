@@ -155,6 +155,9 @@ public final class Demo {
                 + site.link(rig.election().credentials().credential(member).code(rig.manifest())));
       }
       out.println("Status: " + site.address().resolve("status.html"));
+      out.printf(
+          "Close it with: quorate close --election '%s' --keys '%s'%n",
+          rig.election().electionDir(), rig.election().officerKeyFile());
       out.println("Each link casts one ballot. Press Ctrl-C to stop.");
       out.flush();
       Thread.sleep(Duration.ofDays(365));
