@@ -54,7 +54,8 @@ final class Board {
       }
       Answer answer = counted.get(member) ? RECEIPT : CLOSED;
       int least = crowd.setting.boardLatency;
-      long latency = least + Math.round(crowd.random.nextExponential() * least / 4);
+      long latency =
+          least + Math.round(crowd.random.nextExponential() * least * crowd.setting.boardSpread);
       crowd.time.after(latency, () -> post.then.accept(answer));
     }
   }

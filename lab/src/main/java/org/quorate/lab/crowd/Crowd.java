@@ -208,7 +208,9 @@ final class Crowd {
   private void arrive() {
     CrowdMember.Story story = new CrowdMember.Story();
     story.castAt = now() + (int) (setting.reading * random.nextDouble(0.5, 1.5));
-    story.reviewAt = Math.max(now(), story.castAt - setting.review);
+    boolean hasty = setting.hastyShare > 0 && random.nextDouble() < setting.hastyShare;
+    int review = hasty ? random.nextInt(CrowdMember.Story.HASTY) : setting.review;
+    story.reviewAt = Math.max(now(), story.castAt - review);
     story.spare = random.nextDouble() < setting.spareShare;
     present += story.spare ? 0 : 1;
     stories.add(story);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.lab.crowd.CrowdMember.Story;
@@ -81,13 +82,26 @@ final class CrowdFigures {
   /** A quantile of the wait from Cast, among those who pressed it in that window. */
   int waited(String window, double quantile) {
     Setting.Window when = window(window);
+    return waited(byCast, when.from(), when.to(), quantile);
+  }
+
+  private int waited(List<Story> those, int from, int to, double quantile) {
     int[] waits =
-        byCast.stream()
-            .filter(story -> story.castAt >= when.from() && story.castAt < when.to())
+        those.stream()
+            .filter(story -> story.castAt >= from && story.castAt < to)
             .mapToInt(story -> Math.max(0, doneAt(story) - story.castAt))
             .sorted()
             .toArray();
     return waits.length == 0 ? 0 : waits[(int) (quantile * (waits.length - 1))];
+  }
+
+  /** The highest value of a quantile of these members' waits, over any 5 s of pressing Cast. */
+  int worst(Predicate<Story> who, double quantile) {
+    List<Story> those = byCast.stream().filter(who).toList();
+    return IntStream.rangeClosed(0, those.isEmpty() ? 0 : those.getLast().castAt / 1_000)
+        .map(second -> waited(those, second * 1_000, (second + SPAN) * 1_000, quantile))
+        .max()
+        .orElseThrow();
   }
 
   /**
@@ -173,6 +187,16 @@ final class CrowdFigures {
     }
     if (crowd.addedInUseAt != Setting.NEVER) {
       lines.add("An added server first let a member in at " + crowd.addedInUseAt + " ms.");
+    }
+    if (crowd.setting.hastyShare > 0) {
+      lines.add(
+          String.format(
+              Locale.ROOT,
+              "p99 of the worst 5 s: all %,d, reviewing %,d, hasty %,d. Longest wait %,d ms.",
+              worst(_ -> true, 0.99),
+              worst(story -> !story.isHasty(), 0.99),
+              worst(Story::isHasty, 0.99),
+              worst(_ -> true, 1)));
     }
     for (Setting.Window window : crowd.setting.windows) {
       String name = window.name();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +52,9 @@ final class CrowdMember implements World {
 
   /** What is kept of her after she has gone. Times are -1 until they have come. */
   static final class Story {
+    /** A member who reviews for less than this is hasty. */
+    static final int HASTY = 1_000;
+
     int reviewAt;
     int castAt;
     int doneAt = -1;
@@ -61,6 +65,10 @@ final class CrowdMember implements World {
 
     boolean receipt;
     boolean spare;
+
+    boolean isHasty() {
+      return castAt - reviewAt < HASTY;
+    }
   }
 
   CrowdMember(Crowd crowd, int member, Story story) {
@@ -94,32 +102,34 @@ final class CrowdMember implements World {
   }
 
   void connected(Connection connection) {
-    connection.up = true;
-    transmit(connection);
+    overHerLink(
+        connection,
+        () -> {
+          connection.up = true;
+          transmit(connection);
+        });
   }
 
   void heard(HeldCall call, Beat beat) {
-    if (call.equals(call.connection.awaited)) {
-      errand.beat(call.ask, beat);
-    }
+    ifAwaited(call, () -> errand.beat(call.ask, beat));
   }
 
   void vouched(HeldCall call, Set<Integer> authorities) {
-    if (call.equals(call.connection.awaited)) {
-      errand.vouched(call.ask, authorities);
-    }
+    ifAwaited(call, () -> errand.vouched(call.ask, authorities));
   }
 
   void landed(HeldCall call, Answer answer, boolean closed) {
     Connection connection = call.connection;
-    if (call.equals(connection.awaited)) {
-      connection.awaited = null;
-      if (closed) {
-        connections.remove(connection);
-      }
-      errand.landed(call.ask);
-      crowd.time.after(DEVICE, () -> answered(call.ask, answer));
-    }
+    ifAwaited(
+        call,
+        () -> {
+          connection.awaited = null;
+          if (closed) {
+            connections.remove(connection);
+          }
+          errand.landed(call.ask);
+          crowd.time.after(DEVICE, () -> answered(call.ask, answer));
+        });
   }
 
   /** The server has closed it. If it did so politely, her request is safe to send again. */
@@ -223,7 +233,7 @@ final class CrowdMember implements World {
 
   @Override
   public int roundTrip() {
-    return 2 * crowd.setting.voterDelay;
+    return 2 * (crowd.setting.voterDelay + further(0));
   }
 
   @Override
@@ -259,6 +269,35 @@ final class CrowdMember implements World {
         member,
         List.of(),
         crowd.has(Variant.VERSION_2) ? new StandbyRule(this, member) : new EscrowRule(sizes()));
+  }
+
+  private void ifAwaited(HeldCall call, Runnable arrival) {
+    overHerLink(
+        call.connection,
+        () -> {
+          if (call.equals(call.connection.awaited)) {
+            arrival.run();
+          }
+        });
+  }
+
+  /** A message has come the distance that all members share, and has her own still to go. */
+  private void overHerLink(Connection connection, Runnable arrival) {
+    if (crowd.setting.voterSpread == 0) {
+      arrival.run();
+    } else {
+      crowd.time.after(added(connection.peer), arrival);
+    }
+  }
+
+  private int added(Peer peer) {
+    return further(0) + further(peer.number());
+  }
+
+  /** How much further than others she is from this site, or with 0 from all. */
+  private int further(int site) {
+    int spread = crowd.setting.voterSpread;
+    return spread == 0 ? 0 : new SplittableRandom(member * 16L + site).nextInt(spread + 1);
   }
 
   private void at(long time, Runnable event) {
@@ -360,7 +399,7 @@ final class CrowdMember implements World {
     story.inTenMinutes = Math.max(story.inTenMinutes, dialled.size());
     crowd.counts.add(Count.CONNECTIONS, 1);
     crowd.time.after(
-        3L * crowd.setting.voterDelay + connection.port.machine.lag,
+        3L * (crowd.setting.voterDelay + added(peer)) + connection.port.machine.lag,
         () -> connection.port.knock(connection));
     return connection;
   }
@@ -369,7 +408,9 @@ final class CrowdMember implements World {
     HeldCall call = connection.awaited;
     if (connection.up && call != null) {
       long lag = Math.round(crowd.setting.deviceLag * crowd.random.nextExponential());
-      crowd.time.after(crowd.setting.voterDelay + lag, () -> connection.port.request(call));
+      crowd.time.after(
+          crowd.setting.voterDelay + added(connection.peer) + lag,
+          () -> connection.port.request(call));
     }
   }
 

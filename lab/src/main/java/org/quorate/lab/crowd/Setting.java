@@ -34,6 +34,9 @@ final class Setting {
   /** One way. */
   int voterDelay = 1;
 
+  /** Each member is up to this much further from all sites, and as much again from each one. */
+  int voterSpread;
+
   int siteDelay = 1;
 
   /** How long her requests lie in her own device, on average, after she thinks them sent. */
@@ -42,10 +45,17 @@ final class Setting {
   int boardRate = 30_000;
   int boardLatency = 50;
 
+  /** How much longer a post takes on average, as a share of that. */
+  double boardSpread = 0.25;
+
   /** From her arrival to Cast, on average. The last of it is her review. */
   int reading = 25_000;
 
   int review = 5_000;
+
+  /** Members who review for under a second. */
+  double hastyShare;
+
   double reloadShare;
   double spareShare;
   int deadline = NEVER;
