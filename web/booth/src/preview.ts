@@ -2,7 +2,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { chosenLanguage } from "./device/language-choice.ts";
-import { concat, header, Tag } from "./protocol/bytes.ts";
+import { at, concat, header, Tag } from "./protocol/bytes.ts";
 import { readManifest, SIGNATURE_BYTES } from "./protocol/manifest.ts";
 import { BallotForm } from "./ui/ballot-form.ts";
 import { codeView } from "./ui/code-view.ts";
@@ -27,13 +27,25 @@ function tour(screen: Screen): void {
   const show = (view: View) =>
     screen.show({ ...view, body: [notice("warn", t("preview.text")), ...view.body] });
   const again = actions(button(t("receipt.finish"), () => location.reload()));
-  const form = new BallotForm(site, [...manifest.questions.keys()], show, {
-    review() {},
-    cast: () => show({ title: "preview.title", step: "receipt", body: [again] }),
-  });
-  window.addEventListener("popstate", ({ state }) => state && form.arrive(state));
-  const above = [explained(site.explanations?.election), h("p", {}, site.hours())];
-  show(codeView(above, () => void form.delayed(undefined)));
+  const { sections, bands } = manifest.sections;
+  const names = bands.map(({ section, weight }) =>
+    h("option", {}, at(sections, section).name + (weight > 1 ? ` × ${weight}` : "")),
+  );
+  const band = h("select", { class: "field" }, ...names);
+  const begin = () => {
+    const form = new BallotForm(site, at(bands, band.selectedIndex), show, {
+      review() {},
+      cast: () => show({ title: "preview.title", step: "receipt", body: [again] }),
+    });
+    window.addEventListener("popstate", ({ state }) => state && form.arrive(state));
+    form.delayed(undefined);
+  };
+  const above = [
+    explained(site.explanations?.election),
+    h("p", {}, site.hours()),
+    bands.length > 1 && h("p", {}, h("label", { class: "label" }, t("preview.section"), band)),
+  ];
+  show(codeView(above, () => void begin()));
 }
 
 new Frame(site, { vote: tour }).mount("vote");

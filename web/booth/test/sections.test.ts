@@ -50,6 +50,9 @@ test("each member sees and answers only her section's questions, and weights dec
     const ballots = watchBallots(page);
     await page.goto(`${cluster.site}#${at(cluster.codes, member)}`);
     await heading(page, "Your ballot");
+    const told = await page.locator("main").innerText();
+    assert.ok(told.includes(`Your section: ${member < 4 ? "North" : "South"}.`), told);
+    assert.equal(/counts as: 5\..*may show how you voted/s.test(told), member === 7);
     const hers = asked.map((number) => `${number}. ${at(questions, number - 1)}`);
     assert.deepEqual(plain(await page.locator("legend").allInnerTexts()), hers);
     await press(page, "Review my answers");
@@ -84,6 +87,15 @@ test("each member sees and answers only her section's questions, and weights dec
     rows.map((row) => /\? (.+) Yes: (\d+) .* No: (\d+) /.exec(row)?.slice(1).join()),
     ["Lost,3,5", "Carried,2,0", "Tied,1,1", "Carried,5,1"],
   );
+  await page.getByText("The quorum of 8 votes was met.").waitFor();
+  await page.locator("summary", { hasText: "South" }).click();
+  const south = page.locator("details[open] li");
+  await south.first().waitFor();
+  assert.deepEqual(plain(await south.allInnerTexts()), [
+    "1. For all? Yes: 1 (16.7%) No: 5 (83.3%)",
+    "4. A southern port? Yes: 5 (83.3%) No: 1 (16.7%)",
+  ]);
+  await scan(page, "section-result");
 });
 
 test("with sections, figures that lack the weights cast are no result", async () => {

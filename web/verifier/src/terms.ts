@@ -11,6 +11,7 @@ export const TermTag = {
   quorum: 0x11,
   languages: 0x12,
   layout: 0x20,
+  listColumns: 0x21,
   ownReplicas: 0x38,
 };
 
@@ -58,6 +59,7 @@ export function readTerms(
   // Version 3 reads this one itself.
   const layoutTerm =
     version < 3 ? undefined : term(TermTag.layout, (f) => f.bytes(f.all.length, "a term"));
+  if (layoutTerm) term(TermTag.listColumns, (f) => times(2, () => f.text("a heading", 0, 200)));
   demand(unread.size === 0, `term ${[...unread.keys()][0]} is unknown`);
   return {
     rules,

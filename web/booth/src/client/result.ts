@@ -9,6 +9,14 @@ import type { Board } from "./board.ts";
 import { fetchJson, isCount, type Json, MAX_REPLY_BYTES, MIRROR, type Network } from "./network.ts";
 import { PublicRecord } from "./record.ts";
 
+/** Sections that were opened together. */
+export interface Group {
+  readonly sections: number[];
+  readonly ballots: number;
+  readonly yes: number[];
+  readonly weights: { readonly total: number; readonly cast: number[] };
+}
+
 /** A count as an authority or a mirror publishes it. */
 export interface Result {
   readonly ballots: number;
@@ -18,7 +26,9 @@ export interface Result {
   readonly deadline: number | undefined;
   readonly yes: number[];
   /** The weight cast in all, and on each question. Without them, each is `ballots`. */
-  readonly weights?: { readonly total: number; readonly cast: number[] };
+  readonly weights?: Group["weights"];
+  /** Present with `weights`. */
+  readonly groups?: Group[];
   readonly used: number[];
   readonly closeSize: number;
   /** In hex. */
@@ -121,6 +131,27 @@ function weightsOf({ sections }: Manifest, groups: unknown[]): Result["weights"]
   return groups.length > 0 && [total, ...cast].every(isCount) ? { total, cast } : undefined;
 }
 
+/** The groups, if each is well formed and together they make the election's counts. Or else none. */
+function groupsOf(manifest: Manifest, outcome: Json): Group[] {
+  const listed = list(outcome.groups);
+  const groups = listed.flatMap((group): Group[] => {
+    const weights = weightsOf(manifest, [group]);
+    if (!weights) return [];
+    const { sections, turnout, yes } = group as Json;
+    const ballots = (turnout as Json).ballots as number;
+    return [{ sections: list(sections) as number[], ballots, yes: list(yes) as number[], weights }];
+  });
+  const isSection = (s: number) => isCount(s) && s < manifest.sections.sections.length;
+  const isWellFormed = ({ sections, ballots, yes }: Group) =>
+    sections.length > 0 &&
+    sections.every(isSection) &&
+    yes.length === manifest.layout.answers &&
+    [ballots, ...yes].every(isCount);
+  const isTheirSum = (count: unknown, answer: number) =>
+    count === groups.reduce((sum, { yes }) => sum + (yes[answer] ?? 0), 0);
+  return groups.every(isWellFormed) && list(outcome.yes).every(isTheirSum) ? groups : [];
+}
+
 function resultOf(manifest: Manifest, outcome: Json): Result[] {
   const { state, ballots, proceedings, yes, used, close_size, close_root } = outcome;
   if (state !== "final" || !isCount(ballots) || !isCount(close_size)) return [];
@@ -133,7 +164,7 @@ function resultOf(manifest: Manifest, outcome: Json): Result[] {
     members: manifest.members + (isCount(added) && isCount(revoked) ? added - revoked : 0),
     deadline: (typeof deadline === "string" && Date.parse(deadline)) || undefined,
     yes: list(yes) as number[],
-    ...(weights && { weights }),
+    ...(weights && { weights, groups: groupsOf(manifest, outcome) }),
     used: list(used) as number[],
     closeSize: close_size,
     closeRoot: typeof close_root === "string" ? close_root : "",
@@ -144,7 +175,7 @@ function resultOf(manifest: Manifest, outcome: Json): Result[] {
 /** Each question's figures. The page takes a question's total here alone, to show it and to check it. */
 export function questionCounts(
   manifest: Manifest,
-  { ballots, yes, weights }: Result,
+  { ballots, yes, weights }: Result | Group,
 ): QuestionCount[] {
   const { layout, sections, ballotsForQuorum } = manifest;
   const { total, cast } = weights ?? { total: ballots, cast: layout.rules.map(() => ballots) };

@@ -7,14 +7,18 @@ export interface Section {
   readonly papers: number[];
 }
 
-interface Band {
+export interface Band {
   readonly section: number;
   readonly weight: number;
   readonly members: number;
   readonly spares: number;
+  /** The result may show how its members voted. */
+  readonly isPublic: boolean;
 }
 
 export interface Sections {
+  /** The fewest ballots that are opened by themselves. */
+  readonly minimum: number;
   /** Each paper's questions, by their numbers in the election, which count from 0. */
   readonly papers: number[][];
   readonly sections: Section[];
@@ -34,10 +38,16 @@ export function readSections(
 ): Sections {
   const all = times(questions, (q) => q);
   if (!term) {
-    const bands = [{ section: 0, weight: 1, members, spares }];
-    return { papers: [all], sections: [{ name: "", papers: [0] }], bands, weightForQuorum: 0 };
+    const bands = [{ section: 0, weight: 1, members, spares, isPublic: false }];
+    return {
+      minimum: 1,
+      papers: [all],
+      sections: [{ name: "", papers: [0] }],
+      bands,
+      weightForQuorum: 0,
+    };
   }
-  term.u32(); // The fewest ballots that are opened by themselves.
+  const minimum = term.u32();
   const weightForQuorum = term.u8() === 1 ? term.u64() : 0;
   const sizes = times(term.u16(), term.u16);
   check(total(sizes) === questions, "the papers do not hold the questions");
@@ -46,16 +56,13 @@ export function readSections(
     name: term.text(),
     papers: times(term.u16(), term.u16),
   }));
-  const bands = times(term.u16(), () => {
-    const band = {
-      section: term.u16(),
-      weight: term.u32(),
-      members: term.u32(),
-      spares: term.u32(),
-    };
-    term.u8(); // Whether its ballots may be opened by themselves.
-    return band;
-  });
+  const bands = times(term.u16(), () => ({
+    section: term.u16(),
+    weight: term.u32(),
+    members: term.u32(),
+    spares: term.u32(),
+    isPublic: term.u8() === 1,
+  }));
   const rises = (paper: number, i: number, own: number[]) =>
     (own[i - 1] ?? -1) < paper && paper < papers.length;
   check(
@@ -68,7 +75,7 @@ export function readSections(
       total(bands.map((band) => band.spares)) === spares,
     "the bands do not hold the roll",
   );
-  return { papers, sections, bands, weightForQuorum };
+  return { minimum, papers, sections, bands, weightForQuorum };
 }
 
 /** Whether every ballot holds every question, and counts once. */
@@ -80,14 +87,20 @@ export const totalWeight = ({ bands }: Sections) =>
 
 /**
  * Members' indexes go band by band, and then the spares' do. A registrar's index is past them all.
- * It gets the last band's section, so that the sealer, and not the page, refuses her code.
+ * It gets the last band, so that the sealer, and not the page, refuses her code.
  */
-export function sectionOf({ sections, bands }: Sections, index: number): Section {
+export function bandOf({ bands }: Sections, index: number): Band {
   let end = 0;
   const runs = [...bands.map((band) => band.members), ...bands.map((band) => band.spares)];
   const run = runs.filter((length) => {
     end += length;
     return end <= index;
   }).length;
-  return at(sections, at(bands, Math.min(run, runs.length - 1) % bands.length).section);
+  return at(bands, Math.min(run, runs.length - 1) % bands.length);
 }
+
+export const isWeighted = ({ bands }: Sections) => bands.some(({ weight }) => weight > 1);
+
+/** A section's questions, by their numbers in the election. */
+export const questionsOf = ({ sections, papers }: Sections, section: number) =>
+  at(sections, section).papers.flatMap((paper) => at(papers, paper));

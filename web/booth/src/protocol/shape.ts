@@ -2,7 +2,7 @@
 import { at, times } from "./bytes.ts";
 import type { Manifest } from "./manifest.ts";
 import { type Layout, layoutOf } from "./questions.ts";
-import { sectionOf, totalWeight } from "./sections.ts";
+import { bandOf, questionsOf, totalWeight } from "./sections.ts";
 
 interface Lane {
   /** The election's number for it. */
@@ -26,7 +26,8 @@ export function shapeOf(manifest: Manifest, member: number): Shape {
   const { sections, answersPerLane, format, rollSize } = manifest;
   const layoutFor = (questions: number[]) =>
     layoutOf(questions.map((q) => at(manifest.layout.rules, q)));
-  const hers = sectionOf(sections, member).papers;
+  const { section } = bandOf(sections, member);
+  const hers = at(sections.sections, section).papers;
   const lanes: Lane[] = [];
   let [firstLane, firstAnswer] = [0, 0];
   for (const [paper, questions] of sections.papers.entries()) {
@@ -41,7 +42,7 @@ export function shapeOf(manifest: Manifest, member: number): Shape {
     }
     firstLane += count;
   }
-  const questions = hers.flatMap((paper) => at(sections.papers, paper));
+  const questions = questionsOf(sections, section);
   const countBits = format.countLimit(rollSize, totalWeight(sections)).toString(2).length;
   return { questions, layout: layoutFor(questions), lanes, countBits };
 }

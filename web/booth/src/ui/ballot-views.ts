@@ -3,11 +3,12 @@
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { answersOf, type Choice, layoutOf, type Rule } from "../protocol/questions.ts";
-import { actions, button, form, h, hint, setText, submit } from "./dom.ts";
+import { type Band, isWeighted } from "../protocol/sections.ts";
+import { actions, button, type Child, form, h, hint, notice, setText, submit } from "./dom.ts";
 import { type Explanation, type Explanations, explained } from "./explanations.ts";
 import { commonRuleText, ruleText } from "./majority.ts";
 import type { View } from "./screen.ts";
-import { listOf, number, t } from "./texts.ts";
+import { isolated, listOf, number, t } from "./texts.ts";
 
 /** What she has chosen so far, by question. It is filled in place, so that it outlives a view. */
 export type Choices = (Choice | undefined)[];
@@ -26,6 +27,19 @@ export function question(tag: "legend" | "span", manifest: Manifest, q: number):
 
 export const option = (manifest: Manifest, q: number, o: number) =>
   signedText(manifest, at(at(at(manifest.wordings, 0).options, q), o));
+
+/** What she is told of her section and weight, if the election has any. */
+export function bandNotes({ sections }: Manifest, { section, weight, isPublic }: Band): Child[] {
+  const name = isolated(at(sections.sections, section).name);
+  const facts = [
+    sections.sections.length > 1 && t("questions.section", { section: name }),
+    isWeighted(sections) && t("questions.weight", { weight }),
+  ].filter(Boolean);
+  return [
+    facts.length > 0 && h("p", {}, facts.join(" ")),
+    isPublic && notice("warn", t("questions.public")),
+  ];
+}
 
 /** The bits that her ballot holds, once she has answered every question. */
 export function answerBits({ layout }: Manifest, asked: number[], choices: Choices): boolean[] {

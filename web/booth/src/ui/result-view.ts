@@ -1,8 +1,9 @@
 // Turnout, and each question's result.
-import { questionCounts, type Result } from "../client/result.ts";
+import { type Group, questionCounts, type Result } from "../client/result.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import type { Decision, QuestionCount } from "../protocol/questions.ts";
+import { isWeighted } from "../protocol/sections.ts";
 import { option, question } from "./ballot-views.ts";
 import { type Child, h, hint } from "./dom.ts";
 import { ruleText } from "./majority.ts";
@@ -37,18 +38,54 @@ const FOR_OPTIONS: Partial<Record<Decision, Key>> = {
 };
 
 export function resultParts(manifest: Manifest, result: Result): Child[] {
-  const [{ ballots }, quorum] = [result, manifest.ballotsForQuorum];
+  const [{ ballots, weights, groups = [] }, quorum] = [result, manifest.ballotsForQuorum];
+  const { sections, weightForQuorum } = manifest.sections;
+  const cast = weights?.total ?? ballots;
+  const byWeight = cast < weightForQuorum ? "result.inquorate.weight" : "result.quorate.weight";
   const rows = questionCounts(manifest, result).map((count, q) =>
-    h("li", {}, ...questionParts(manifest, q, count)),
+    h("li", {}, ...questionParts(manifest, q, count, true)),
   );
+  const shown = sections.length > 1 ? groups.filter((group) => group.ballots > 0) : [];
   return [
     h("h2", {}, t("status.result")),
+    isWeighted(manifest.sections) && hint(t("result.weighted", { cast })),
     quorum > 0 && hint(t(ballots < quorum ? "result.inquorate" : "result.quorate", { quorum })),
+    weightForQuorum > 0 && hint(t(byWeight, { quorum: weightForQuorum })),
     h("ol", { class: "rows" }, ...rows),
+    shown.length > 0 && h("h2", {}, t("result.sections")),
+    ...shown.map((group) => groupPart(manifest, group)),
   ];
 }
 
-function questionParts(manifest: Manifest, q: number, count: QuestionCount): Child[] {
+/** Its figures are drawn when she opens it, since there may be thousands of groups. */
+function groupPart(manifest: Manifest, group: Group): HTMLElement {
+  const { sections, minimum } = manifest.sections;
+  const { ballots, weights } = group;
+  const names = group.sections.map((section) => at(sections, section).name);
+  const part = h("details", { class: "group" }, h("summary", {}, h("bdi", {}, names.join(" + "))));
+  const draw = () => {
+    const notes = [
+      t("result.ballots", { ballots }),
+      isWeighted(manifest.sections) && t("result.weighted", { cast: weights.total }),
+      names.length > 1 && t("result.merged", { minimum }),
+    ];
+    const rows = questionCounts(manifest, group).map(
+      (count, q) =>
+        at(weights.cast, q) > 0 && h("li", {}, ...questionParts(manifest, q, count, false)),
+    );
+    part.append(hint(notes.filter(Boolean).join(" ")), h("ol", { class: "rows" }, ...rows));
+  };
+  part.addEventListener("toggle", draw, { once: true });
+  return part;
+}
+
+/** Only the whole election's count `decides`. */
+function questionParts(
+  manifest: Manifest,
+  q: number,
+  count: QuestionCount,
+  decides: boolean,
+): Child[] {
   const rule = at(manifest.layout.rules, q);
   const { numerator, denominator } = rule.majority;
   const figures = (i: number) => {
@@ -61,7 +98,7 @@ function questionParts(manifest: Manifest, q: number, count: QuestionCount): Chi
       (rule.options.length > 0 && FOR_OPTIONS[decision]) || (`result.${decision}` as const);
     // The figures come before the bar, so that they stand by their own name and not by the next.
     return [
-      h("div", { class: "pair" }, name, h("span", { class: TAGS[decision] }, t(word))),
+      h("div", { class: "pair" }, name, decides && h("span", { class: TAGS[decision] }, t(word))),
       h("div", { class: "pair hint" }, ...texts.map((text) => h("span", {}, text))),
       bar(at(count.votes, i), count.voting),
     ];
@@ -77,8 +114,8 @@ function questionParts(manifest: Manifest, q: number, count: QuestionCount): Chi
       ),
     );
   const notes = [
-    options.length > 0 && t("result.places", { choose: rule.choose }),
-    ruleText({ ...rule, abstain: false }),
+    decides && options.length > 0 && t("result.places", { choose: rule.choose }),
+    decides && ruleText({ ...rule, abstain: false }),
     rule.abstain && t("result.abstained", { count: count.abstain }),
   ];
   return [

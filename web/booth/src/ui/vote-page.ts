@@ -7,7 +7,7 @@ import { OtherTabs, type TabNews } from "../device/other-tabs.ts";
 import type { TabMemory, Visit } from "../device/tab-memory.ts";
 import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
-import { shapeOf } from "../protocol/shape.ts";
+import { bandOf } from "../protocol/sections.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
 import { button, type Child, h, notice } from "./dom.ts";
@@ -277,8 +277,8 @@ export class VotePage {
       ask: () => {
         this.stage = "answering";
         this.tab.update({ answered: false });
-        const { questions } = shapeOf(this.site.manifest, member);
-        this.form = new BallotForm(this.site, questions, (view) => this.showForm(view), {
+        const band = bandOf(this.site.manifest.sections, member);
+        this.form = new BallotForm(this.site, band, (view) => this.showForm(view), {
           review: (answers) => this.run(casting.review(answers)),
           cast: (answers) => this.run(casting.cast(answers)),
         });

@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import java.util.List;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -95,7 +96,7 @@ public final class Audit {
     if (manifest != null && record.localFolder().isEmpty() && record.sources().size() == 1) {
       var _ = ElectionFiles.manifest(record, Optional.empty());
     }
-    return new AuditReport(problem, manifest, head, Outcome.open(0), null);
+    return new AuditReport(problem, manifest, head, Outcome.open(0), null, List.of());
   }
 
   private CertifiedLog certifiedLog(Manifest manifest) throws IOException {

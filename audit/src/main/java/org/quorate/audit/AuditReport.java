@@ -1,5 +1,7 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.tally.GroupCount;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,13 +24,14 @@ import org.quorate.tlog.SignedHead;
  * @param manifest null if the audit failed before it had one
  * @param head the head that was audited; null if the audit failed before it had one
  * @param sealing null if there is a problem
+ * @param sections empty if there is a problem, or the definition lists none
  */
 public record AuditReport(
     @Nullable Problem problem,
     @Nullable Manifest manifest,
     @Nullable SignedHead head,
     Outcome outcome,
-    @Nullable Sealing sealing) {
+    @Nullable Sealing sealing, List<SectionTurnout> sections) {
 
   /** Whether the record is right. It may still be open, or waiting for openings. */
   public boolean ok() {
@@ -61,6 +64,12 @@ public record AuditReport(
     return manifest == null ? List.of() : outcome.questions(manifest.definition());
   }
 
+  /** Present once an election with sections or weights has a result. */
+  public Optional<Breakdown> breakdown() {
+    List<GroupCount> groups = outcome.groups();
+    return manifest == null || groups == null ? Optional.empty() : Optional.of(Breakdown.of(manifest.definition(), sections, groups));
+  }
+
   public List<Integer> excludedAuthorities() {
     return outcome.excluded().stream().map(Outcome.Exclusion::authority).toList();
   }
@@ -81,7 +90,7 @@ public record AuditReport(
       if (outcome.groups() != null) {
         fields.put("groups", outcome.groups());
       }
-      fields.put("sealing", sealing);
+      if (!sections.isEmpty()) { fields.put("sections", sections); } fields.put("sealing", sealing);
       fields.put("state", outcome.state());
       fields.put("used_authorities", outcome.used());
       fields.put("waiting_for", outcome.waitingFor());
@@ -124,8 +133,7 @@ public record AuditReport(
       lines.add("No result yet: waiting for authorities " + outcome.waitingFor() + ".");
     } else {
       lines.add("Opened by authorities " + outcome.used());
-      lines.add("");
-      lines.addAll(CountTable.lines(manifest.definition().questions(), questions()));
+      lines.add(""); lines.addAll(BreakdownText.lines(manifest.definition().questions(), questions(), breakdown().orElse(null)));
     }
     return String.join("\n", lines);
   }

@@ -1,43 +1,58 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.election.SafeText;
+import java.util.Locale;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import org.quorate.election.SafeText;
-import org.quorate.protocol.definition.Majority;
-import org.quorate.protocol.definition.QuestionCount;
-import org.quorate.protocol.definition.QuestionRule;
 
 /** The votes and decisions, for a terminal. An option's votes stand in the column for yes. */
 public final class CountTable {
-  private static final String ROW = "%11s %11s %11s  %-11s  %s";
+  private final List<String> lines = new ArrayList<>();
+  private final boolean decides;
 
-  private CountTable() {}
+  private CountTable(boolean decides) {
+    this.decides = decides;
+    row("yes", "no", "abstain", "decision", "question");
+  }
 
   public static List<String> lines(List<String> questions, List<QuestionCount> counts) {
-    List<String> lines = new ArrayList<>();
-    lines.add(ROW.formatted("yes", "no", "abstain", "decision", "question"));
+    CountTable table = new CountTable(true);
     for (int q = 0; q < counts.size(); q++) {
-      QuestionCount count = counts.get(q);
-      QuestionRule rule = count.rule();
-      String abstain = rule.abstain() ? number(count.abstain()) : "-";
-      String text = (q + 1) + ". " + SafeText.blanked(questions.get(q));
-      if (rule.hasOptions() || !rule.majority().equals(Majority.MORE_THAN_HALF)) {
-        text += " (" + rule.summary() + ")";
-      }
-      List<String> votes = count.votes().stream().map(CountTable::number).toList();
-      if (rule.hasOptions()) {
-        lines.add(ROW.formatted("", "", abstain, "", text));
-        for (int o : count.byVotes()) {
-          String option = "   " + SafeText.blanked(rule.options().get(o));
-          lines.add(ROW.formatted(votes.get(o), "", "", count.decisionWord(o), option));
-        }
-      } else {
-        lines.add(
-            ROW.formatted(votes.get(0), votes.get(1), abstain, count.decisions().getFirst(), text));
-      }
+      table.add(q + 1, questions.get(q), counts.get(q));
     }
-    return lines;
+    return table.lines;
+  }
+
+  /** The same without decisions. */
+  static List<String> ofGroup(List<String> questions, List<QuestionCount> totals, List<Breakdown.Figures> figures) {
+    CountTable table = new CountTable(false);
+    figures.forEach(own -> table.add(own.number(), questions.get(own.number() - 1), own.count(totals.get(own.number() - 1).rule())));
+    return table.lines;
+  }
+
+  private void add(int number, String question, QuestionCount count) {
+    QuestionRule rule = count.rule();
+    String abstain = rule.abstain() ? number(count.abstain()) : "-";
+    String text = number + ". " + SafeText.blanked(question);
+    if (decides && (rule.hasOptions() || !rule.majority().equals(Majority.MORE_THAN_HALF))) {
+      text += " (" + rule.summary() + ")";
+    }
+    List<String> votes = count.votes().stream().map(CountTable::number).toList();
+    if (!rule.hasOptions()) {
+      row(votes.get(0), votes.get(1), abstain, decides ? count.decisionWord(0) : "", text);
+      return;
+    }
+    row("", "", abstain, "", text);
+    for (int o : count.byVotes()) {
+      row(votes.get(o), "", "", decides ? count.decisionWord(o) : "", "   " + SafeText.blanked(rule.options().get(o)));
+    }
+  }
+
+  private void row(String yes, String no, String abstain, String decision, String text) {
+    lines.add("%11s %11s %11s  %s%s".formatted(yes, no, abstain, decides ? "%-11s  ".formatted(decision) : "", text));
   }
 
   static String number(long value) {

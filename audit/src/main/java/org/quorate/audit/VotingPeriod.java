@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.protocol.definition.Term;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -97,6 +98,11 @@ final class VotingPeriod {
           "the officer's order names a head with less than the minimum turnout");
     }
     close = entry;
+  }
+
+  /** Empty if the definition lists no sections. */
+  List<SectionTurnout> sections() {
+    return definition.terms().get(Term.SECTIONS).isEmpty() ? List.of() : SectionTurnout.all(parameters, active, voted);
   }
 
   Proceedings proceedings() {

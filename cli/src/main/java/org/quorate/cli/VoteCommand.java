@@ -70,7 +70,7 @@ public final class VoteCommand implements Callable<Integer> {
       names = "--answers",
       paramLabel = "LIST",
       description =
-          "For each question yes, no, abstain, or options' numbers joined by +, as in yes,abstain,1+3. Beware: your shell's history keeps them.")
+          "For each of your own questions yes, no, abstain, or options' numbers joined by +, as in yes,abstain,1+3. Beware: your shell's history keeps them.")
   @Nullable String answers;
 
   @Option(
@@ -96,8 +96,7 @@ public final class VoteCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Manifest manifest = election.manifest();
-    boolean[] given =
-        answers == null ? null : AnswerText.parse(manifest.parameters().layout(), answers);
+    
     Wording wording = wording(manifest.definition().wordings());
     String code = codeFile == null ? null : SmallFile.readText(codeFile, MAX_CODE_BYTES);
     try (Network network = election.network(manifest);
@@ -109,7 +108,7 @@ public final class VoteCommand implements Callable<Integer> {
           member -> MirroredBallots.find(VotingSite.recordOf(election.source), manifest, member);
       return report(
           new TerminalVote(manifest, hers, inCopy, deadline, dialogue, wording)
-              .run(code, given, data));
+              .run(code, answers, data));
     }
   }
 

@@ -82,6 +82,34 @@ class WalkThroughTest {
   }
 
   @Test
+  void theFederationsGuideGivesTheTotalsThatItStates() throws Exception {
+    Path work = Files.createDirectory(dir.resolve("work"));
+    String output;
+    try (PortBlock ports = PortBlock.reserve()) {
+      output = run(ADDRESS.matcher(blocks("sections.md")).replaceAll(_ -> ports.nextAddress()), work);
+    }
+
+    assertTrue(output.contains("Your section: South.\nVotes that your ballot counts as: 5."), output);
+    assertTrue(output.matches("(?s).* 8 +11 +- +lost +1\\. Raise.*"), output);
+    assertEquals(
+        List.of(
+            "1,Isles + North,1,Raise the subscription?,,3,1,0",
+            "1,Isles + North,2,The North's seat,Ivy,2,,0",
+            "1,Isles + North,2,The North's seat,Jo,1,,0",
+            "2,South,1,Raise the subscription?,,5,10,0",
+            "2,South,3,A hall for the South?,,10,5,0"),
+        rows(work.resolve("result/groups.csv")));
+    assertEquals(
+        List.of("Isles,1,2,1,2,1", "North,3,3,3,3,1", "South,3,3,15,15,2"),
+        rows(work.resolve("result/sections.csv")));
+    assertTrue(Files.readString(work.resolve("result/result.html")).contains("counted together"));
+  }
+
+  private static List<String> rows(Path csv) throws IOException {
+    return Files.readAllLines(csv).stream().skip(1).map(row -> row.replace("\"", "")).toList();
+  }
+
+  @Test
   void onlyJobsThatStillRunAreStopped() throws Exception {
     String script =
         """

@@ -12,7 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whoever holds the registrar's file could take away most members' codes, so that the tally gives
+ * Whoever holds the registrar's file could take away most members' codes, in the election or in one section, so that the tally gives
  * away the ballots of the rest. A counter opens such a log only on its operator's word, which is
  * stored with the root of that log. Thread-safe.
  */
@@ -33,16 +33,17 @@ final class OpeningConsent {
 
   /** Whether the closed log with this rule and root may be opened now. */
   synchronized boolean allows(LogRule rule, byte[] root) {
-    int members = self.definition().members();
-    int withdrawn = rule.revoked().get(0, members).cardinality();
-    if (Arrays.equals(confirmedRoot, root) || withdrawn <= members / 2) {
+    if (Arrays.equals(confirmedRoot, root)) {
+      return true;
+    }
+    Optional<String> withdrawn = Withdrawals.ofMost(self.definition().sections(), rule.revoked());
+    if (withdrawn.isEmpty()) {
       return true;
     }
     if (awaited == null) {
       awaitedRoot = root;
       awaited =
-          "the codes of %d of %d members were revoked or replaced, and the log has %d ballots"
-              .formatted(withdrawn, members, rule.ballots());
+          "the codes of %s were revoked or replaced, and the log has %d ballots".formatted(withdrawn.get(), rule.ballots());
       LOG.warn("not opening: {}. If that is right, run: quorate authority confirm", awaited);
     }
     return false;

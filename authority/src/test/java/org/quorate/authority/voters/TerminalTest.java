@@ -1,5 +1,7 @@
 package org.quorate.authority.voters;
 
+import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.AnswerText;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -58,6 +60,8 @@ import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
 
 class TerminalTest extends ClientFixture {
+  private static final String ANSWERS = AnswerText.format(BallotLayout.plain(3), Parties.answers());
+
   private Path folder;
   private StringWriter screen;
   private String code;
@@ -129,12 +133,12 @@ class TerminalTest extends ClientFixture {
         };
     assertThrows(
         CancellationException.class,
-        () -> session(client, "").run(code, Parties.answers(), folder));
+        () -> session(client, "").run(code, ANSWERS, folder));
     assertEquals(0, cluster.board.ballots());
 
     cluster.conduct = Cluster.HONEST;
     try (VotingClient again = new VotingClient(parties.manifest, cluster.from(0), 1)) {
-      Verdict verdict = session(again, "").run(code, new boolean[3], folder).verdict();
+      Verdict verdict = session(again, "").run(code, "no,no,no", folder).verdict();
       assertInstanceOf(Verdict.Receipt.class, verdict);
     }
     assertEquals(1, cluster.distinctBallots());
@@ -145,11 +149,11 @@ class TerminalTest extends ClientFixture {
     cluster.conduct =
         (call, honest) -> call.is("/ballots") ? Response.text(422, "no").now() : honest.get();
     for (int run = 0; run < 2; run++) {
-      Verdict refused = session(client, "").run(code, Parties.answers(), folder).verdict();
+      Verdict refused = session(client, "").run(code, ANSWERS, folder).verdict();
       assertInstanceOf(Verdict.Invalid.class, refused);
     }
     cluster.conduct = Cluster.HONEST;
-    Verdict verdict = session(client, "").run(code, new boolean[3], folder).verdict();
+    Verdict verdict = session(client, "").run(code, "no,no,no", folder).verdict();
     assertInstanceOf(Verdict.Receipt.class, verdict);
     assertEquals(1, cluster.distinctBallots());
     assertEquals(1, count("ballots_made"));
@@ -165,7 +169,7 @@ class TerminalTest extends ClientFixture {
           }
           return honest.get();
         };
-    assertThrows(IOException.class, () -> session(client, "").run(code, Parties.answers(), folder));
+    assertThrows(IOException.class, () -> session(client, "").run(code, ANSWERS, folder));
     assertEquals(1, count("ballots_made"));
     assertEquals(0, cluster.distinctBallots());
   }
@@ -195,7 +199,7 @@ class TerminalTest extends ClientFixture {
     var early =
         assertThrows(
             IllegalStateException.class,
-            () -> session(client, "").run(code, Parties.answers(), folder));
+            () -> session(client, "").run(code, ANSWERS, folder));
     assertTrue(early.getMessage().startsWith("voting opens on 1 January 2090"), early.getMessage());
   }
 
@@ -209,7 +213,7 @@ class TerminalTest extends ClientFixture {
             call.is("/open") && liar.updateAndGet(j -> j == 0 ? call.node() : j) == call.node()
                 ? early.now()
                 : honest.get();
-    Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
+    Verdict verdict = session(client, "").run(code, ANSWERS, folder).verdict();
     assertInstanceOf(Verdict.Receipt.class, verdict);
     assertFalse(screen.toString().contains("come back then"), screen.toString());
   }
@@ -229,7 +233,7 @@ class TerminalTest extends ClientFixture {
         };
     assertThrows(IOException.class, () -> session(client, hangsUp).run(code, null, folder));
     cluster.clock.now = Parties.CLOSES.plusSeconds(2);
-    Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
+    Verdict verdict = session(client, "").run(code, ANSWERS, folder).verdict();
     assertInstanceOf(Verdict.Receipt.class, verdict);
   }
 
@@ -265,13 +269,13 @@ class TerminalTest extends ClientFixture {
     assertThrows(IOException.class, () -> session(client, "").run(code, null, folder));
     assertTrue(screen.toString().contains("First?"), screen::toString);
     assertFalse(screen.toString().contains("too late"), screen::toString);
-    Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
+    Verdict verdict = session(client, "").run(code, ANSWERS, folder).verdict();
     assertInstanceOf(Verdict.Receipt.class, verdict);
   }
 
   @Test
   void aReceiptWhoseBallotAClosedBoardLacksIsCalledLost() throws Exception {
-    Path receipt = session(client, "").run(code, Parties.answers(), folder).receipt();
+    Path receipt = session(client, "").run(code, ANSWERS, folder).receipt();
     FakeBoard restored = new FakeBoard(parties);
     restored.close();
     cluster.conduct = (call, _) -> restored.handle(call.request()).now();
@@ -290,7 +294,7 @@ class TerminalTest extends ClientFixture {
     for (byte[] damaged : List.of(new byte[0], forged)) {
       Files.write(own.resolve("ticket"), damaged);
       Files.deleteIfExists(own.resolve("ballot"));
-      assertNotNull(session(client, "").run(code, Parties.answers(), folder).receipt());
+      assertNotNull(session(client, "").run(code, ANSWERS, folder).receipt());
     }
   }
 
@@ -317,7 +321,7 @@ class TerminalTest extends ClientFixture {
     inCopy = _ -> hung.join();
     try {
       // Elsewhere, since no interrupt ends a join.
-      var vote = new FutureTask<>(() -> session(client, "").run(code, Parties.answers(), folder));
+      var vote = new FutureTask<>(() -> session(client, "").run(code, ANSWERS, folder));
       Thread.startVirtualThread(vote);
       assertNotNull(vote.get().receipt());
     } finally {
@@ -335,7 +339,7 @@ class TerminalTest extends ClientFixture {
           }
           return honest.get();
         };
-    assertNotNull(session(client, "").run(code, Parties.answers(), folder).receipt());
+    assertNotNull(session(client, "").run(code, ANSWERS, folder).receipt());
     assertTrue(screen.toString().contains("The deadline is near."), screen::toString);
   }
 
@@ -376,7 +380,7 @@ class TerminalTest extends ClientFixture {
     assertInstanceOf(
         Verdict.AlreadyVoted.class,
         assertTimeoutPreemptively(
-            Duration.ofSeconds(45), () -> vote.run(code, Parties.answers(), folder).verdict()));
+            Duration.ofSeconds(45), () -> vote.run(code, ANSWERS, folder).verdict()));
   }
 
   @Test
@@ -388,7 +392,7 @@ class TerminalTest extends ClientFixture {
     try (VotingClient fresh = new VotingClient(parties.manifest, cluster.from(0), 1)) {
       assertInstanceOf(
           Verdict.AlreadyVoted.class,
-          session(fresh, "").run(code, Parties.answers(), folder).verdict());
+          session(fresh, "").run(code, ANSWERS, folder).verdict());
     }
     assertTrue(screen.toString().contains("could not be compared"), screen::toString);
   }
@@ -531,7 +535,7 @@ class TerminalTest extends ClientFixture {
 
   @Test
   void aBoardThatHasMovedIsNotCalledSilentToOneWhoHoldsAReceipt() throws Exception {
-    var _ = session(client, "").run(code, Parties.answers(), folder);
+    var _ = session(client, "").run(code, ANSWERS, folder);
     moveTheBoard(Cluster::silent);
     assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
     assertFalse(screen.toString().contains("does not answer"), screen.toString());
@@ -542,13 +546,13 @@ class TerminalTest extends ClientFixture {
     cast(7);
     fetchHerReceipt();
     cluster.conduct = (_, _) -> Cluster.dead();
-    Verdict verdict = session(client, "").run(code, Parties.answers(), folder).verdict();
+    Verdict verdict = session(client, "").run(code, ANSWERS, folder).verdict();
     assertEquals(1, assertInstanceOf(Verdict.AlreadyVoted.class, verdict).position());
   }
 
   /** With answers, since she is asked for them if the first reply is late. */
   private void fetchHerReceipt() throws Exception {
-    Path receipt = session(client, "").run(code, Parties.answers(), folder).receipt();
+    Path receipt = session(client, "").run(code, ANSWERS, folder).receipt();
     assertTrue(Files.exists(receipt.resolveSibling("other-ballot")));
     assertFalse(Files.exists(receipt.resolveSibling("ballot")));
   }
@@ -578,7 +582,7 @@ class TerminalTest extends ClientFixture {
 
   @Test
   void withTheNodesOffSheIsShownHerSavedReceipt() throws Exception {
-    TerminalVote.Ending first = session(client, "").run(code, Parties.answers(), folder);
+    TerminalVote.Ending first = session(client, "").run(code, ANSWERS, folder);
     cluster.conduct = (_, _) -> Cluster.dead();
     TerminalVote.Ending again = session(client, "").run(code, null, folder);
     assertEquals(1, assertInstanceOf(Verdict.Receipt.class, again.verdict()).position());
@@ -588,7 +592,7 @@ class TerminalTest extends ClientFixture {
 
   @Test
   void anUnsignedRefusalDoesNotOutweighHerSavedReceipt() throws Exception {
-    var _ = session(client, "").run(code, Parties.answers(), folder);
+    var _ = session(client, "").run(code, ANSWERS, folder);
     cluster.conduct =
         (call, honest) -> call.is("/ballots") ? Response.text(422, "no").now() : honest.get();
     assertInstanceOf(Verdict.Receipt.class, session(client, "").run(code, null, folder).verdict());
@@ -598,7 +602,7 @@ class TerminalTest extends ClientFixture {
   @Test
   void aBoardThatIsNotRunningDoesNotOutweighHerReceiptOrTheCopy(@TempDir Path elsewhere)
       throws Exception {
-    var _ = session(client, "").run(code, Parties.answers(), folder);
+    var _ = session(client, "").run(code, ANSWERS, folder);
     cluster.conduct = (_, _) -> Cluster.dead();
     notice =
         () -> {
@@ -646,7 +650,7 @@ class TerminalTest extends ClientFixture {
     assertInstanceOf(
         Verdict.AlreadyVoted.class,
         assertTimeoutPreemptively(
-            Duration.ofSeconds(60), () -> vote.run(code, Parties.answers(), folder).verdict()));
+            Duration.ofSeconds(60), () -> vote.run(code, ANSWERS, folder).verdict()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.quorate.client.terminal;
 
+import org.quorate.protocol.definition.AnswerText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,15 +122,15 @@ public final class TerminalVote {
    * Blocks until the verdict is final.
    *
    * @param code null to ask for it
-   * @param answers null to ask for them
+   * @param typed her answers to her own questions, as {@link AnswerText} reads them; null to ask
    * @param data holds a folder for each election and member
    * @throws IllegalStateException if it is too early, or t authorities do not know the code
    */
-  public Ending run(@Nullable String code, boolean @Nullable [] answers, Path data)
+  public Ending run(@Nullable String code, @Nullable String typed, Path data)
       throws IOException, InterruptedException {
     dialogue.say(SafeText.blanked(wording.title()));
     Credential credential = code == null ? dialogue.askCode(manifest) : read(code);
-    Thread.startVirtualThread(deadline);
+    questionsOf(credential).notes().forEach(dialogue::say); boolean[] answers = typed == null ? null : AnswerText.parse(questionsOf(credential).layout(), typed); Thread.startVirtualThread(deadline);
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
       gather(credential, answers, folder);
@@ -224,7 +225,7 @@ public final class TerminalVote {
       tellDeadline();
       awaitGreeting(visit, ticket);
       if (!visit.prepared().isDone() && !evidence.endsVisit()) {
-        var _ = visit.seal(answers != null ? answers : ask(visit));
+        var _ = visit.seal(answers != null ? answers : ask(visit, questionsOf(credential)));
         evidence.add(Fact.ANSWERED);
       }
       switch (evidence.await(visit.prepared()).orElse(null)) {
@@ -242,14 +243,17 @@ public final class TerminalVote {
     }
   }
 
-  private boolean[] ask(Visit visit) throws IOException {
+  private OwnQuestions questionsOf(Credential credential) {
+    return OwnQuestions.of(manifest.parameters(), credential.member());
+  }
+
+  private boolean[] ask(Visit visit, OwnQuestions own) throws IOException {
     if (evidence.told().kind() == Kind.LATE) {
       throw new IllegalStateException(
           "the authorities say that it is too late to begin a ballot. If the deadline is extended, run this command again");
     }
     return dialogue.askAnswers(
-        manifest.parameters().layout(),
-        wording,
+        own, wording,
         shown -> {
           var _ = visit.review(shown);
         });

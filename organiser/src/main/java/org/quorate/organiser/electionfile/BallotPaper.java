@@ -1,5 +1,6 @@
 package org.quorate.organiser.electionfile;
 
+import org.quorate.protocol.definition.Sections;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ import org.quorate.protocol.definition.Wording;
  */
 final class BallotPaper {
   private static final Set<String> QUESTION =
-      Set.of("text", "abstain", "majority", "options", "choose", "description", "link");
+      Set.of("text", "abstain", "majority", "options", "choose", "sections", "description", "link");
 
   /** An option, or an item of the short form's list of questions. */
   private static final Set<String> ITEM = Set.of("text", "description", "link");
@@ -34,7 +35,7 @@ final class BallotPaper {
           "(?<bound>at least |more than )?"
               + "(?:(?<above>[0-9]{1,4}) ?/ ?(?<below>[0-9]{1,4})|(?<percent>[0-9]{1,3}(?:\\.[0-9]{1,2})?) ?%)");
 
-  private final Section top;
+  private final TomlTable top;
 
   /** The file's languages, or one empty tag if it names none. */
   private final List<String> languages;
@@ -46,20 +47,19 @@ final class BallotPaper {
   private final List<List<List<String>>> options = new ArrayList<>();
   private final List<QuestionRule> rules = new ArrayList<>();
 
-  private final List<List<Section>> optionSections = new ArrayList<>();
-  private final List<Explanations> explanations;
+  private final List<List<TomlTable>> optionTables = new ArrayList<>();
+  private final List<Explanations> explanations; private final List<TomlTable> tables;
 
-  BallotPaper(Section top) {
+  BallotPaper(TomlTable top) {
     this.top = top;
     languages = top.has("languages") ? top.texts("languages") : List.of("");
     title = top.translated("title", languages);
     if (top.has("questions") && top.has("question")) {
       throw top.wrong("questions", "cannot go with [[question]]. Give one or the other.");
     }
-    List<Section> sections =
-        top.has("question") ? top.sections("question", QUESTION) : top.items("questions", ITEM);
-    sections.forEach(this::read);
-    explanations = UnsignedWords.read(languages, top, sections, optionSections);
+    tables = top.has("question") ? top.tables("question", QUESTION) : top.items("questions", ITEM);
+    tables.forEach(this::read);
+    explanations = UnsignedWords.read(languages, top, tables, optionTables);
     for (int q = 0; q < questions.size(); q++) {
       if (questions.get(q).size() < languages.size()) {
         throw new IllegalArgumentException(
@@ -83,15 +83,18 @@ final class BallotPaper {
     return explanations;
   }
 
+  /** Each question's table. */
+  List<TomlTable> tables() {
+    return tables;
+  }
+
   /** Adds the rules, quorum and translations to a definition's terms. */
   Terms addTo(Terms others, int members) {
     Terms terms = others;
     if (!new BallotLayout(rules).equals(BallotLayout.plain(rules.size()))) {
       terms = terms.with(Term.QUESTION_RULES, List.copyOf(rules));
     }
-    if (top.has("quorum")) {
-      terms = terms.with(Term.QUORUM, quorum(members));
-    }
+    if (top.has("quorum") || top.has("quorum_by")) { terms = withQuorum(terms, members); }
     if (top.has("languages")) {
       List<Wording> translations = wordings().subList(1, languages.size());
       terms = terms.with(Term.LANGUAGES, new Languages(languages.get(0), translations));
@@ -99,7 +102,7 @@ final class BallotPaper {
     return terms;
   }
 
-  private void read(Section question) {
+  private void read(TomlTable question) {
     questions.add(question.translated("text", languages));
     Majority majority = majority(question);
     if (!question.has("options")) {
@@ -110,16 +113,16 @@ final class BallotPaper {
         throw question.wrong("majority", "can be \"plurality\" only among options.");
       }
       options.add(List.of());
-      optionSections.add(List.of());
+      optionTables.add(List.of());
       rules.add(QuestionRule.yesOrNo(question.flag("abstain"), majority));
       return;
     }
     if (question.has("abstain") && !question.flag("abstain")) {
       throw question.wrong("abstain", "cannot be false with options: a member may choose none.");
     }
-    optionSections.add(question.items("options", ITEM));
+    optionTables.add(question.items("options", ITEM));
     List<List<String>> own =
-        optionSections.getLast().stream().map(item -> item.translated("text", languages)).toList();
+        optionTables.getLast().stream().map(item -> item.translated("text", languages)).toList();
     int choose = question.number("choose", 1);
     if (choose < 1 || choose > own.size()) {
       throw question.wrong("choose", "must be from 1 to " + own.size() + ".");
@@ -132,7 +135,7 @@ final class BallotPaper {
     }
   }
 
-  private static Majority majority(Section question) {
+  private static Majority majority(TomlTable question) {
     String text = question.has("majority") ? question.shown("majority") : "more than half";
     return switch (text.toLowerCase(Locale.ROOT)) {
       case "more than half" -> Majority.MORE_THAN_HALF;
@@ -148,20 +151,36 @@ final class BallotPaper {
     };
   }
 
-  /** A number of ballots, or a share of the members, which is rounded up. */
-  private int quorum(int members) {
+  /** Where ballots differ in weight, a quorum could mean either, so the file must say which. */
+  private Terms withQuorum(Terms terms, int members) {
+    Sections all = terms.get(Term.SECTIONS).orElse(null);
+    boolean weighted = all != null && all.isWeighted();
+    String by = top.has("quorum_by") ? top.text("quorum_by") : weighted ? "" : "ballots";
+    if (all == null || by.equals("ballots")) {
+      return terms.with(Term.QUORUM, (int) quorum("a number of ballots", members, "the members"));
+    }
+    if (!by.equals("weight")) {
+      throw top.wrong("quorum_by", "must say what the quorum counts: \"ballots\" or \"weight\".");
+    }
+    long weight = quorum("a weight", all.membersWeight(), "the members' weight");
+    return terms.with(
+        Term.SECTIONS, new Sections(all.minimum(), all.papers(), all.sections(), all.bands(), weight));
+  }
+
+  /** A number, or a share of the whole, which is rounded up. */
+  private long quorum(String unit, long whole, String wholeInWords) {
     String text = top.shown("quorum");
-    long ballots =
-        text.matches("[0-9]{1,10}")
+    long least =
+        text.matches("[0-9]{1,18}")
             ? Long.parseLong(text)
-            : share(text).map(share -> share.leastOf(members)).orElse(0L);
-    if (ballots < 1 || ballots > members) {
+            : share(text).map(share -> share.leastOf(whole)).orElse(0L);
+    if (least < 1 || least > whole) {
       throw top.wrong(
           "quorum",
-          "must be a number of ballots from 1 to %d, or a share of the members such as \"1/10\" or \"25%%\"."
-              .formatted(members));
+          "must be %s from 1 to %d, or a share of %s such as \"1/10\" or \"25%%\"."
+              .formatted(unit, whole, wholeInWords));
     }
-    return (int) ballots;
+    return least;
   }
 
   private static Optional<Majority> share(String text) {

@@ -1,5 +1,6 @@
 package org.quorate.organiser.electionfile;
 
+import org.quorate.protocol.definition.ListColumns;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -52,7 +53,7 @@ public final class DefinitionSummary {
     summary.terms(definition);
     summary.questions(definition);
     definition.terms().get(Term.SECTIONS).ifPresent(summary::sections);
-    summary.parties(definition);
+    definition.terms().get(Term.LIST_COLUMNS).ifPresent(summary::columns); summary.parties(definition);
     summary.warnings(definition, now);
     return summary.lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
@@ -171,6 +172,15 @@ public final class DefinitionSummary {
     }
     if (all.quorumByWeight() > 0) {
       lines.add("The quorum is a weight of " + DisplayText.count(all.quorumByWeight()) + ".");
+    }
+  }
+
+  private void columns(ListColumns columns) {
+    if (!columns.section().isEmpty()) {
+      lines.add("The member list names sections under " + DisplayText.quoted(columns.section()) + ".");
+    }
+    if (!columns.weight().isEmpty()) {
+      lines.add("The member list gives weights under " + DisplayText.quoted(columns.weight()) + ".");
     }
   }
 

@@ -44,13 +44,7 @@ public final class ElectionFile {
 
   private static final int DEFAULT_GRACE_SECONDS = 300;
 
-  /** By default the spares are 2% of the members, and at least ten. */
-  private static final int MEMBERS_PER_SPARE = 50;
-
-  private static final int DEFAULT_LEAST_SPARES = 10;
-
-  /** A larger roll may have a spare for each member. */
-  private static final int MAX_SPARES_OF_SMALL_ROLL = 1000;
+  
 
   private static final Set<String> SETTINGS =
       Set.of(
@@ -61,7 +55,7 @@ public final class ElectionFile {
           "contact",
           "questions",
           "question",
-          "quorum",
+          "quorum", "quorum_by", "section", "section_column", "weight_column", "minimum_group",
           "languages",
           "members",
           "time_zone",
@@ -90,13 +84,13 @@ public final class ElectionFile {
   }
 
   private final Path file;
-  private final Section top;
+  private final TomlTable top;
   private final Cards cards;
 
   /** Whether the cards that the file names are read. */
   private final boolean readsCards;
 
-  private ElectionFile(Path file, Section top, Cards cards, boolean readsCards) {
+  private ElectionFile(Path file, TomlTable top, Cards cards, boolean readsCards) {
     this.readsCards = readsCards;
     this.cards = cards;
     this.file = file;
@@ -153,12 +147,12 @@ public final class ElectionFile {
   }
 
   private interface Reading<T> {
-    T of(Section top) throws IOException;
+    T of(TomlTable top) throws IOException;
   }
 
   private static <T> T parse(Path file, String text, Reading<T> reading) throws IOException {
     try {
-      return reading.of(new Section("", new TomlMapper().readTree(text), SETTINGS));
+      return reading.of(new TomlTable("", new TomlMapper().readTree(text), SETTINGS));
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
       throw new IllegalArgumentException(
@@ -195,23 +189,29 @@ public final class ElectionFile {
       throw top.wrong("version", "must be " + VERSION + " for this release of Quorate.");
     }
     List<Definition.Authority> authorities = new ArrayList<>();
-    for (Section section : top.sections("authority", AUTHORITY)) {
-      Card card = card(section, "card", "authority", authorities.size() + 1);
-      authorities.add(card.asAuthority(section.text("name"), authorityAddresses(section)));
+    for (TomlTable table : top.tables("authority", AUTHORITY)) {
+      Card card = card(table, "card", "authority", authorities.size() + 1);
+      authorities.add(card.asAuthority(table.text("name"), authorityAddresses(table)));
     }
     List<Definition.Replica> replicas = new ArrayList<>();
-    for (Section section : top.sections("replica", REPLICA)) {
-      Card card = card(section, "card", "replica", replicas.size() + 1);
-      replicas.add(card.asReplica(section.text("name"), replicaAddresses(section)));
+    for (TomlTable table : top.tables("replica", REPLICA)) {
+      Card card = card(table, "card", "replica", replicas.size() + 1);
+      replicas.add(card.asReplica(table.text("name"), replicaAddresses(table)));
     }
     BallotPaper paper = new BallotPaper(top);
     List<String> questions = paper.own().questions();
-    int members = top.number("members");
+    Optional<SectionTables> sections = SectionTables.of(top, paper.tables());
+    int members = sections.map(SectionTables::members).orElseGet(() -> top.number("members"));
     if (members < 1) {
       throw top.wrong("members", "must be the number that `quorate roll check` prints.");
     }
     ZoneId zone = LocalTimes.zone(top, "time_zone");
-    Terms terms = paper.addTo(withRollTerms(ownReplicas(replicas), members), members);
+    int spares = sections.map(SectionTables::spares).orElseGet(() -> SpareCodes.ofRoll(top, members));
+    Terms terms = withRollTerms(ownReplicas(replicas), members, spares);
+    if (sections.isPresent()) {
+      terms = terms.with(Term.SECTIONS, sections.get().sections(paper.tables())).with(Term.LIST_COLUMNS, sections.get().columns());
+    }
+    terms = paper.addTo(terms, members);
     Definition definition =
         new Definition(
             paper.own().title(),
@@ -263,13 +263,13 @@ public final class ElectionFile {
   private Terms ownReplicas(List<Definition.Replica> replicas) {
     List<String> names = replicas.stream().map(Definition.Replica::name).toList();
     List<Integer> own = new ArrayList<>();
-    for (Section section : top.sections("authority", AUTHORITY)) {
-      int replica = section.has("replica") ? names.indexOf(section.text("replica")) + 1 : 0;
-      if (section.has("replica") && Collections.frequency(names, section.text("replica")) != 1) {
-        throw section.wrong("replica", "must be the name of exactly one [[replica]].");
+    for (TomlTable table : top.tables("authority", AUTHORITY)) {
+      int replica = table.has("replica") ? names.indexOf(table.text("replica")) + 1 : 0;
+      if (table.has("replica") && Collections.frequency(names, table.text("replica")) != 1) {
+        throw table.wrong("replica", "must be the name of exactly one [[replica]].");
       }
       if (replica > 0 && own.contains(replica)) {
-        throw section.wrong("replica", "is already another authority's own.");
+        throw table.wrong("replica", "is already another authority's own.");
       }
       own.add(replica);
     }
@@ -278,17 +278,12 @@ public final class ElectionFile {
         : Terms.NONE.with(Term.OWN_REPLICAS, List.copyOf(own));
   }
 
-  private Terms withRollTerms(Terms plain, int members) {
+  private Terms withRollTerms(Terms plain, int members, int spares) {
     int turnout = top.number("minimum_turnout", Definition.defaultMinimumTurnout(members));
     if (turnout < 0 || turnout > members) {
       throw top.wrong("minimum_turnout", "is a number of ballots, from 0 to " + members + ".");
     }
-    int least = Math.max(DEFAULT_LEAST_SPARES, Math.ceilDiv(members, MEMBERS_PER_SPARE));
-    int spares = top.number("spare_codes", least);
-    int most = Math.max(MAX_SPARES_OF_SMALL_ROLL, members);
-    if (spares < 0 || spares > most) {
-      throw top.wrong("spare_codes", "must be from 0 to " + most + ".");
-    }
+    
     // With 2, neither registrar can vote for a member. That gain has no
     // figure. It is 1, since two need a list and a route to the members each, and she must enter
     // two codes. Set it unless one party can be trusted with every code. See journal/amendments.md.
@@ -367,42 +362,42 @@ public final class ElectionFile {
     }
   }
 
-  private Card card(Section section, String name, String role, int number) throws IOException {
-    if (!readsCards || !section.has(name)) {
+  private Card card(TomlTable table, String name, String role, int number) throws IOException {
+    if (!readsCards || !table.has(name)) {
       return cards.of(role, number);
     }
-    Path path = file.resolveSibling(section.text(name));
+    Path path = file.resolveSibling(table.text(name));
     Card card = Card.read(path);
     if (!card.role().equals(role)) {
-      throw section.wrong(
+      throw table.wrong(
           name,
           "must have the role %s, but %s has the role %s.".formatted(role, path, card.role()));
     }
     return card;
   }
 
-  private static AuthorityAddresses authorityAddresses(Section section) {
-    if (!section.has("servers") && !section.has("counter")) {
-      return AuthorityAddresses.single(section.text("address"));
+  private static AuthorityAddresses authorityAddresses(TomlTable table) {
+    if (!table.has("servers") && !table.has("counter")) {
+      return AuthorityAddresses.single(table.text("address"));
     }
-    if (section.has("address")) {
-      throw section.wrong("address", "cannot go with servers and counter. Give one or the other.");
+    if (table.has("address")) {
+      throw table.wrong("address", "cannot go with servers and counter. Give one or the other.");
     }
-    return new AuthorityAddresses(section.texts("servers"), section.text("counter"));
+    return new AuthorityAddresses(table.texts("servers"), table.text("counter"));
   }
 
-  private static ReplicaAddresses replicaAddresses(Section section) {
-    if (!section.has("workers") && !section.has("sequencer")) {
-      return ReplicaAddresses.single(section.text("address"), section.text("peer_address"));
+  private static ReplicaAddresses replicaAddresses(TomlTable table) {
+    if (!table.has("workers") && !table.has("sequencer")) {
+      return ReplicaAddresses.single(table.text("address"), table.text("peer_address"));
     }
-    if (section.has("address") || section.has("peer_address")) {
-      throw section.wrong(
+    if (table.has("address") || table.has("peer_address")) {
+      throw table.wrong(
           "address", "cannot go with workers and sequencer. Give one or the other.");
     }
     return new ReplicaAddresses(
-        section.sections("workers", WORKER).stream()
+        table.tables("workers", WORKER).stream()
             .map(worker -> new WorkerAddresses(worker.text("address"), worker.text("peer_address")))
             .toList(),
-        section.text("sequencer"));
+        table.text("sequencer"));
   }
 }

@@ -22,8 +22,8 @@ public final class LocalTimes {
 
   private LocalTimes() {}
 
-  static ZoneId zone(Section section, String setting) {
-    String name = section.text(setting);
+  static ZoneId zone(TomlTable table, String setting) {
+    String name = table.text(setting);
     if (OFFSET.matcher(name).matches()) {
       return ZoneOffset.of(name);
     }
@@ -33,18 +33,18 @@ public final class LocalTimes {
         .map(ZoneId::of)
         .orElseThrow(
             () ->
-                section.wrong(
+                table.wrong(
                     setting,
                     DisplayText.quoted(name)
                         + " is not a known zone. Write it like Europe/London, or UTC."));
   }
 
-  static Instant time(Section section, String setting, ZoneId zone) {
-    String text = section.text(setting);
+  static Instant time(TomlTable table, String setting, ZoneId zone) {
+    String text = table.text(setting);
     try {
       return time(text, zone);
     } catch (IllegalArgumentException e) {
-      throw section.wrong(setting, String.valueOf(e.getMessage()));
+      throw table.wrong(setting, String.valueOf(e.getMessage()));
     }
   }
 

@@ -26,9 +26,9 @@ final class UnsignedWords {
     this.language = language;
   }
 
-  /** One for each language. A question and an option each have a section, which may be empty. */
+  /** One for each language. A question and an option each have a table, which may be empty. */
   static List<Explanations> read(
-      List<String> languages, Section top, List<Section> questions, List<List<Section>> options) {
+      List<String> languages, TomlTable top, List<TomlTable> questions, List<List<TomlTable>> options) {
     List<Explanations> all = new ArrayList<>();
     for (String tag : languages) {
       UnsignedWords words = new UnsignedWords(languages, all.size());
@@ -43,29 +43,29 @@ final class UnsignedWords {
     return all;
   }
 
-  private List<Explanation> explanations(List<Section> sections) {
-    return sections.stream().map(this::explanation).toList();
+  private List<Explanation> explanations(List<TomlTable> tables) {
+    return tables.stream().map(this::explanation).toList();
   }
 
-  private Explanation explanation(Section section) {
-    String link = text(section, "link", MAX_LINK_CHARS);
+  private Explanation explanation(TomlTable table) {
+    String link = text(table, "link", MAX_LINK_CHARS);
     if (!link.isEmpty() && !WEB_ADDRESS.matcher(link).matches()) {
-      throw section.wrong(
+      throw table.wrong(
           "link",
           "must be a web address with no spaces, like \"https://example.org/papers\", and is "
               + DisplayText.quoted(link)
               + ".");
     }
-    return new Explanation(text(section, "description", MAX_DESCRIPTION_CHARS), link);
+    return new Explanation(text(table, "description", MAX_DESCRIPTION_CHARS), link);
   }
 
-  private String text(Section section, String name, int most) {
-    if (!section.has(name)) {
+  private String text(TomlTable table, String name, int most) {
+    if (!table.has(name)) {
       return "";
     }
-    String text = BallotPaper.in(language, section.translated(name, languages));
+    String text = BallotPaper.in(language, table.translated(name, languages));
     if (text.codePointCount(0, text.length()) > most) {
-      throw section.wrong(
+      throw table.wrong(
           name, "may have %s characters at most.".formatted(DisplayText.count(most)));
     }
     return text;

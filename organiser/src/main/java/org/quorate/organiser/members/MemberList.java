@@ -1,5 +1,7 @@
 package org.quorate.organiser.members;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -54,7 +56,13 @@ public record MemberList(
    * @param filledColumns the columns that hold anything
    */
   public record Checked(
-      int members, byte[] digest, List<String> warnings, String columns, BitSet filledColumns) {}
+      int members, byte[] digest, List<String> warnings, String columns, BitSet filledColumns) {
+    /** With a further warning, if there is one. */
+    public Checked warning(Optional<String> more) {
+      List<String> all = Stream.concat(more.stream(), warnings.stream()).toList();
+      return new Checked(members, digest, all, columns, filledColumns);
+    }
+  }
 
   public interface Visitor {
     void visit(Member member) throws IOException;

@@ -1,5 +1,7 @@
 package org.quorate.organiser.registrar;
 
+import org.quorate.organiser.members.Census;
+import org.quorate.organiser.members.Banding;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -66,20 +68,18 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
               .formatted(election, secret));
     }
     MemberList.Checked checked = list.check(progress);
-    if (!Files.exists(secret) && checked.members() != setUp.definition().members()) {
-      throw new IllegalArgumentException(
-          "%s has %d members, but the election is defined for %d. Correct the list, or set members in the election file and define it again."
-              .formatted(list.file(), checked.members(), setUp.definition().members()));
-    }
+    
+    Banding banding = Banding.of(setUp.definition());
     if (!Files.exists(secret)) {
+      banding.requireFit(list, checked, progress);
       PublishedIds.beside(secret).write(list, progress);
       CredentialSeed.generate(setUp.definition(), checked.digest()).write(secret);
     }
     CredentialSeed seed = seedFor(setUp);
     var _ = PublishedIds.beside(secret).rowsOf(list, checked, seed, progress);
-    if (two) {
+    checked = checked.warning(Census.unreadWeights(list, banding.columns())); if (two) {
       RollHalves halves = new RollHalves(election, setUp.definition(), seed, secret, number);
-      return new Published(checked, halves.publish(setUp, SortedIds.of(list, progress).digest()));
+      return new Published(checked, halves.publish(setUp, SortedIds.of(list, progress).digestWith(banding.bandsOfRows(list, progress))));
     }
     setUp.publishRoll(seed);
     return new Published(checked, Optional.empty());
@@ -113,17 +113,15 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     ElectionFolder folder = ElectionFolder.openAndCheck(election, progress);
     Manifest manifest = folder.manifest();
     int number = 1;
-    int[] rollOrder;
+    int[] bands = Banding.of(manifest.definition()).bandsOfRows(list, progress); int[] rollOrder;
     if (manifest.definition().registrars() == 2) {
       number = RollHalves.numberOf(seed, folder);
       RollHalves halves = new RollHalves(election, manifest.definition(), seed, secret, number);
       SortedIds sorted = SortedIds.of(list, progress);
-      halves.checkRoll(folder, sorted.digest());
-      rollOrder = halves.rollOrder(folder);
-      rows = sorted.ranks();
+      halves.checkRoll(folder, sorted.digestWith(bands)); rows = sorted.ranks(); rollOrder = halves.rollOrder(folder, SortedIds.moved(bands, rows));
     } else {
       setUp.checkRollMatches(seed);
-      rollOrder = seed.rollOrder();
+      rollOrder = seed.rollOrder(SortedIds.moved(bands, rows));
     }
     int[] places = Arrays.stream(rows).map(row -> rollOrder[row]).toArray();
     Path real = secret.toRealPath();

@@ -1,5 +1,8 @@
 package org.quorate.organiser.registrar;
 
+import java.util.function.IntUnaryOperator;
+import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -25,5 +28,24 @@ record SortedIds(int[] ranks, byte[] digest) {
     return new SortedIds(
         ids.parallelStream().mapToInt(id -> Arrays.binarySearch(sorted, id)).toArray(),
         digest.digest());
+  }
+
+  /** The digest, extended by each member's band unless all are in the first. */
+  byte[] digestWith(int[] bandsOfRows) {
+    if (Arrays.stream(bandsOfRows).allMatch(band -> band == 0)) {
+      return digest;
+    }
+    ByteBuffer bands = ByteBuffer.allocate(Integer.BYTES * ranks.length);
+    IntStream.range(0, ranks.length).map(moved(bandsOfRows, ranks)).forEach(bands::putInt);
+    return Sha256.of(digest, bands.array());
+  }
+
+  /** Gives each row's value by that row's place in another order. */
+  static IntUnaryOperator moved(int[] values, int[] places) {
+    int[] moved = new int[values.length];
+    for (int row = 0; row < values.length; row++) {
+      moved[places[row]] = values[row];
+    }
+    return place -> moved[place];
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.organiser.result;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import org.quorate.audit.Breakdown;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -37,6 +39,7 @@ import org.quorate.protocol.scheme.TallyScheme;
  * @param notes how voting ended, any extension and amendments, and who made the codes, in words
  * @param members how many there were at the close
  * @param quorum the ballots without which nothing is decided; 0 if there is no such rule
+ * @param breakdown null unless the election has sections or weights
  * @param closeSize the log's size just after the close entry, at which its root is {@code
  *     closeRoot}
  */
@@ -58,8 +61,7 @@ public record ElectionResult(
     int members,
     long ballots,
     int quorum,
-    List<QuestionResult> questions,
-    int threshold,
+    List<QuestionResult> questions, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Breakdown breakdown, int threshold,
     List<Authority> authorities,
     long closeSize,
     String closeRoot) {
@@ -99,13 +101,12 @@ public record ElectionResult(
     Manifest manifest = Objects.requireNonNull(report.manifest());
     return of(
         manifest,
-        report.outcome(),
-        openings.stream()
+        report.outcome(), report.breakdown().orElse(null), openings.stream()
             .map(entry -> TallyScheme.of(manifest).opening(entry).authority())
             .toList());
   }
 
-  static ElectionResult of(Manifest manifest, Outcome outcome, List<Integer> opened) {
+  static ElectionResult of(Manifest manifest, Outcome outcome, @Nullable Breakdown breakdown, List<Integer> opened) {
     Definition d = manifest.definition();
     List<Long> yes = outcome.yes();
     if (yes == null) {
@@ -139,8 +140,7 @@ public record ElectionResult(
         d.ballotsForQuorum(),
         IntStream.range(0, counts.size())
             .mapToObj(q -> QuestionResult.of(q, wordings, counts.get(q)))
-            .toList(),
-        d.threshold(),
+            .toList(), breakdown, d.threshold(),
         IntStream.rangeClosed(1, d.authorities().size())
             .mapToObj(j -> authority(d, outcome, j, opened.contains(j)))
             .toList(),

@@ -1,5 +1,6 @@
 package org.quorate.organiser.result;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,6 +19,7 @@ import org.quorate.protocol.definition.Wording;
  * One question in the result files. It has either yes, no and a decision, or options.
  *
  * @param translations the text in each further language, if there are any
+ * @param cast the weight of the ballots that hold it, abstentions included
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record QuestionResult(
@@ -32,7 +34,7 @@ public record QuestionResult(
     @Nullable List<Option> options,
     @Nullable Integer choose,
     boolean mayAbstain,
-    Majority majority) {
+    Majority majority, long cast) {
 
   /** One of a question's options. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -68,26 +70,27 @@ public record QuestionResult(
         motion ? null : options,
         motion ? null : rule.choose(),
         rule.abstain(),
-        rule.majority());
-  }
+        rule.majority(), count.voting() + count.abstain()); }
 
   /** The same figures, in one form for every kind of question. */
-  QuestionCount count(long ballots) {
+  QuestionCount count() {
     if (options == null || choose == null) {
       return new QuestionCount(
           QuestionRule.yesOrNo(mayAbstain, majority),
           List.of(Objects.requireNonNull(yes), Objects.requireNonNull(no)),
-          ballots - abstain,
+          cast - abstain,
           abstain,
           List.of(Objects.requireNonNull(decision)));
     }
     return new QuestionCount(
         QuestionRule.among(options.stream().map(Option::text).toList(), choose, majority),
         options.stream().map(Option::votes).toList(),
-        ballots - abstain,
+        cast - abstain,
         abstain,
         options.stream().map(Option::decision).toList());
   }
+
+  
 
   static @Nullable Map<String, String> translations(
       List<Wording> wordings, Function<Wording, String> text) {

@@ -1,5 +1,7 @@
 package org.quorate.organiser.result;
 
+import org.quorate.audit.BreakdownText;
+import org.quorate.audit.Breakdown;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -35,6 +37,11 @@ public final class ResultFiles {
     Map<Path, byte[]> files = new LinkedHashMap<>();
     files.put(dir.resolve(JSON), json.getBytes(UTF_8));
     files.put(dir.resolve("result.csv"), csv(result));
+    Breakdown breakdown = result.breakdown();
+    if (breakdown != null) {
+      files.put(dir.resolve("sections.csv"), BreakdownSheets.sections(breakdown));
+      files.put(dir.resolve("groups.csv"), BreakdownSheets.groups(breakdown, result.questions()));
+    }
     files.put(dir.resolve("result.html"), page(result, result.language()));
     Map<String, String> others = Objects.requireNonNullElse(result.translations(), Map.of());
     for (String language : others.keySet()) {
@@ -72,10 +79,7 @@ public final class ResultFiles {
     if (result.quorum() > 0) {
       lines.add(DisplayText.quorum(result.ballots(), result.quorum()));
     }
-    lines.addAll(
-        CountTable.lines(
-            result.questions().stream().map(QuestionResult::text).toList(),
-            result.questions().stream().map(q -> q.count(result.ballots())).toList()));
+    lines.addAll(BreakdownText.lines(result.questions().stream().map(QuestionResult::text).toList(), result.questions().stream().map(QuestionResult::count).toList(), result.breakdown()));
     result.authorities().stream()
         .filter(ElectionResult.Authority::excluded)
         .forEach(
@@ -106,7 +110,7 @@ public final class ResultFiles {
             "ended_by",
             "ended_at");
     for (QuestionResult q : result.questions()) {
-      QuestionCount count = q.count(result.ballots());
+      QuestionCount count = q.count();
       boolean motion = !count.rule().hasOptions();
       for (int row = 0; row < count.decisions().size(); row++) {
         csv.row(

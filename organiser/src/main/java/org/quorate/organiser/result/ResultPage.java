@@ -1,5 +1,7 @@
 package org.quorate.organiser.result;
 
+import org.quorate.audit.SectionTurnout;
+import org.quorate.audit.Breakdown;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.quorate.election.SafeText.html;
@@ -46,8 +48,9 @@ final class ResultPage {
     slots.put("title", html(title));
     slots.put("heading", signed(title));
     slots.put("account", html(account()));
-    slots.put("turnout", html(turnout()));
-    slots.put("questions", result.questions().stream().map(this::question).collect(joining()));
+    slots.put("turnout", html(turnout() + weights()));
+    slots.put("sections", sections());
+    slots.put("questions", result.questions().stream().map(q -> question(q, q.count(), true)).collect(joining()));
     slots.put("authorities", result.authorities().stream().map(this::authority).collect(joining()));
     slots.put(
         "declaration", html(words.text("report.declare", Map.of("ballots", result.ballots()))));
@@ -96,22 +99,60 @@ final class ResultPage {
   }
 
   private String turnout() {
-    String turnout =
-        "%s (%s)."
-            .formatted(
-                words.text(
-                    "status.ballots",
-                    Map.of("ballots", result.ballots(), "members", result.members())),
-                words.share(result.ballots(), result.members(), Majority.MORE_THAN_HALF));
+    String turnout = turnoutOf(result.ballots(), result.members());
     String key = result.ballots() >= result.quorum() ? "result.quorate" : "result.inquorate";
     return result.quorum() == 0
         ? turnout
         : turnout + " " + words.text(key, Map.of("quorum", result.quorum()));
   }
 
-  /** A table, whose head a browser repeats on each page. A name and its votes share a row. */
-  private String question(QuestionResult q) {
-    QuestionCount count = q.count(result.ballots());
+  private String weights() {
+    Breakdown all = result.breakdown();
+    if (all == null) {
+      return "";
+    }
+    Map<String, ?> values = Map.of("cast", all.weight(), "quorum", all.quorumWeight());
+    String quorum = all.weight() >= all.quorumWeight() ? "result.quorate.weight" : "result.inquorate.weight";
+    return (all.weighted() ? " " + words.text("result.weighted", values) : "")
+        + (all.quorumWeight() > 0 ? " " + words.text(quorum, values) : "");
+  }
+
+  /** Each section's turnout, and then each group's votes. */
+  private String sections() {
+    Breakdown all = result.breakdown();
+    if (all == null || all.sections().size() == 1) {
+      return "";
+    }
+    StringBuilder page = new StringBuilder("<h2>%s</h2>\n<table>\n<tbody>\n".formatted(html(words.text("result.sections"))));
+    for (SectionTurnout s : all.sections()) {
+      page.append("<tr><th scope=\"row\"><bdi>%s</bdi></th><td>%s</td></tr>\n".formatted(html(s.name()), html(turnoutOf(s.ballots(), s.members()))));
+    }
+    page.append("</tbody>\n</table>\n");
+    for (Breakdown.Opened group : all.groups()) {
+      String about =
+          turnoutOf(group.ballots(), group.members())
+              + (all.weighted() ? " " + words.text("result.weighted", Map.of("cast", group.weight())) : "")
+              + (group.sections().size() > 1 ? " " + words.text("result.merged", Map.of("minimum", all.minimumGroup())) : "");
+      page.append("<h2><bdi>%s</bdi></h2>\n<p>%s</p>\n".formatted(html(String.join(" + ", group.sections())), html(about)));
+      for (Breakdown.Figures own : group.questions()) {
+        page.append(question(result.questions().get(own.number() - 1), own.count(), false));
+      }
+    }
+    return page.toString();
+  }
+
+  private String turnoutOf(long ballots, long members) {
+    return "%s (%s)."
+        .formatted(
+            words.text("status.ballots", Map.of("ballots", ballots, "members", members)),
+            words.share(ballots, members, Majority.MORE_THAN_HALF));
+  }
+
+  /**
+   * A table, whose head a browser repeats on each page. A name and its votes share a row. Only the
+   * whole election's count {@code decides}.
+   */
+  private String question(QuestionResult q, QuestionCount count, boolean decides) {
     List<QuestionResult.Option> options = q.options();
     StringBuilder rows = new StringBuilder();
     List<String> notes = new ArrayList<>();
@@ -121,11 +162,15 @@ final class ResultPage {
     } else {
       for (int o : count.byVotes()) {
         String name = signed(inLanguage(options.get(o).text(), options.get(o).translations()));
-        rows.append(row(count, o, name, decision(count, o)));
+        rows.append(row(count, o, name, decides ? decision(count, o) : ""));
       }
-      notes.add(words.text("result.places", Map.of("choose", count.rule().choose())));
     }
-    notes.add(words.rule(count.rule()));
+    if (decides) {
+      if (options != null) {
+        notes.add(words.text("result.places", Map.of("choose", count.rule().choose())));
+      }
+      notes.add(words.rule(count.rule()));
+    }
     if (q.mayAbstain()) {
       notes.add(words.text("result.abstained", Map.of("count", q.abstain())));
     }
@@ -143,7 +188,7 @@ final class ResultPage {
             count.votes().size() > ROWS_KEPT_TOGETHER ? "question" : "question whole",
             q.number(),
             signed(inLanguage(q.text(), q.translations())),
-            options == null ? decision(count, 0) : "",
+            decides && options == null ? decision(count, 0) : "",
             rows,
             html(String.join(" ", notes)));
   }

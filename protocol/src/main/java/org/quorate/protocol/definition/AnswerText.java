@@ -23,7 +23,7 @@ public final class AnswerText {
     String[] words = compact ? list.split("") : list.split("[,\\s]+", -1);
     if (words.length != rules.size()) {
       throw new IllegalArgumentException(
-          "the election has %d questions, but %d answers were given; answer each, as in %s"
+          "your ballot has %d questions, but %d answers were given; answer each, as in %s"
               .formatted(rules.size(), words.length, example(rules)));
     }
     List<List<Integer>> boxes = new ArrayList<>();

@@ -75,6 +75,9 @@ public final class DefinitionRules {
     if (version == 2 && terms.get(Term.SECTIONS).isPresent()) {
       throw new IllegalArgumentException("a version 2 definition has no sections");
     }
+    if (terms.get(Term.LIST_COLUMNS).isPresent() && terms.get(Term.SECTIONS).isEmpty()) {
+      throw new IllegalArgumentException("the member list's columns go only with sections");
+    }
     if (terms.get(Term.QUORUM).isPresent()
         && terms.get(Term.SECTIONS).filter(s -> s.quorumByWeight() > 0).isPresent()) {
       throw new IllegalArgumentException("the quorum is in ballots or in weight, and not in both");

@@ -1,5 +1,6 @@
 package org.quorate.protocol.definition;
 
+import java.util.function.ToIntFunction;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -24,10 +25,13 @@ public record Sections(
     List<Band> bands,
     long quorumByWeight) {
 
-  private static final int MAX_SECTIONS = 4096;
+  /** The name of the only section, where the organiser has named none. */
+  public static final String EVERYONE = "All members";
+
+  public static final int MAX_SECTIONS = 4096;
 
   /** Their count is two bytes. */
-  private static final int MAX_BANDS = 65_535;
+  public static final int MAX_BANDS = 65_535;
 
   private static final Comparator<Band> BAND_ORDER =
       Comparator.comparingInt(Band::section)
@@ -75,7 +79,7 @@ public record Sections(
     return new Sections(
         1,
         List.of(questions),
-        List.of(new Section("All members", List.of(0))),
+        List.of(new Section(EVERYONE, List.of(0))),
         List.of(new Band(0, 1, members, spares, false)),
         0);
   }
@@ -83,6 +87,41 @@ public record Sections(
   /** The weight of all members and spares. */
   public long totalWeight() {
     return bands.stream().mapToLong(b -> b.weight * ((long) b.members + b.spares)).sum();
+  }
+
+  /** The weight of the members at first, without the spares. */
+  public long membersWeight() {
+    return bands.stream().mapToLong(b -> (long) b.weight * b.members).sum();
+  }
+
+  /** Whether any ballot counts more than once. */
+  public boolean isWeighted() {
+    return bands.stream().anyMatch(band -> band.weight > 1);
+  }
+
+  /** For each section, a figure of its bands added up. */
+  public int[] bySection(ToIntFunction<Band> figure) {
+    int[] sums = new int[sections.size()];
+    bands.forEach(band -> sums[band.section] += figure.applyAsInt(band));
+    return sums;
+  }
+
+  public String name(int section) {
+    return sections.get(section).name;
+  }
+
+  /** The paper that holds a question. */
+  public int paperOf(int question) {
+    int paper = 0;
+    for (int end = papers.getFirst(); end <= question; end += papers.get(paper)) {
+      paper++;
+    }
+    return paper;
+  }
+
+  /** Whether a section's members answer a question. */
+  public boolean asks(int section, int question) {
+    return sections.get(section).papers.contains(paperOf(question));
   }
 
   /** Refuses sections that do not cover exactly this election's questions and credentials. */

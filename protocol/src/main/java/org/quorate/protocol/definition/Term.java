@@ -47,6 +47,10 @@ public final class Term<T> {
   public static final Term<Sections> SECTIONS =
       new Term<>(0x20, "sections", Sections::read, (out, sections) -> sections.write(out));
 
+  /** Only beside {@link #SECTIONS}. */
+  public static final Term<ListColumns> LIST_COLUMNS =
+      new Term<>(0x21, "member list's columns", ListColumns::read, (out, all) -> all.write(out));
+
   /**
    * For each authority, the number of the replica that the same organisation runs, or 0. Its
    * counter may take that replica's word that a ballot's proofs hold.
@@ -69,8 +73,7 @@ public final class Term<T> {
           QUESTION_RULES,
           QUORUM,
           LANGUAGES,
-          SECTIONS,
-          OWN_REPLICAS);
+          SECTIONS, LIST_COLUMNS, OWN_REPLICAS);
 
   private final int tag;
   private final String noun;

@@ -51,6 +51,11 @@ public record Amendment(int revoke, int activate) {
     return LogRule.Limits.of(definition).revocations();
   }
 
+  /** How many of those it takes in one section. */
+  public static int revocationLimit(Definition definition, int section) {
+    return Math.min(revocationLimit(definition), RevocationCaps.of(definition).caps().get(section));
+  }
+
   /** Reads an amendment, and checks that every registrar signed it for this election. */
   public static Amendment decode(Manifest manifest, PublicFiles files, byte[] entry) {
     Definition definition = manifest.definition();

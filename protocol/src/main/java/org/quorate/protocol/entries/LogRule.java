@@ -38,10 +38,10 @@ public final class LogRule {
    * @param band gives the band of a member's or a spare's index
    */
   public record Limits(
-      int members, int spares, int minimumTurnout, Instant closes, IntUnaryOperator band) {
+      int members, int spares, int minimumTurnout, Instant closes, IntUnaryOperator band, RevocationCaps bySection) {
     /** With one band. */
     public Limits(int members, int spares, int minimumTurnout, Instant closes) {
-      this(members, spares, minimumTurnout, closes, _ -> 0);
+      this(members, spares, minimumTurnout, closes, _ -> 0, RevocationCaps.NONE);
     }
 
     public static Limits of(Definition definition) {
@@ -50,11 +50,11 @@ public final class LogRule {
           definition.spares(),
           definition.minimumTurnout(),
           definition.closes(),
-          definition.parameters()::band);
+          definition.parameters()::band, RevocationCaps.of(definition));
     }
 
     int revocations() {
-      return Math.max(spares, Math.max(1, members / 10));
+      return RevocationCaps.ofRoll(members, spares);
     }
   }
 
@@ -97,6 +97,9 @@ public final class LogRule {
   private final List<Long> changes = new ArrayList<>();
 
   private final Set<LogEvent.Opened> openings = new HashSet<>();
+  /** The revocations without a new code, by section. */
+  private final int[] revocations;
+
   private Amendment.Counts amendments = Amendment.Counts.NONE;
   private long deadline;
   private long size = 1;
@@ -105,7 +108,7 @@ public final class LogRule {
 
   /** The rule for a log that holds its manifest. */
   public LogRule(Limits limits) {
-    this.limits = limits;
+    this.limits = limits; this.revocations = new int[limits.bySection().caps().size()];
     this.deadline = limits.closes().toEpochMilli();
   }
 
@@ -148,22 +151,28 @@ public final class LogRule {
   }
 
   /**
-   * As {@link #fit}, for an entry that the board is yet to order. It also keeps the limit on
+   * As {@link #fit}, for an entry that the board is yet to order. It also keeps the limits on
    * revocations, which a log of release 0.3.0 may have passed.
    */
   public synchronized Fit fitNew(LogEvent event) {
     Fit fit = fit(event);
-    return !fit.never() && isRevocationPastLimit(event)
-        ? Fit.never(
-            "the board takes at most %d revocations without a new code, and has logged them"
-                .formatted(limits.revocations()))
-        : fit;
+    if (fit.never()
+        || !(event instanceof LogEvent.Amended(int revoke, int activate))
+        || activate != Amendment.NONE) {
+      return fit;
+    }
+    if (amendments.revoked() >= limits.revocations()) {
+      return pastCap(limits.revocations(), "");
+    }
+    int section = limits.bySection().section().applyAsInt(revoke);
+    int cap = limits.bySection().caps().get(section);
+    return revocations[section] < cap ? fit : pastCap(cap, " in this member's section");
   }
 
-  private boolean isRevocationPastLimit(LogEvent event) {
-    return event instanceof LogEvent.Amended(int _, int activate)
-        && activate == Amendment.NONE
-        && amendments.revoked() >= limits.revocations();
+  private static Fit pastCap(int cap, String where) {
+    return Fit.never(
+        "the board takes at most %d revocations without a new code%s, and has logged them"
+            .formatted(cap, where));
   }
 
   /** Only an active credential can vote or be revoked. */
@@ -269,7 +278,7 @@ public final class LogRule {
     }
     if (amended.activate() != Amendment.NONE) {
       activated.set(amended.activate() - limits.members());
-    }
+    } else { revocations[limits.bySection().section().applyAsInt(amended.revoke())]++; }
     amendments = amendments.plus(amended);
     changes.add(size);
   }

@@ -167,7 +167,7 @@ class QuestionKindsTest {
         "yes,yes,1,1+2+3+4 | answer 4 is not up to 3 numbers from 1 to 5 joined by +, or abstain",
         "yes,yes,1,0 | answer 4 is not up to 3 numbers from 1 to 5 joined by +, or abstain",
         "yes,yes,1,2+2 | answer 4 names an option twice",
-        "1111 | the election has 4 questions, but 1 answers were given; answer each, as in yes,yes,1,1+2"
+        "1111 | your ballot has 4 questions, but 1 answers were given; answer each, as in yes,yes,1,1+2"
       })
   void typedAnswersAreReadOrTheSlipIsNamed(String typed, String outcome) {
     String said;

@@ -52,18 +52,7 @@ public final class Checker {
         checker.nodesStayedUp());
   }
 
-  /** For each counted bit, how many of the attempts that hold a receipt set it. */
-  public static List<Long> expectedYes(int answers, List<AttemptRecord> history) {
-    long[] yes = new long[answers];
-    for (AttemptRecord attempt : history) {
-      if (attempt.hasReceipt()) {
-        for (int q = 0; q < answers; q++) {
-          yes[q] += attempt.answers().charAt(q) == '1' ? 1 : 0;
-        }
-      }
-    }
-    return Arrays.stream(yes).boxed().toList();
-  }
+  
 
   /** The authorities that no fault keeps from the board at the end, so each must open. */
   public static Set<Integer> dueToOpen(List<Fault> faults) {
@@ -136,7 +125,9 @@ public final class Checker {
     Violations found =
         new Violations(
             "tally-exact", "The tally equals the answers of the ballots that hold receipts.");
-    List<Long> expected = expectedYes(workload.layout().answers(), seen.history());
+    ExpectedCounts counts = new ExpectedCounts(workload, seen.history());
+    List<Long> expected = counts.total();
+    if (record.yes() != null && workload.sections() != null) { counts.check(record.groups(), found); }
     if (record.yes() != null && !expected.equals(record.yes())) {
       found.add("the audit counts %s; the receipts add up to %s", record.yes(), expected);
     }

@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.check;
 
+import org.quorate.protocol.tally.GroupCount;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.quorate.protocol.entries.Amendment;
  * @param roots the tree's root, in base64, at each size that somebody saw signed
  * @param auditFailure why the audit failed, or null if it passed
  * @param yes the audit's tally, or null while there is none
+ * @param groups that tally for each group of sections, if the election has sections
  * @param excluded the authorities that the audit excluded
  */
 public record RecordFacts(
@@ -26,7 +28,7 @@ public record RecordFacts(
     Map<Long, String> roots,
     @Nullable String auditFailure,
     @Nullable List<Long> yes,
-    Set<Integer> excluded,
+    List<GroupCount> groups, Set<Integer> excluded,
     Changes changes) {
 
   public static final int NO_BALLOT = -1;
@@ -39,6 +41,6 @@ public record RecordFacts(
   /** Stands for a record that could not be read. */
   public static RecordFacts missing(String cause) {
     return new RecordFacts(
-        new int[0], -1, -1, Set.of(), Map.of(), cause, null, Set.of(), Changes.NONE);
+        new int[0], -1, -1, Set.of(), Map.of(), cause, null, List.of(), Set.of(), Changes.NONE);
   }
 }

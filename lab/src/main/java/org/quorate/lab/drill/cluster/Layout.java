@@ -51,7 +51,7 @@ public record Layout(List<NodeSpec> nodes) {
   /** As {@link #createElection}, but only up to the roll. */
   public LocalElection beginElection(Workload workload, List<String> questions, Path folder)
       throws IOException {
-    return LocalElection.builder(
+    LocalElection.Builder builder = LocalElection.builder(
             IntStream.rangeClosed(1, Workload.AUTHORITIES).mapToObj(this::authority).toList(),
             IntStream.rangeClosed(1, workload.replicas()).mapToObj(this::replica).toList())
         .title("Quorate rehearsal")
@@ -61,8 +61,7 @@ public record Layout(List<NodeSpec> nodes) {
         .threshold(Workload.THRESHOLD)
         .ownReplicas()
         .spares(Amending.spares(workload))
-        .officer(true)
-        .begin(folder);
+        .officer(true); workload.definedSections().ifPresent(builder::sections); return builder.begin(folder);
   }
 
   /** The addresses of the shards that this process may use: none, unless it runs a counter. */

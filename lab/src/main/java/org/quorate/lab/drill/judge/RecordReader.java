@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.judge;
 
+import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,7 +64,7 @@ final class RecordReader {
           reader.opened,
           reader.roots,
           problem == null ? null : "entry " + problem.entry() + ": " + problem.cause(),
-          audit.yes(),
+          audit.yes(), Objects.requireNonNullElse(audit.outcome().groups(), List.of()),
           Set.copyOf(audit.excludedAuthorities()),
           new RecordFacts.Changes(
               reader.amendments, reader.extendedBy.toMillis(), reader.byOfficer));

@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.report;
 
+import org.quorate.lab.drill.check.ExpectedCounts;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -82,7 +83,7 @@ public final class Reports {
         verdicts,
         ballots,
         record.yes(),
-        Checker.expectedYes(workload.layout().answers(), seen.history()),
+        new ExpectedCounts(workload, seen.history()).total(),
         record.excluded().stream().sorted().toList(),
         outcomes(seen.history()),
         round(receipts * 1000.0 / Math.max(1, lastMs)),

@@ -1,5 +1,7 @@
 package org.quorate.lab.drill.workload;
 
+import org.quorate.protocol.definition.Sections;
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
@@ -20,7 +22,7 @@ public record Workload(
     int workers,
     List<Double> yesShare,
     List<QuestionKind> questionKinds,
-    List<Phase> phases,
+    @Nullable Societies sections, List<Phase> phases,
     Voters voters,
     double readingS,
     double hastyShare,
@@ -81,6 +83,11 @@ public record Workload(
 
   public BallotLayout layout() {
     return new BallotLayout(IntStream.range(0, questions()).mapToObj(q -> kind(q).rule()).toList());
+  }
+
+  /** The definition's sections, if the workload has any. */
+  public Optional<Sections> definedSections() {
+    return Optional.ofNullable(sections).map(all -> all.of(members, questions()));
   }
 
   public List<String> questionTexts() {

@@ -1,5 +1,9 @@
 package org.quorate.lab.drill.check;
 
+import org.quorate.protocol.definition.Turnout;
+import org.quorate.lab.drill.workload.Societies;
+import org.quorate.protocol.tally.GroupCount;
+import org.quorate.lab.drill.workload.Workload;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
@@ -41,7 +45,7 @@ class CheckerTest {
   private Set<Integer> excluded = Set.of();
   private Set<Integer> accused = Set.of();
   private Set<Integer> openedEarly = Set.of();
-  private int missingLines;
+  private int missingLines; private Workload workload = Workloads.steady(1, 10, ""); private List<GroupCount> groups = List.of();
   private RecordFacts.Changes changes = RecordFacts.Changes.NONE;
 
   @Test
@@ -60,6 +64,21 @@ class CheckerTest {
   @Test
   void aBallotCountedTwiceInTheSums() {
     yes = List.of(3L, 1L);
+    assertBroken("tally-exact");
+  }
+
+  @Test
+  void rightTotalsWithABallotInTheWrongGroup() {
+    workload = workload.with("sections", new Societies(2, 0, List.of(3), 1));
+    yes = List.of(6L, 3L);
+    Turnout one = new Turnout(1, 3, List.of(3L));
+    List<Long> ofThree = List.of(3L, 3L);
+    List<Long> ofSeven = List.of(3L, 0L);
+    groups = List.of(new GroupCount(List.of(0), one, ofThree), new GroupCount(List.of(1), one, ofSeven));
+    assertBroken();
+    groups = groups.subList(0, 1);
+    assertBroken("tally-exact");
+    groups = List.of(new GroupCount(List.of(0), one, ofSeven), new GroupCount(List.of(1), one, ofThree));
     assertBroken("tally-exact");
   }
 
@@ -212,12 +231,10 @@ class CheckerTest {
             opened,
             Map.of(3L, "root3"),
             null,
-            yes,
-            excluded,
-            changes);
+            yes, groups, excluded, changes);
     assertEquals(
         Set.of(names),
-        Checker.check(Workloads.steady(1, 10, ""), seen, record).stream()
+        Checker.check(workload, seen, record).stream()
             .filter(verdict -> !verdict.held())
             .map(PromiseVerdict::name)
             .collect(Collectors.toSet()));

@@ -1,5 +1,7 @@
 package org.quorate.organiser.electionfile;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -11,12 +13,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** One table of the election file. Its complaints name the setting and what it should be. */
-final class Section {
+final class TomlTable {
   private final String where;
   private final JsonNode table;
 
   /** Refuses any setting that is not known, since it may be a misspelt one that matters. */
-  Section(String where, JsonNode table, Set<String> known) {
+  TomlTable(String where, JsonNode table, Set<String> known) {
     this.where = where;
     this.table = table;
     for (String name : table.propertyNames()) {
@@ -28,16 +30,21 @@ final class Section {
     }
   }
 
+  /** The same table, under another name in complaints. */
+  TomlTable called(String name) {
+    return new TomlTable(name + ": ", table, Set.copyOf(table.propertyNames()));
+  }
+
   boolean has(String name) {
     return table.has(name);
   }
 
   String text(String name) {
-    return get(name, Section::isText, "text in quotes").asString().strip();
+    return get(name, TomlTable::isText, "text in quotes").asString().strip();
   }
 
   List<String> texts(String name) {
-    JsonNode list = get(name, listOf(Section::isText), "a list of texts, as in [\"one\", \"two\"]");
+    JsonNode list = get(name, listOf(TomlTable::isText), "a list of texts, as in [\"one\", \"two\"]");
     return list.valueStream().map(text -> text.asString().strip()).toList();
   }
 
@@ -48,19 +55,19 @@ final class Section {
 
   /** One text, or a table with a text for each of the languages, which come in their order. */
   List<String> translated(String name, List<String> languages) {
-    return translated(name, get(name, Section::isTranslatable, "text in quotes"), languages);
+    return translated(name, get(name, TomlTable::isTranslatable, "text in quotes"), languages);
   }
 
   /**
    * The tables of a list. An item that has none of the known settings is a text, and stands for a
    * table with only the setting {@code text}.
    */
-  List<Section> items(String name, Set<String> known) {
+  List<TomlTable> items(String name, Set<String> known) {
     Predicate<JsonNode> isTable = item -> known.stream().anyMatch(item::has);
     JsonNode list =
         get(
             name,
-            listOf(isTable.or(Section::isTranslatable)),
+            listOf(isTable.or(TomlTable::isTranslatable)),
             "a list of texts, as in [\"one\", \"two\"]");
     return IntStream.range(0, list.size())
         .mapToObj(
@@ -70,7 +77,7 @@ final class Section {
                   isTable.test(item)
                       ? item
                       : JsonNodeFactory.instance.objectNode().set("text", item);
-              return new Section(where + name + ", item " + (i + 1) + ": ", own, known);
+              return new TomlTable(where + name + ", item " + (i + 1) + ": ", own, known);
             })
         .toList();
   }
@@ -101,14 +108,28 @@ final class Section {
     return has(name) ? number(name) : otherwise;
   }
 
+  List<Integer> numbers(String name) {
+    JsonNode list = get(name, listOf(JsonNode::isInt), "a list of whole numbers, as in [5, 20]");
+    return list.valueStream().map(JsonNode::asInt).toList();
+  }
+
+  /** A table whose keys and values are all whole numbers from 1. */
+  Map<Integer, Integer> counts(String name, String form) {
+    Predicate<Map.Entry<String, JsonNode>> valid =
+        pair -> pair.getKey().matches("[1-9][0-9]{0,8}") && pair.getValue().isInt() && pair.getValue().asInt() > 0;
+    return get(name, node -> node.isObject() && node.propertyStream().allMatch(valid), form)
+        .propertyStream()
+        .collect(Collectors.toMap(pair -> Integer.valueOf(pair.getKey()), pair -> pair.getValue().asInt()));
+  }
+
   boolean flag(String name) {
     return has(name) && get(name, JsonNode::isBoolean, "true or false").asBoolean();
   }
 
-  List<Section> sections(String name, Set<String> known) {
+  List<TomlTable> tables(String name, Set<String> known) {
     JsonNode list = get(name, listOf(JsonNode::isObject), "tables, each under [[" + name + "]]");
     return IntStream.range(0, list.size())
-        .mapToObj(i -> new Section(where + name + " " + (i + 1) + ": ", list.get(i), known))
+        .mapToObj(i -> new TomlTable(where + name + " " + (i + 1) + ": ", list.get(i), known))
         .toList();
   }
 
@@ -127,7 +148,7 @@ final class Section {
   }
 
   private static boolean isTranslatable(JsonNode node) {
-    return isText(node) || (node.isObject() && node.valueStream().allMatch(Section::isText));
+    return isText(node) || (node.isObject() && node.valueStream().allMatch(TomlTable::isText));
   }
 
   private static boolean isText(JsonNode node) {

@@ -1,0 +1,74 @@
+package org.quorate.audit;
+
+import org.quorate.protocol.definition.QuestionRule;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.stream.IntStream;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.tally.GroupCount;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Definition;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What sections and weights add to a final result. Questions are decided by the whole election's
+ * counts, so a group has figures and no decisions.
+ *
+ * @param weighted whether any ballot counts more than once
+ * @param weight that of all ballots
+ * @param quorumWeight the weight without which nothing is decided; 0 if there is no such rule
+ */
+public record Breakdown(
+    int minimumGroup,
+    boolean weighted,
+    long membersWeight,
+    long weight,
+    long quorumWeight,
+    List<SectionTurnout> sections,
+    List<Opened> groups) {
+
+  /** A section that was opened by itself, or several that were merged. */
+  public record Opened(List<String> sections, long members, long ballots, long weight, List<Figures> questions) {}
+
+  /** One group's votes on a question that it answered. The number counts from 1. */
+  public record Figures(int number, List<Long> votes, long voting, long abstain) {
+    /** With no decisions. */
+    public QuestionCount count(QuestionRule rule) {
+      return new QuestionCount(rule, votes, voting, abstain, List.of());
+    }
+
+    static Figures of(int number, QuestionCount count) {
+      return new Figures(number, count.votes(), count.voting(), count.abstain());
+    }
+  }
+
+  public static Breakdown of(Definition definition, List<SectionTurnout> sections, List<GroupCount> groups) {
+    Sections defined = definition.sections();
+    return new Breakdown(
+        defined.minimum(),
+        defined.isWeighted(),
+        sections.stream().mapToLong(SectionTurnout::membersWeight).sum(),
+        sections.stream().mapToLong(SectionTurnout::weight).sum(),
+        defined.quorumByWeight(),
+        sections,
+        groups.stream()
+            .filter(group -> group.turnout().ballots() > 0)
+            .map(group -> opened(definition, sections, group))
+            .toList());
+  }
+
+  private static Opened opened(Definition definition, List<SectionTurnout> all, GroupCount group) {
+    List<SectionTurnout> own = group.sections().stream().map(all::get).toList();
+    List<QuestionCount> counts = QuestionCount.all(definition, group.turnout(), group.yes());
+    return new Opened(
+        own.stream().map(SectionTurnout::name).toList(),
+        own.stream().mapToLong(SectionTurnout::members).sum(),
+        group.turnout().ballots(),
+        group.turnout().weight(),
+        IntStream.range(0, counts.size())
+            .filter(q -> counts.get(q).voting() + counts.get(q).abstain() > 0)
+            .mapToObj(q -> Figures.of(q + 1, counts.get(q)))
+            .toList());
+  }
+}

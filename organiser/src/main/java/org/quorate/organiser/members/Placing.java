@@ -1,0 +1,89 @@
+package org.quorate.organiser.members;
+
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.text.Normalizer;
+import java.util.Locale;
+import java.util.List;
+import java.io.IOException;
+import org.quorate.election.Progress;
+import org.quorate.organiser.DisplayText;
+import org.quorate.protocol.definition.ListColumns;
+
+/**
+ * A member's section and weight, as her row gives them.
+ *
+ * @param section empty if no column of sections is read
+ */
+public record Placing(String section, int weight) {
+  /** A spreadsheet may write 5 as 5.00. Three zeros could be a thousand, so they are refused. */
+  private static final Pattern WEIGHT = Pattern.compile("0*([1-9][0-9]{0,8})(?:[.,]00?)?");
+
+  private static final Pattern SPACES = Pattern.compile("(?U)\\s+");
+
+  /** Two names of sections with one key are the same: case and spacing do not matter. */
+  public static String key(String section) {
+    String composed = Normalizer.normalize(section, Normalizer.Form.NFC);
+    return SPACES.matcher(composed).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
+  }
+
+  /** Throws with words that can follow a member's id. */
+  static Placing of(ListColumns columns, UnaryOperator<String> cellByHeading) {
+    String section = columns.section().isEmpty() ? "" : cellByHeading.apply(columns.section());
+    if (section.isBlank() && !columns.section().isEmpty()) {
+      throw new IllegalArgumentException(
+          "is in no section: nothing stands under " + DisplayText.quoted(columns.section()));
+    }
+    if (columns.weight().isEmpty()) {
+      return new Placing(section, 1);
+    }
+    String cell = cellByHeading.apply(columns.weight()).strip();
+    Matcher weight = WEIGHT.matcher(cell);
+    if (!weight.matches()) {
+      throw new IllegalArgumentException(
+          "has %s under %s. A weight is a whole number from 1 to 999999999, in digits alone"
+              .formatted(
+                  cell.isEmpty() ? "no weight" : "the weight " + DisplayText.quoted(cell),
+                  DisplayText.quoted(columns.weight())));
+    }
+    return new Placing(section, Integer.parseInt(weight.group(1)));
+  }
+
+  /** Gives each row's to the visitor. Then it throws, with the lines, if either refused any. */
+  static void forEach(
+      MemberList list, ListColumns columns, Progress progress, Consumer<Placing> visitor)
+      throws IOException {
+    int section = column(list, columns.section());
+    int weight = column(list, columns.weight());
+    Findings findings = new Findings(_ -> false, false);
+    list.forEach(
+        "Reading sections and weights",
+        progress,
+        row -> {
+          try {
+            visitor.accept(
+                of(columns, heading -> row.cell(heading.equals(columns.section()) ? section : weight)));
+          } catch (IllegalArgumentException e) {
+            findings.problems.add(row.about(String.valueOf(e.getMessage())));
+          }
+        });
+    findings.requireNoProblem(list.file());
+  }
+
+  private static int column(MemberList list, String heading) throws IOException {
+    if (heading.isEmpty()) {
+      return -1;
+    }
+    List<String> headings = list.headings();
+    List<String> keys = headings.stream().map(Headings::key).toList();
+    int column = keys.indexOf(Headings.key(heading));
+    if (column < 0 || column != keys.lastIndexOf(Headings.key(heading))) {
+      throw new IllegalArgumentException(
+          "%s: %s column is headed %s. The headings are %s."
+              .formatted(list.file(), column < 0 ? "no" : "more than one", DisplayText.quoted(heading), DisplayText.quoted(headings)));
+    }
+    return column;
+  }
+}
