@@ -1,13 +1,12 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.tally.GroupCount;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.client.reading.Outcome;
@@ -16,6 +15,7 @@ import org.quorate.election.SafeText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.Scheme;
+import org.quorate.protocol.tally.GroupCount;
 import org.quorate.tlog.SignedHead;
 
 /**
@@ -31,7 +31,8 @@ public record AuditReport(
     @Nullable Manifest manifest,
     @Nullable SignedHead head,
     Outcome outcome,
-    @Nullable Sealing sealing, List<SectionTurnout> sections) {
+    @Nullable Sealing sealing,
+    List<SectionTurnout> sections) {
 
   /** Whether the record is right. It may still be open, or waiting for openings. */
   public boolean ok() {
@@ -67,7 +68,9 @@ public record AuditReport(
   /** Present once an election with sections or weights has a result. */
   public Optional<Breakdown> breakdown() {
     List<GroupCount> groups = outcome.groups();
-    return manifest == null || groups == null ? Optional.empty() : Optional.of(Breakdown.of(manifest.definition(), sections, groups));
+    return manifest == null || groups == null
+        ? Optional.empty()
+        : Optional.of(Breakdown.of(manifest.definition(), sections, groups));
   }
 
   public List<Integer> excludedAuthorities() {
@@ -90,7 +93,10 @@ public record AuditReport(
       if (outcome.groups() != null) {
         fields.put("groups", outcome.groups());
       }
-      if (!sections.isEmpty()) { fields.put("sections", sections); } fields.put("sealing", sealing);
+      if (!sections.isEmpty()) {
+        fields.put("sections", sections);
+      }
+      fields.put("sealing", sealing);
       fields.put("state", outcome.state());
       fields.put("used_authorities", outcome.used());
       fields.put("waiting_for", outcome.waitingFor());
@@ -133,7 +139,10 @@ public record AuditReport(
       lines.add("No result yet: waiting for authorities " + outcome.waitingFor() + ".");
     } else {
       lines.add("Opened by authorities " + outcome.used());
-      lines.add(""); lines.addAll(BreakdownText.lines(manifest.definition().questions(), questions(), breakdown().orElse(null)));
+      lines.add("");
+      lines.addAll(
+          BreakdownText.lines(
+              manifest.definition().questions(), questions(), breakdown().orElse(null)));
     }
     return String.join("\n", lines);
   }

@@ -1,15 +1,12 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.definition.QuestionRule;
-import com.fasterxml.jackson.annotation.JsonProperty;
-import com.fasterxml.jackson.annotation.JsonIgnore;
-import java.util.stream.IntStream;
-import org.quorate.protocol.definition.QuestionCount;
-import org.quorate.protocol.tally.GroupCount;
-import org.quorate.protocol.definition.Sections;
-import org.quorate.protocol.definition.Definition;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.tally.GroupCount;
 
 /**
  * What sections and weights add to a final result. Questions are decided by the whole election's
@@ -29,7 +26,8 @@ public record Breakdown(
     List<Opened> groups) {
 
   /** A section that was opened by itself, or several that were merged. */
-  public record Opened(List<String> sections, long members, long ballots, long weight, List<Figures> questions) {}
+  public record Opened(
+      List<String> sections, long members, long ballots, long weight, List<Figures> questions) {}
 
   /** One group's votes on a question that it answered. The number counts from 1. */
   public record Figures(int number, List<Long> votes, long voting, long abstain) {
@@ -43,7 +41,8 @@ public record Breakdown(
     }
   }
 
-  public static Breakdown of(Definition definition, List<SectionTurnout> sections, List<GroupCount> groups) {
+  public static Breakdown of(
+      Definition definition, List<SectionTurnout> sections, List<GroupCount> groups) {
     Sections defined = definition.sections();
     return new Breakdown(
         defined.minimum(),

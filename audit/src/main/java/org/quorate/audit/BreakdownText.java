@@ -1,17 +1,20 @@
 package org.quorate.audit;
 
-import org.jspecify.annotations.Nullable;
 import static org.quorate.audit.CountTable.number;
-import org.quorate.election.SafeText;
+
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.SafeText;
+import org.quorate.protocol.definition.QuestionCount;
 
 /** A {@link Breakdown} for a terminal. */
 public final class BreakdownText {
   private BreakdownText() {}
 
   /** The election's totals, and around them the breakdown if it has one. */
-  public static List<String> lines(List<String> questions, List<QuestionCount> totals, @Nullable Breakdown all) {
+  public static List<String> lines(
+      List<String> questions, List<QuestionCount> totals, @Nullable Breakdown all) {
     List<String> lines = new ArrayList<>(CountTable.lines(questions, totals));
     if (all != null) {
       lines.addAll(0, weights(all));
@@ -24,41 +27,58 @@ public final class BreakdownText {
     List<String> lines = new ArrayList<>();
     if (all.weighted()) {
       lines.add(
-          "Ballots count by their weight. Votes cast: %s of %s.".formatted(number(all.weight()), number(all.membersWeight())));
+          "Ballots count by their weight. Votes cast: %s of %s."
+              .formatted(number(all.weight()), number(all.membersWeight())));
     }
     if (all.quorumWeight() > 0) {
       lines.add(
           "The quorum of %s votes was %s."
-              .formatted(number(all.quorumWeight()), all.weight() >= all.quorumWeight() ? "met" : "not met, so nothing is decided"));
+              .formatted(
+                  number(all.quorumWeight()),
+                  all.weight() >= all.quorumWeight() ? "met" : "not met, so nothing is decided"));
     }
     return lines;
   }
 
   /** Each section's turnout and each group's votes, if there are several sections. */
-  private static List<String> sections(Breakdown all, List<String> questions, List<QuestionCount> totals) {
+  private static List<String> sections(
+      Breakdown all, List<String> questions, List<QuestionCount> totals) {
     if (all.sections().size() == 1) {
       return List.of();
     }
     List<String> lines = new ArrayList<>(List.of("", "Turnout by section"));
     lines.add(row(all, "ballots", "members", "votes cast", "of", "section"));
     for (SectionTurnout s : all.sections()) {
-      lines.add(row(all, number(s.ballots()), number(s.members()), number(s.weight()), number(s.membersWeight()), SafeText.blanked(s.name())));
+      lines.add(
+          row(
+              all,
+              number(s.ballots()),
+              number(s.members()),
+              number(s.weight()),
+              number(s.membersWeight()),
+              SafeText.blanked(s.name())));
     }
     for (Breakdown.Opened group : all.groups()) {
       lines.add("");
       lines.add(
           "%s: %s of %s members"
-              .formatted(SafeText.blanked(String.join(" + ", group.sections())), number(group.ballots()), number(group.members())));
+              .formatted(
+                  SafeText.blanked(String.join(" + ", group.sections())),
+                  number(group.ballots()),
+                  number(group.members())));
       if (group.sections().size() > 1) {
         lines.add(
-            "To keep ballots secret, these sections were counted together: one had fewer than %s ballots, in all or of one weight.".formatted(number(all.minimumGroup())));
+            "To keep ballots secret, these sections were counted together: one had fewer than %s ballots, in all or of one weight."
+                .formatted(number(all.minimumGroup())));
       }
       lines.addAll(CountTable.ofGroup(questions, totals, group.questions()));
     }
     return lines;
   }
 
-  private static String row(Breakdown all, String ballots, String members, String cast, String of, String name) {
-    return "%11s %11s%s  %s".formatted(ballots, members, all.weighted() ? " %11s %11s".formatted(cast, of) : "", name);
+  private static String row(
+      Breakdown all, String ballots, String members, String cast, String of, String name) {
+    return "%11s %11s%s  %s"
+        .formatted(ballots, members, all.weighted() ? " %11s %11s".formatted(cast, of) : "", name);
   }
 }

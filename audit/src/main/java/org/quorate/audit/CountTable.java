@@ -1,12 +1,12 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.definition.Majority;
-import org.quorate.protocol.definition.QuestionRule;
-import org.quorate.protocol.definition.QuestionCount;
-import org.quorate.election.SafeText;
-import java.util.Locale;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import org.quorate.election.SafeText;
+import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.QuestionRule;
 
 /** The votes and decisions, for a terminal. An option's votes stand in the column for yes. */
 public final class CountTable {
@@ -27,9 +27,15 @@ public final class CountTable {
   }
 
   /** The same without decisions. */
-  static List<String> ofGroup(List<String> questions, List<QuestionCount> totals, List<Breakdown.Figures> figures) {
+  static List<String> ofGroup(
+      List<String> questions, List<QuestionCount> totals, List<Breakdown.Figures> figures) {
     CountTable table = new CountTable(false);
-    figures.forEach(own -> table.add(own.number(), questions.get(own.number() - 1), own.count(totals.get(own.number() - 1).rule())));
+    figures.forEach(
+        own ->
+            table.add(
+                own.number(),
+                questions.get(own.number() - 1),
+                own.count(totals.get(own.number() - 1).rule())));
     return table.lines;
   }
 
@@ -47,12 +53,19 @@ public final class CountTable {
     }
     row("", "", abstain, "", text);
     for (int o : count.byVotes()) {
-      row(votes.get(o), "", "", decides ? count.decisionWord(o) : "", "   " + SafeText.blanked(rule.options().get(o)));
+      row(
+          votes.get(o),
+          "",
+          "",
+          decides ? count.decisionWord(o) : "",
+          "   " + SafeText.blanked(rule.options().get(o)));
     }
   }
 
   private void row(String yes, String no, String abstain, String decision, String text) {
-    lines.add("%11s %11s %11s  %s%s".formatted(yes, no, abstain, decides ? "%-11s  ".formatted(decision) : "", text));
+    lines.add(
+        "%11s %11s %11s  %s%s"
+            .formatted(yes, no, abstain, decides ? "%-11s  ".formatted(decision) : "", text));
   }
 
   static String number(long value) {

@@ -90,7 +90,12 @@ final class LogWalk {
   /** The report, once the whole log has been taken. */
   AuditReport report(Hint hint) throws IOException {
     return new AuditReport(
-        null, manifest, log.head(), count(hint).with(period.proceedings()), sealing, period.sections());
+        null,
+        manifest,
+        log.head(),
+        count(hint).with(period.proceedings()),
+        sealing,
+        period.sections());
   }
 
   private Outcome count(Hint hint) throws IOException {

@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.protocol.definition.Term;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -11,6 +10,7 @@ import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
@@ -102,7 +102,9 @@ final class VotingPeriod {
 
   /** Empty if the definition lists no sections. */
   List<SectionTurnout> sections() {
-    return definition.terms().get(Term.SECTIONS).isEmpty() ? List.of() : SectionTurnout.all(parameters, active, voted);
+    return definition.terms().get(Term.SECTIONS).isEmpty()
+        ? List.of()
+        : SectionTurnout.all(parameters, active, voted);
   }
 
   Proceedings proceedings() {

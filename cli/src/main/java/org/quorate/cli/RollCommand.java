@@ -106,9 +106,12 @@ final class RollCommand {
       footer = {
         "%nExamples:",
         "  quorate roll check members.csv",
-        "  quorate roll check old.csv --id-column 'Card no' --encoding windows-1252", "  quorate roll check members.csv --section-column Region --weight-column Votes"
+        "  quorate roll check old.csv --id-column 'Card no' --encoding windows-1252",
+        "  quorate roll check members.csv --section-column Region --weight-column Votes"
       })
-  void check(@Mixin ListOptions members, @Mixin SectionOptions sections) throws IOException { sections.check(members.list()); }
+  void check(@Mixin ListOptions members, @Mixin SectionOptions sections) throws IOException {
+    sections.check(members.list());
+  }
 
   @Command(
       name = "publish",

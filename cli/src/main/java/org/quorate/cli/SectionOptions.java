@@ -1,16 +1,15 @@
 package org.quorate.cli;
 
-import org.quorate.protocol.definition.Definition;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.electionfile.ElectionFile;
-import org.quorate.protocol.definition.ListColumns;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Census;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.protocol.definition.ListColumns;
 import picocli.CommandLine.Option;
-import org.jspecify.annotations.Nullable;
-import java.io.IOException;
-import java.nio.file.Path;
 
 /** What {@code roll check} does about sections and weights. */
 final class SectionOptions {
@@ -49,7 +48,8 @@ final class SectionOptions {
     String tables = counts ? Census.tables(list, columns, progress) : "";
     RollCommand.report(checked.warning(Census.unreadWeights(list, columns)));
     if (counts) {
-      System.out.println("\n# For the election file. Settings go above its first [[table]].\n" + tables);
+      System.out.println(
+          "\n# For the election file. Settings go above its first [[table]].\n" + tables);
     }
   }
 }

@@ -22,7 +22,6 @@ import org.quorate.client.terminal.Dialogue;
 import org.quorate.client.terminal.TerminalVote;
 import org.quorate.election.SmallFile;
 import org.quorate.net.Network;
-import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
 import picocli.CommandLine.Command;
@@ -96,7 +95,7 @@ public final class VoteCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Manifest manifest = election.manifest();
-    
+
     Wording wording = wording(manifest.definition().wordings());
     String code = codeFile == null ? null : SmallFile.readText(codeFile, MAX_CODE_BYTES);
     try (Network network = election.network(manifest);

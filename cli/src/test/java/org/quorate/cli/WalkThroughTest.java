@@ -86,10 +86,12 @@ class WalkThroughTest {
     Path work = Files.createDirectory(dir.resolve("work"));
     String output;
     try (PortBlock ports = PortBlock.reserve()) {
-      output = run(ADDRESS.matcher(blocks("sections.md")).replaceAll(_ -> ports.nextAddress()), work);
+      output =
+          run(ADDRESS.matcher(blocks("sections.md")).replaceAll(_ -> ports.nextAddress()), work);
     }
 
-    assertTrue(output.contains("Your section: South.\nVotes that your ballot counts as: 5."), output);
+    assertTrue(
+        output.contains("Your section: South.\nVotes that your ballot counts as: 5."), output);
     assertTrue(output.matches("(?s).* 8 +11 +- +lost +1\\. Raise.*"), output);
     assertEquals(
         List.of(

@@ -192,7 +192,8 @@ public final class RollHalves {
             throw new IllegalArgumentException("it was made for another election's definition");
           }
           if (!Arrays.equals(fields.get("members"), members)) {
-            throw new IllegalArgumentException("it was made for a list with other members' ids, sections or weights");
+            throw new IllegalArgumentException(
+                "it was made for a list with other members' ids, sections or weights");
           }
           return fields.get("half");
         });

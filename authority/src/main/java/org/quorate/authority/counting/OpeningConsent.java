@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whoever holds the registrar's file could take away most members' codes, in the election or in one section, so that the tally gives
- * away the ballots of the rest. A counter opens such a log only on its operator's word, which is
- * stored with the root of that log. Thread-safe.
+ * Whoever holds the registrar's file could take away most members' codes, in the election or in one
+ * section, so that the tally gives away the ballots of the rest. A counter opens such a log only on
+ * its operator's word, which is stored with the root of that log. Thread-safe.
  */
 final class OpeningConsent {
   private static final Logger LOG = LoggerFactory.getLogger(OpeningConsent.class);
@@ -43,7 +43,8 @@ final class OpeningConsent {
     if (awaited == null) {
       awaitedRoot = root;
       awaited =
-          "the codes of %s were revoked or replaced, and the log has %d ballots".formatted(withdrawn.get(), rule.ballots());
+          "the codes of %s were revoked or replaced, and the log has %d ballots"
+              .formatted(withdrawn.get(), rule.ballots());
       LOG.warn("not opening: {}. If that is right, run: quorate authority confirm", awaited);
     }
     return false;

@@ -1,9 +1,9 @@
 package org.quorate.authority.counting;
 
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.BitSet;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.definition.Sections;
 
@@ -26,7 +26,8 @@ final class Withdrawals {
     Map<String, Share> sets = new LinkedHashMap<>();
     int first = 0;
     for (Sections.Band band : sections.bands()) {
-      Share own = new Share(revoked.get(first, first + band.members()).cardinality(), band.members());
+      Share own =
+          new Share(revoked.get(first, first + band.members()).cardinality(), band.members());
       first += band.members();
       sets.merge("members", own, Share::plus);
       sets.merge("members in the section " + sections.name(band.section()), own, Share::plus);
@@ -36,7 +37,13 @@ final class Withdrawals {
     }
     return sets.entrySet().stream()
         .filter(set -> set.getValue().withdrawn > set.getValue().members / 2)
-        .map(set -> "%d of %d %s".formatted(set.getValue().withdrawn, set.getValue().members, SafeText.spelled(set.getKey())))
+        .map(
+            set ->
+                "%d of %d %s"
+                    .formatted(
+                        set.getValue().withdrawn,
+                        set.getValue().members,
+                        SafeText.spelled(set.getKey())))
         .findFirst();
   }
 }

@@ -1,7 +1,5 @@
 package org.quorate.authority.voters;
 
-import org.quorate.protocol.definition.BallotLayout;
-import org.quorate.protocol.definition.AnswerText;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -53,6 +51,8 @@ import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.definition.AnswerText;
+import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.line.Beat;
@@ -131,9 +131,7 @@ class TerminalTest extends ClientFixture {
           }
           return honest.get();
         };
-    assertThrows(
-        CancellationException.class,
-        () -> session(client, "").run(code, ANSWERS, folder));
+    assertThrows(CancellationException.class, () -> session(client, "").run(code, ANSWERS, folder));
     assertEquals(0, cluster.board.ballots());
 
     cluster.conduct = Cluster.HONEST;
@@ -198,8 +196,7 @@ class TerminalTest extends ClientFixture {
     cluster.clock.now = Parties.OPENS.minusSeconds(1);
     var early =
         assertThrows(
-            IllegalStateException.class,
-            () -> session(client, "").run(code, ANSWERS, folder));
+            IllegalStateException.class, () -> session(client, "").run(code, ANSWERS, folder));
     assertTrue(early.getMessage().startsWith("voting opens on 1 January 2090"), early.getMessage());
   }
 
@@ -391,8 +388,7 @@ class TerminalTest extends ClientFixture {
     inCopy = _ -> Optional.of(cluster.board.proven(1, 5));
     try (VotingClient fresh = new VotingClient(parties.manifest, cluster.from(0), 1)) {
       assertInstanceOf(
-          Verdict.AlreadyVoted.class,
-          session(fresh, "").run(code, ANSWERS, folder).verdict());
+          Verdict.AlreadyVoted.class, session(fresh, "").run(code, ANSWERS, folder).verdict());
     }
     assertTrue(screen.toString().contains("could not be compared"), screen::toString);
   }

@@ -77,11 +77,14 @@ public final class Dialogue {
   boolean[] askAnswers(OwnQuestions own, Wording wording, Consumer<boolean[]> onReview)
       throws IOException {
     List<List<Integer>> boxes = new ArrayList<>();
-    BallotLayout layout = own.layout(); List<QuestionRule> rules = layout.rules();
+    BallotLayout layout = own.layout();
+    List<QuestionRule> rules = layout.rules();
     do {
       boxes.clear();
       for (int q = 0; q < rules.size(); q++) {
-        int place = own.places().get(q); say("%n%d. %s".formatted(place + 1, SafeText.blanked(wording.questions().get(place)))); List<String> options = wording.options().get(place);
+        int place = own.places().get(q);
+        say("%n%d. %s".formatted(place + 1, SafeText.blanked(wording.questions().get(place))));
+        List<String> options = wording.options().get(place);
         for (int o = 0; o < options.size(); o++) {
           say("%5d) %s".formatted(o + 1, SafeText.blanked(options.get(o))));
         }
@@ -91,7 +94,11 @@ public final class Dialogue {
       say("%nYour answers:".formatted());
       for (int q = 0; q < rules.size(); q++) {
         String word = AnswerText.word(rules.get(q), boxes.get(q));
-        int place = own.places().get(q); say("%3d. %-3s  %s".formatted(place + 1, word, SafeText.blanked(wording.questions().get(place)))); List<String> options = wording.options().get(place);
+        int place = own.places().get(q);
+        say(
+            "%3d. %-3s  %s"
+                .formatted(place + 1, word, SafeText.blanked(wording.questions().get(place))));
+        List<String> options = wording.options().get(place);
         if (!options.isEmpty()) {
           boxes
               .get(q)

@@ -1,12 +1,12 @@
 package org.quorate.client.terminal;
 
-import org.quorate.election.SafeText;
-import org.quorate.protocol.definition.Sections;
-import org.quorate.protocol.definition.BallotShape;
-import org.quorate.protocol.definition.BallotLayout;
-import org.quorate.protocol.definition.Parameters;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.election.SafeText;
+import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.BallotShape;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.Sections;
 
 /**
  * The questions that one member answers.

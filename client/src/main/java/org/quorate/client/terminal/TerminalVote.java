@@ -1,6 +1,5 @@
 package org.quorate.client.terminal;
 
-import org.quorate.protocol.definition.AnswerText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +33,7 @@ import org.quorate.client.terminal.Evidence.Whose;
 import org.quorate.client.terminal.Told.Kind;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
+import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
@@ -130,7 +130,10 @@ public final class TerminalVote {
       throws IOException, InterruptedException {
     dialogue.say(SafeText.blanked(wording.title()));
     Credential credential = code == null ? dialogue.askCode(manifest) : read(code);
-    questionsOf(credential).notes().forEach(dialogue::say); boolean[] answers = typed == null ? null : AnswerText.parse(questionsOf(credential).layout(), typed); Thread.startVirtualThread(deadline);
+    questionsOf(credential).notes().forEach(dialogue::say);
+    boolean[] answers =
+        typed == null ? null : AnswerText.parse(questionsOf(credential).layout(), typed);
+    Thread.startVirtualThread(deadline);
     try (DataFolder folder =
         DataFolder.open(data.resolve(manifest.idHex()).resolve("member-" + credential.member()))) {
       gather(credential, answers, folder);
@@ -253,7 +256,8 @@ public final class TerminalVote {
           "the authorities say that it is too late to begin a ballot. If the deadline is extended, run this command again");
     }
     return dialogue.askAnswers(
-        own, wording,
+        own,
+        wording,
         shown -> {
           var _ = visit.review(shown);
         });

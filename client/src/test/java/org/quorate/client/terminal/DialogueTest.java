@@ -48,7 +48,8 @@ class DialogueTest {
             List.of(List.of(), List.of("Rouge", "Vert", "Bleu")));
     var in = new BufferedReader(new StringReader("abstain\n\n1+2+3\n3 + 1\nyes\n"));
     boolean[] answers =
-        new Dialogue(in, new PrintWriter(screen), null).askAnswers(new OwnQuestions(layout, List.of(0, 1), List.of()), french, _ -> {});
+        new Dialogue(in, new PrintWriter(screen), null)
+            .askAnswers(new OwnQuestions(layout, List.of(0, 1), List.of()), french, _ -> {});
     assertEquals("abstain,1+3", AnswerText.format(layout, answers));
     assertTrue(screen.toString().contains("2. 1+3  Couleurs\n       1) Rouge\n       3) Bleu\n"));
   }

@@ -1,6 +1,5 @@
 package org.quorate.organiser.electionfile;
 
-import org.quorate.protocol.definition.Sections;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Languages;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Terms;
 import org.quorate.protocol.definition.Wording;
@@ -48,7 +48,8 @@ final class BallotPaper {
   private final List<QuestionRule> rules = new ArrayList<>();
 
   private final List<List<TomlTable>> optionTables = new ArrayList<>();
-  private final List<Explanations> explanations; private final List<TomlTable> tables;
+  private final List<Explanations> explanations;
+  private final List<TomlTable> tables;
 
   BallotPaper(TomlTable top) {
     this.top = top;
@@ -94,7 +95,9 @@ final class BallotPaper {
     if (!new BallotLayout(rules).equals(BallotLayout.plain(rules.size()))) {
       terms = terms.with(Term.QUESTION_RULES, List.copyOf(rules));
     }
-    if (top.has("quorum") || top.has("quorum_by")) { terms = withQuorum(terms, members); }
+    if (top.has("quorum") || top.has("quorum_by")) {
+      terms = withQuorum(terms, members);
+    }
     if (top.has("languages")) {
       List<Wording> translations = wordings().subList(1, languages.size());
       terms = terms.with(Term.LANGUAGES, new Languages(languages.get(0), translations));
@@ -164,7 +167,8 @@ final class BallotPaper {
     }
     long weight = quorum("a weight", all.membersWeight(), "the members' weight");
     return terms.with(
-        Term.SECTIONS, new Sections(all.minimum(), all.papers(), all.sections(), all.bands(), weight));
+        Term.SECTIONS,
+        new Sections(all.minimum(), all.papers(), all.sections(), all.bands(), weight));
   }
 
   /** A number, or a share of the whole, which is rounded up. */

@@ -1,6 +1,5 @@
 package org.quorate.organiser.electionfile;
 
-import org.quorate.protocol.definition.ListColumns;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -22,6 +21,7 @@ import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionRule;
 import org.quorate.protocol.definition.Sections;
@@ -53,7 +53,8 @@ public final class DefinitionSummary {
     summary.terms(definition);
     summary.questions(definition);
     definition.terms().get(Term.SECTIONS).ifPresent(summary::sections);
-    definition.terms().get(Term.LIST_COLUMNS).ifPresent(summary::columns); summary.parties(definition);
+    definition.terms().get(Term.LIST_COLUMNS).ifPresent(summary::columns);
+    summary.parties(definition);
     summary.warnings(definition, now);
     return summary.lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
@@ -177,10 +178,12 @@ public final class DefinitionSummary {
 
   private void columns(ListColumns columns) {
     if (!columns.section().isEmpty()) {
-      lines.add("The member list names sections under " + DisplayText.quoted(columns.section()) + ".");
+      lines.add(
+          "The member list names sections under " + DisplayText.quoted(columns.section()) + ".");
     }
     if (!columns.weight().isEmpty()) {
-      lines.add("The member list gives weights under " + DisplayText.quoted(columns.weight()) + ".");
+      lines.add(
+          "The member list gives weights under " + DisplayText.quoted(columns.weight()) + ".");
     }
   }
 

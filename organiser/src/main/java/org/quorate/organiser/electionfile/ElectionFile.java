@@ -44,8 +44,6 @@ public final class ElectionFile {
 
   private static final int DEFAULT_GRACE_SECONDS = 300;
 
-  
-
   private static final Set<String> SETTINGS =
       Set.of(
           "version",
@@ -55,7 +53,12 @@ public final class ElectionFile {
           "contact",
           "questions",
           "question",
-          "quorum", "quorum_by", "section", "section_column", "weight_column", "minimum_group",
+          "quorum",
+          "quorum_by",
+          "section",
+          "section_column",
+          "weight_column",
+          "minimum_group",
           "languages",
           "members",
           "time_zone",
@@ -206,10 +209,14 @@ public final class ElectionFile {
       throw top.wrong("members", "must be the number that `quorate roll check` prints.");
     }
     ZoneId zone = LocalTimes.zone(top, "time_zone");
-    int spares = sections.map(SectionTables::spares).orElseGet(() -> SpareCodes.ofRoll(top, members));
+    int spares =
+        sections.map(SectionTables::spares).orElseGet(() -> SpareCodes.ofRoll(top, members));
     Terms terms = withRollTerms(ownReplicas(replicas), members, spares);
     if (sections.isPresent()) {
-      terms = terms.with(Term.SECTIONS, sections.get().sections(paper.tables())).with(Term.LIST_COLUMNS, sections.get().columns());
+      terms =
+          terms
+              .with(Term.SECTIONS, sections.get().sections(paper.tables()))
+              .with(Term.LIST_COLUMNS, sections.get().columns());
     }
     terms = paper.addTo(terms, members);
     Definition definition =
@@ -283,7 +290,7 @@ public final class ElectionFile {
     if (turnout < 0 || turnout > members) {
       throw top.wrong("minimum_turnout", "is a number of ballots, from 0 to " + members + ".");
     }
-    
+
     // With 2, neither registrar can vote for a member. That gain has no
     // figure. It is 1, since two need a list and a route to the members each, and she must enter
     // two codes. Set it unless one party can be trusted with every code. See journal/amendments.md.
@@ -391,8 +398,7 @@ public final class ElectionFile {
       return ReplicaAddresses.single(table.text("address"), table.text("peer_address"));
     }
     if (table.has("address") || table.has("peer_address")) {
-      throw table.wrong(
-          "address", "cannot go with workers and sequencer. Give one or the other.");
+      throw table.wrong("address", "cannot go with workers and sequencer. Give one or the other.");
     }
     return new ReplicaAddresses(
         table.tables("workers", WORKER).stream()

@@ -1,23 +1,21 @@
 package org.quorate.organiser.electionfile;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.quorate.protocol.definition.Sections.Band;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.quorate.organiser.members.Placing;
-import org.quorate.protocol.definition.Term;
-import org.quorate.protocol.definition.Terms;
-import org.quorate.protocol.definition.Sections;
-import java.util.TreeSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Placing;
 import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Sections.Band;
 
 /** The election file's [[section]] tables: who answers which questions, and with what weight. */
 final class SectionTables {
@@ -38,8 +36,10 @@ final class SectionTables {
     if (top.has("section")) {
       return Optional.of(new SectionTables(top));
     }
-    String needs = "needs [[section]] tables. `quorate roll check` prints them, with --section-column or --weight-column.";
-    for (String setting : List.of("section_column", "weight_column", "minimum_group", "quorum_by")) {
+    String needs =
+        "needs [[section]] tables. `quorate roll check` prints them, with --section-column or --weight-column.";
+    for (String setting :
+        List.of("section_column", "weight_column", "minimum_group", "quorum_by")) {
       if (top.has(setting)) {
         throw top.wrong(setting, needs);
       }
@@ -54,8 +54,10 @@ final class SectionTables {
 
   private SectionTables(TomlTable top) {
     this.top = top;
-    tables = top.tables("section", SECTION).stream()
-        .map(table -> table.called("section " + DisplayText.quoted(table.text("name")))).toList();
+    tables =
+        top.tables("section", SECTION).stream()
+            .map(table -> table.called("section " + DisplayText.quoted(table.text("name"))))
+            .toList();
     columns =
         new ListColumns(
             top.has("section_column") || tables.size() > 1 ? top.text("section_column") : "",
@@ -67,16 +69,20 @@ final class SectionTables {
         throw table.wrong("name", "is another section's too.");
       }
       if (top.has("spare_codes") && table.has("spare_codes")) {
-        throw table.wrong("spare_codes", "cannot go with the election's spare_codes. Give one or the other.");
+        throw table.wrong(
+            "spare_codes", "cannot go with the election's spare_codes. Give one or the other.");
       }
       all.addAll(SpareCodes.sharedOut(table, bandsOf(table, number)));
     }
-    if (all.stream().mapToLong(band -> (long) band.members() + band.spares()).sum() > Integer.MAX_VALUE) {
+    if (all.stream().mapToLong(band -> (long) band.members() + band.spares()).sum()
+        > Integer.MAX_VALUE) {
       throw top.wrong("section", "tables have more members than a roll can hold.");
     }
     bands.addAll(SpareCodes.sharedOut(top, all));
     if (top.number("members", members()) != members()) {
-      throw top.wrong("members", "is %d, but the sections have %d.".formatted(top.number("members"), members()));
+      throw top.wrong(
+          "members",
+          "is %d, but the sections have %d.".formatted(top.number("members"), members()));
     }
   }
 
@@ -114,9 +120,13 @@ final class SectionTables {
     for (TomlTable table : tables) {
       int number = sections.size();
       List<Integer> papers =
-          IntStream.range(0, sizes.size()).filter(p -> askedOf.get(p).contains(number)).boxed().toList();
+          IntStream.range(0, sizes.size())
+              .filter(p -> askedOf.get(p).contains(number))
+              .boxed()
+              .toList();
       if (papers.isEmpty()) {
-        throw table.wrong("name", "is in no question's sections, so its members have nothing to answer.");
+        throw table.wrong(
+            "name", "is in no question's sections, so its members have nothing to answer.");
       }
       sections.add(new Sections.Section(table.text("name"), papers));
     }
@@ -131,13 +141,19 @@ final class SectionTables {
     SortedMap<Integer, Integer> weights = new TreeMap<>();
     if (table.has("weights")) {
       if (columns.weight().isEmpty()) {
-        throw table.wrong("weights", "needs weight_column, above the first [[table]]: the heading of the member list's weights.");
+        throw table.wrong(
+            "weights",
+            "needs weight_column, above the first [[table]]: the heading of the member list's weights.");
       }
-      weights.putAll(table.counts("weights", "each weight with its number of members, as in { 5 = 3 }, in whole numbers from 1"));
+      weights.putAll(
+          table.counts(
+              "weights",
+              "each weight with its number of members, as in { 5 = 3 }, in whole numbers from 1"));
     }
     long listed = weights.values().stream().mapToLong(count -> count).sum();
     if (listed > members) {
-      throw table.wrong("weights", "lists %d members, and the section has %d.".formatted(listed, members));
+      throw table.wrong(
+          "weights", "lists %d members, and the section has %d.".formatted(listed, members));
     }
     if (listed < members) {
       weights.merge(1, (int) (members - listed), Integer::sum);
@@ -148,12 +164,19 @@ final class SectionTables {
     boolean allPublic = table.flag("public");
     List<Integer> shown = table.has("public_weights") ? table.numbers("public_weights") : List.of();
     if (!weights.keySet().containsAll(shown)) {
-      throw table.wrong("public_weights", "must be among this section's weights: " + weights.keySet() + ".");
+      throw table.wrong(
+          "public_weights", "must be among this section's weights: " + weights.keySet() + ".");
     }
     List<Band> own = new ArrayList<>();
     weights.forEach(
         (weight, count) ->
-            own.add(new Band(number, weight, count, SpareCodes.ofBand(count), allPublic || shown.contains(weight))));
+            own.add(
+                new Band(
+                    number,
+                    weight,
+                    count,
+                    SpareCodes.ofBand(count),
+                    allPublic || shown.contains(weight))));
     return own;
   }
 
@@ -165,7 +188,9 @@ final class SectionTables {
     for (String name : question.texts("sections")) {
       Integer number = numbers.get(Placing.key(name));
       if (number == null) {
-        throw question.wrong("sections", "has " + DisplayText.quoted(name) + ", which is the name of no [[section]].");
+        throw question.wrong(
+            "sections",
+            "has " + DisplayText.quoted(name) + ", which is the name of no [[section]].");
       }
       asked.add(number);
     }

@@ -1,8 +1,8 @@
 package org.quorate.organiser.electionfile;
 
-import org.quorate.protocol.definition.Sections.Band;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.protocol.definition.Sections.Band;
 
 /** How many spare codes a roll, or each of its bands, gets. */
 final class SpareCodes {
@@ -23,7 +23,9 @@ final class SpareCodes {
     return top.has(SETTING) ? given(top, members) : usual(members);
   }
 
-  /** The default. A spare can become a further voter, so a band has no more of them than members. */
+  /**
+   * The default. A spare can become a further voter, so a band has no more of them than members.
+   */
   static int ofBand(int members) {
     return Math.min(members, usual(members));
   }
@@ -45,7 +47,8 @@ final class SpareCodes {
       int share = (int) ((long) left * band.members() / members);
       left -= share;
       members -= band.members();
-      shared.add(new Band(band.section(), band.weight(), band.members(), each + share, band.isPublic()));
+      shared.add(
+          new Band(band.section(), band.weight(), band.members(), each + share, band.isPublic()));
     }
     return shared;
   }

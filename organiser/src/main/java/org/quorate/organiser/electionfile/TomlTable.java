@@ -1,11 +1,11 @@
 package org.quorate.organiser.electionfile;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.DisplayText;
@@ -44,7 +44,8 @@ final class TomlTable {
   }
 
   List<String> texts(String name) {
-    JsonNode list = get(name, listOf(TomlTable::isText), "a list of texts, as in [\"one\", \"two\"]");
+    JsonNode list =
+        get(name, listOf(TomlTable::isText), "a list of texts, as in [\"one\", \"two\"]");
     return list.valueStream().map(text -> text.asString().strip()).toList();
   }
 
@@ -116,10 +117,15 @@ final class TomlTable {
   /** A table whose keys and values are all whole numbers from 1. */
   Map<Integer, Integer> counts(String name, String form) {
     Predicate<Map.Entry<String, JsonNode>> valid =
-        pair -> pair.getKey().matches("[1-9][0-9]{0,8}") && pair.getValue().isInt() && pair.getValue().asInt() > 0;
+        pair ->
+            pair.getKey().matches("[1-9][0-9]{0,8}")
+                && pair.getValue().isInt()
+                && pair.getValue().asInt() > 0;
     return get(name, node -> node.isObject() && node.propertyStream().allMatch(valid), form)
         .propertyStream()
-        .collect(Collectors.toMap(pair -> Integer.valueOf(pair.getKey()), pair -> pair.getValue().asInt()));
+        .collect(
+            Collectors.toMap(
+                pair -> Integer.valueOf(pair.getKey()), pair -> pair.getValue().asInt()));
   }
 
   boolean flag(String name) {

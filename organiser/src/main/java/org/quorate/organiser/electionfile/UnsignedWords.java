@@ -28,7 +28,10 @@ final class UnsignedWords {
 
   /** One for each language. A question and an option each have a table, which may be empty. */
   static List<Explanations> read(
-      List<String> languages, TomlTable top, List<TomlTable> questions, List<List<TomlTable>> options) {
+      List<String> languages,
+      TomlTable top,
+      List<TomlTable> questions,
+      List<List<TomlTable>> options) {
     List<Explanations> all = new ArrayList<>();
     for (String tag : languages) {
       UnsignedWords words = new UnsignedWords(languages, all.size());
@@ -65,8 +68,7 @@ final class UnsignedWords {
     }
     String text = BallotPaper.in(language, table.translated(name, languages));
     if (text.codePointCount(0, text.length()) > most) {
-      throw table.wrong(
-          name, "may have %s characters at most.".formatted(DisplayText.count(most)));
+      throw table.wrong(name, "may have %s characters at most.".formatted(DisplayText.count(most)));
     }
     return text;
   }

@@ -1,18 +1,17 @@
 package org.quorate.organiser.members;
 
-import java.util.function.UnaryOperator;
-import org.quorate.protocol.definition.Term;
-import org.quorate.protocol.definition.Sections;
-import org.quorate.protocol.definition.Parameters;
-import org.quorate.protocol.definition.Definition;
-import java.util.stream.IntStream;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.List;
-import java.io.IOException;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Term;
 
 /**
  * Puts members into an election's bands. A band is the members and spare codes of one section and
@@ -73,7 +72,9 @@ public final class Banding {
 
   private int find(Placing placing) {
     Integer section =
-        columns.section().isEmpty() ? Integer.valueOf(0) : sectionsByKey.get(Placing.key(placing.section()));
+        columns.section().isEmpty()
+            ? Integer.valueOf(0)
+            : sectionsByKey.get(Placing.key(placing.section()));
     if (section == null) {
       throw new IllegalArgumentException(
           "is in no section: the election has none named " + DisplayText.quoted(placing.section()));
@@ -96,7 +97,8 @@ public final class Banding {
   }
 
   /** Refuses a list with other members, sections or weights than the election has. */
-  public void requireFit(MemberList list, MemberList.Checked checked, Progress progress) throws IOException {
+  public void requireFit(MemberList list, MemberList.Checked checked, Progress progress)
+      throws IOException {
     int members = bandsOfRows(list, progress).length;
     if (checked.members() != members) {
       throw new IllegalArgumentException(
@@ -126,7 +128,8 @@ public final class Banding {
       int defined = sections.bands().get(band).members();
       if (found[band] != defined) {
         differences.add(
-            "%s has %d members in the list, and %d in the election".formatted(describe(band), found[band], defined));
+            "%s has %d members in the list, and %d in the election"
+                .formatted(describe(band), found[band], defined));
       }
     }
     if (!differences.isEmpty()) {

@@ -1,23 +1,25 @@
 package org.quorate.organiser.members;
 
 import static java.util.stream.Collectors.joining;
-import java.util.regex.Pattern;
-import org.quorate.protocol.definition.Sections;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.io.IOException;
+import java.util.regex.Pattern;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Sections;
 
 /** Counts a list's members by section and weight, for the election file. */
 public final class Census {
   private static final List<Pattern> WEIGHT_HEADING =
-      List.of(Pattern.compile("(vote|voting)?(weights?|weighting)|(numberof|noof)?votes|voting(power|rights|strength)|stimmen|stimmgewicht|voix|poids|votos"));
+      List.of(
+          Pattern.compile(
+              "(vote|voting)?(weights?|weighting)|(numberof|noof)?votes|voting(power|rights|strength)|stimmen|stimmgewicht|voix|poids|votos"));
 
   /** A section under its first spelling, with the number of members of each weight. */
   private record Counted(String name, SortedMap<Integer, Integer> weights) {}

@@ -1,13 +1,13 @@
 package org.quorate.organiser.members;
 
+import java.io.IOException;
+import java.text.Normalizer;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.text.Normalizer;
-import java.util.Locale;
-import java.util.List;
-import java.io.IOException;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.ListColumns;
@@ -64,7 +64,9 @@ public record Placing(String section, int weight) {
         row -> {
           try {
             visitor.accept(
-                of(columns, heading -> row.cell(heading.equals(columns.section()) ? section : weight)));
+                of(
+                    columns,
+                    heading -> row.cell(heading.equals(columns.section()) ? section : weight)));
           } catch (IllegalArgumentException e) {
             findings.problems.add(row.about(String.valueOf(e.getMessage())));
           }
@@ -82,7 +84,11 @@ public record Placing(String section, int weight) {
     if (column < 0 || column != keys.lastIndexOf(Headings.key(heading))) {
       throw new IllegalArgumentException(
           "%s: %s column is headed %s. The headings are %s."
-              .formatted(list.file(), column < 0 ? "no" : "more than one", DisplayText.quoted(heading), DisplayText.quoted(headings)));
+              .formatted(
+                  list.file(),
+                  column < 0 ? "no" : "more than one",
+                  DisplayText.quoted(heading),
+                  DisplayText.quoted(headings)));
     }
     return column;
   }

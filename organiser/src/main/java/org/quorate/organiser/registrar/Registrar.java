@@ -1,7 +1,5 @@
 package org.quorate.organiser.registrar;
 
-import org.quorate.organiser.members.Census;
-import org.quorate.organiser.members.Banding;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,6 +20,8 @@ import org.quorate.election.KeyFile;
 import org.quorate.election.Progress;
 import org.quorate.election.RollHalves;
 import org.quorate.election.SetUp;
+import org.quorate.organiser.members.Banding;
+import org.quorate.organiser.members.Census;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.RollColumns;
@@ -68,7 +68,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
               .formatted(election, secret));
     }
     MemberList.Checked checked = list.check(progress);
-    
+
     Banding banding = Banding.of(setUp.definition());
     if (!Files.exists(secret)) {
       banding.requireFit(list, checked, progress);
@@ -77,9 +77,13 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     }
     CredentialSeed seed = seedFor(setUp);
     var _ = PublishedIds.beside(secret).rowsOf(list, checked, seed, progress);
-    checked = checked.warning(Census.unreadWeights(list, banding.columns())); if (two) {
+    checked = checked.warning(Census.unreadWeights(list, banding.columns()));
+    if (two) {
       RollHalves halves = new RollHalves(election, setUp.definition(), seed, secret, number);
-      return new Published(checked, halves.publish(setUp, SortedIds.of(list, progress).digestWith(banding.bandsOfRows(list, progress))));
+      return new Published(
+          checked,
+          halves.publish(
+              setUp, SortedIds.of(list, progress).digestWith(banding.bandsOfRows(list, progress))));
     }
     setUp.publishRoll(seed);
     return new Published(checked, Optional.empty());
@@ -113,12 +117,15 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     ElectionFolder folder = ElectionFolder.openAndCheck(election, progress);
     Manifest manifest = folder.manifest();
     int number = 1;
-    int[] bands = Banding.of(manifest.definition()).bandsOfRows(list, progress); int[] rollOrder;
+    int[] bands = Banding.of(manifest.definition()).bandsOfRows(list, progress);
+    int[] rollOrder;
     if (manifest.definition().registrars() == 2) {
       number = RollHalves.numberOf(seed, folder);
       RollHalves halves = new RollHalves(election, manifest.definition(), seed, secret, number);
       SortedIds sorted = SortedIds.of(list, progress);
-      halves.checkRoll(folder, sorted.digestWith(bands)); rows = sorted.ranks(); rollOrder = halves.rollOrder(folder, SortedIds.moved(bands, rows));
+      halves.checkRoll(folder, sorted.digestWith(bands));
+      rows = sorted.ranks();
+      rollOrder = halves.rollOrder(folder, SortedIds.moved(bands, rows));
     } else {
       setUp.checkRollMatches(seed);
       rollOrder = seed.rollOrder(SortedIds.moved(bands, rows));

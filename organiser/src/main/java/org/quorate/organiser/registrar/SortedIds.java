@@ -1,13 +1,13 @@
 package org.quorate.organiser.registrar;
 
-import java.util.function.IntUnaryOperator;
-import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.quorate.election.Progress;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.tlog.Sha256;

@@ -3,11 +3,11 @@ package org.quorate.organiser.result;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
-import org.quorate.organiser.Csv;
-import org.quorate.audit.SectionTurnout;
+import java.util.Map;
 import org.quorate.audit.Breakdown;
+import org.quorate.audit.SectionTurnout;
+import org.quorate.organiser.Csv;
 
 /** Each section's turnout and each group's votes, for spreadsheets. Groups count from 1. */
 final class BreakdownSheets {
@@ -22,9 +22,24 @@ final class BreakdownSheets {
       }
     }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Csv csv = new Csv(bytes, Csv.Reader.SPREADSHEET, "section", "ballots", "members", "weight", "members_weight", "group");
+    Csv csv =
+        new Csv(
+            bytes,
+            Csv.Reader.SPREADSHEET,
+            "section",
+            "ballots",
+            "members",
+            "weight",
+            "members_weight",
+            "group");
     for (SectionTurnout s : all.sections()) {
-      csv.row(s.name(), s.ballots(), s.members(), s.weight(), s.membersWeight(), groups.getOrDefault(s.name(), ""));
+      csv.row(
+          s.name(),
+          s.ballots(),
+          s.members(),
+          s.weight(),
+          s.membersWeight(),
+          groups.getOrDefault(s.name(), ""));
     }
     csv.flush();
     return bytes.toByteArray();
@@ -33,7 +48,18 @@ final class BreakdownSheets {
   /** A row for each motion and each option of each group. An option's votes stand under yes. */
   static byte[] groups(Breakdown all, List<QuestionResult> questions) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Csv csv = new Csv(bytes, Csv.Reader.SPREADSHEET, "group", "sections", "number", "question", "option", "yes", "no", "abstain");
+    Csv csv =
+        new Csv(
+            bytes,
+            Csv.Reader.SPREADSHEET,
+            "group",
+            "sections",
+            "number",
+            "question",
+            "option",
+            "yes",
+            "no",
+            "abstain");
     int number = 0;
     for (Breakdown.Opened group : all.groups()) {
       number++;

@@ -1,9 +1,8 @@
 package org.quorate.organiser.result;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import org.quorate.audit.Breakdown;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
+import org.quorate.audit.Breakdown;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.client.reading.PublicRecord;
@@ -61,7 +61,9 @@ public record ElectionResult(
     int members,
     long ballots,
     int quorum,
-    List<QuestionResult> questions, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Breakdown breakdown, int threshold,
+    List<QuestionResult> questions,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Breakdown breakdown,
+    int threshold,
     List<Authority> authorities,
     long closeSize,
     String closeRoot) {
@@ -101,12 +103,15 @@ public record ElectionResult(
     Manifest manifest = Objects.requireNonNull(report.manifest());
     return of(
         manifest,
-        report.outcome(), report.breakdown().orElse(null), openings.stream()
+        report.outcome(),
+        report.breakdown().orElse(null),
+        openings.stream()
             .map(entry -> TallyScheme.of(manifest).opening(entry).authority())
             .toList());
   }
 
-  static ElectionResult of(Manifest manifest, Outcome outcome, @Nullable Breakdown breakdown, List<Integer> opened) {
+  static ElectionResult of(
+      Manifest manifest, Outcome outcome, @Nullable Breakdown breakdown, List<Integer> opened) {
     Definition d = manifest.definition();
     List<Long> yes = outcome.yes();
     if (yes == null) {
@@ -140,7 +145,9 @@ public record ElectionResult(
         d.ballotsForQuorum(),
         IntStream.range(0, counts.size())
             .mapToObj(q -> QuestionResult.of(q, wordings, counts.get(q)))
-            .toList(), breakdown, d.threshold(),
+            .toList(),
+        breakdown,
+        d.threshold(),
         IntStream.rangeClosed(1, d.authorities().size())
             .mapToObj(j -> authority(d, outcome, j, opened.contains(j)))
             .toList(),

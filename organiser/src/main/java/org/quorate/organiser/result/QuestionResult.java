@@ -1,6 +1,5 @@
 package org.quorate.organiser.result;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -34,7 +33,8 @@ public record QuestionResult(
     @Nullable List<Option> options,
     @Nullable Integer choose,
     boolean mayAbstain,
-    Majority majority, long cast) {
+    Majority majority,
+    long cast) {
 
   /** One of a question's options. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -70,7 +70,9 @@ public record QuestionResult(
         motion ? null : options,
         motion ? null : rule.choose(),
         rule.abstain(),
-        rule.majority(), count.voting() + count.abstain()); }
+        rule.majority(),
+        count.voting() + count.abstain());
+  }
 
   /** The same figures, in one form for every kind of question. */
   QuestionCount count() {
@@ -89,8 +91,6 @@ public record QuestionResult(
         abstain,
         options.stream().map(Option::decision).toList());
   }
-
-  
 
   static @Nullable Map<String, String> translations(
       List<Wording> wordings, Function<Wording, String> text) {

@@ -1,7 +1,5 @@
 package org.quorate.organiser.result;
 
-import org.quorate.audit.BreakdownText;
-import org.quorate.audit.Breakdown;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -16,7 +14,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.quorate.audit.CountTable;
+import org.quorate.audit.Breakdown;
+import org.quorate.audit.BreakdownText;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
@@ -79,7 +78,11 @@ public final class ResultFiles {
     if (result.quorum() > 0) {
       lines.add(DisplayText.quorum(result.ballots(), result.quorum()));
     }
-    lines.addAll(BreakdownText.lines(result.questions().stream().map(QuestionResult::text).toList(), result.questions().stream().map(QuestionResult::count).toList(), result.breakdown()));
+    lines.addAll(
+        BreakdownText.lines(
+            result.questions().stream().map(QuestionResult::text).toList(),
+            result.questions().stream().map(QuestionResult::count).toList(),
+            result.breakdown()));
     result.authorities().stream()
         .filter(ElectionResult.Authority::excluded)
         .forEach(

@@ -1,7 +1,5 @@
 package org.quorate.organiser.result;
 
-import org.quorate.audit.SectionTurnout;
-import org.quorate.audit.Breakdown;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.quorate.election.SafeText.html;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.quorate.audit.Breakdown;
+import org.quorate.audit.SectionTurnout;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.client.site.HtmlTemplate;
 import org.quorate.organiser.DisplayText;
@@ -50,7 +50,9 @@ final class ResultPage {
     slots.put("account", html(account()));
     slots.put("turnout", html(turnout() + weights()));
     slots.put("sections", sections());
-    slots.put("questions", result.questions().stream().map(q -> question(q, q.count(), true)).collect(joining()));
+    slots.put(
+        "questions",
+        result.questions().stream().map(q -> question(q, q.count(), true)).collect(joining()));
     slots.put("authorities", result.authorities().stream().map(this::authority).collect(joining()));
     slots.put(
         "declaration", html(words.text("report.declare", Map.of("ballots", result.ballots()))));
@@ -112,7 +114,8 @@ final class ResultPage {
       return "";
     }
     Map<String, ?> values = Map.of("cast", all.weight(), "quorum", all.quorumWeight());
-    String quorum = all.weight() >= all.quorumWeight() ? "result.quorate.weight" : "result.inquorate.weight";
+    String quorum =
+        all.weight() >= all.quorumWeight() ? "result.quorate.weight" : "result.inquorate.weight";
     return (all.weighted() ? " " + words.text("result.weighted", values) : "")
         + (all.quorumWeight() > 0 ? " " + words.text(quorum, values) : "");
   }
@@ -123,19 +126,30 @@ final class ResultPage {
     if (all == null || all.sections().size() == 1) {
       return "";
     }
-    StringBuilder page = new StringBuilder("<h2>%s</h2>\n<table>\n<tbody>\n".formatted(html(words.text("result.sections"))));
+    StringBuilder page =
+        new StringBuilder(
+            "<h2>%s</h2>\n<table>\n<tbody>\n".formatted(html(words.text("result.sections"))));
     for (SectionTurnout s : all.sections()) {
-      page.append("<tr><th scope=\"row\"><bdi>%s</bdi></th><td>%s</td></tr>\n".formatted(html(s.name()), html(turnoutOf(s.ballots(), s.members()))));
+      page.append(
+          "<tr><th scope=\"row\"><bdi>%s</bdi></th><td>%s</td></tr>\n"
+              .formatted(html(s.name()), html(turnoutOf(s.ballots(), s.members()))));
     }
     page.append("</tbody>\n</table>\n");
     for (Breakdown.Opened group : all.groups()) {
       String about =
           turnoutOf(group.ballots(), group.members())
-              + (all.weighted() ? " " + words.text("result.weighted", Map.of("cast", group.weight())) : "")
-              + (group.sections().size() > 1 ? " " + words.text("result.merged", Map.of("minimum", all.minimumGroup())) : "");
-      page.append("<h2><bdi>%s</bdi></h2>\n<p>%s</p>\n".formatted(html(String.join(" + ", group.sections())), html(about)));
+              + (all.weighted()
+                  ? " " + words.text("result.weighted", Map.of("cast", group.weight()))
+                  : "")
+              + (group.sections().size() > 1
+                  ? " " + words.text("result.merged", Map.of("minimum", all.minimumGroup()))
+                  : "");
+      page.append(
+          "<h2><bdi>%s</bdi></h2>\n<p>%s</p>\n"
+              .formatted(html(String.join(" + ", group.sections())), html(about)));
       for (Breakdown.Figures own : group.questions()) {
-        page.append(question(result.questions().get(own.number() - 1), own.count(), false));
+        QuestionResult total = result.questions().get(own.number() - 1);
+        page.append(question(total, own.count(total.count().rule()), false));
       }
     }
     return page.toString();

@@ -72,7 +72,8 @@ class ResultFilesTest {
             ENDED);
     String all = new ResultPage(resultOf(manifest, outcome), "en").text();
     assertTrue(all.contains("Opened, and not needed") && !all.contains("No opening"), all);
-    String two = new ResultPage(ElectionResult.of(manifest, outcome, null, List.of(1, 3)), "en").text();
+    String two =
+        new ResultPage(ElectionResult.of(manifest, outcome, null, List.of(1, 3)), "en").text();
     assertTrue(two.contains("No opening in this record") && !two.contains("not needed"), two);
   }
 

@@ -1,7 +1,7 @@
 package org.quorate.protocol.definition;
 
-import org.quorate.base.ByteWriter;
 import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 
 /**
  * The headings under which the member list gives each member's section and weight. They are signed,

@@ -1,10 +1,10 @@
 package org.quorate.protocol.definition;
 
-import java.util.function.ToIntFunction;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 

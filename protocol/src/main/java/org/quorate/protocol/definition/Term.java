@@ -73,7 +73,9 @@ public final class Term<T> {
           QUESTION_RULES,
           QUORUM,
           LANGUAGES,
-          SECTIONS, LIST_COLUMNS, OWN_REPLICAS);
+          SECTIONS,
+          LIST_COLUMNS,
+          OWN_REPLICAS);
 
   private final int tag;
   private final String noun;

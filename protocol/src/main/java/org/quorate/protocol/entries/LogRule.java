@@ -38,7 +38,12 @@ public final class LogRule {
    * @param band gives the band of a member's or a spare's index
    */
   public record Limits(
-      int members, int spares, int minimumTurnout, Instant closes, IntUnaryOperator band, RevocationCaps bySection) {
+      int members,
+      int spares,
+      int minimumTurnout,
+      Instant closes,
+      IntUnaryOperator band,
+      RevocationCaps bySection) {
     /** With one band. */
     public Limits(int members, int spares, int minimumTurnout, Instant closes) {
       this(members, spares, minimumTurnout, closes, _ -> 0, RevocationCaps.NONE);
@@ -50,7 +55,8 @@ public final class LogRule {
           definition.spares(),
           definition.minimumTurnout(),
           definition.closes(),
-          definition.parameters()::band, RevocationCaps.of(definition));
+          definition.parameters()::band,
+          RevocationCaps.of(definition));
     }
 
     int revocations() {
@@ -97,6 +103,7 @@ public final class LogRule {
   private final List<Long> changes = new ArrayList<>();
 
   private final Set<LogEvent.Opened> openings = new HashSet<>();
+
   /** The revocations without a new code, by section. */
   private final int[] revocations;
 
@@ -108,7 +115,8 @@ public final class LogRule {
 
   /** The rule for a log that holds its manifest. */
   public LogRule(Limits limits) {
-    this.limits = limits; this.revocations = new int[limits.bySection().caps().size()];
+    this.limits = limits;
+    this.revocations = new int[limits.bySection().caps().size()];
     this.deadline = limits.closes().toEpochMilli();
   }
 
@@ -278,7 +286,9 @@ public final class LogRule {
     }
     if (amended.activate() != Amendment.NONE) {
       activated.set(amended.activate() - limits.members());
-    } else { revocations[limits.bySection().section().applyAsInt(amended.revoke())]++; }
+    } else {
+      revocations[limits.bySection().section().applyAsInt(amended.revoke())]++;
+    }
     amendments = amendments.plus(amended);
     changes.add(size);
   }

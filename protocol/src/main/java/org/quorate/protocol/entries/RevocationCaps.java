@@ -1,10 +1,10 @@
 package org.quorate.protocol.entries;
 
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.List;
-import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sections;
 
 /**

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.definition.Sections.Band;
 import org.quorate.protocol.definition.Sections.Section;
+import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
 
@@ -23,6 +24,17 @@ class SectionsTest {
   private static final Definition DEFINITION =
       Rehearsal.create(Rehearsal.standard(LAYOUT, REGIONS), new Random(1)).manifest().definition();
   private static final Parameters PARAMETERS = DEFINITION.parameters();
+
+  @Test
+  void theBoardTakesNoRevocationsThatWouldEmptyASection() {
+    LogRule rule = new LogRule(LogRule.Limits.of(DEFINITION));
+    rule.append(new LogEvent.Amended(7, Amendment.NONE));
+    assertEquals(1, Amendment.revocationLimit(DEFINITION, 1));
+    assertTrue(rule.fitNew(new LogEvent.Amended(8, Amendment.NONE)).never());
+    assertTrue(rule.fitNew(new LogEvent.Amended(0, Amendment.NONE)).now());
+    rule.append(new LogEvent.Amended(8, 16));
+    assertTrue(rule.fitNew(new LogEvent.Amended(16, Amendment.NONE)).never());
+  }
 
   @Test
   void theTermSurvivesEncoding() {

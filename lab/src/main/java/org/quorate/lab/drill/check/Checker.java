@@ -52,8 +52,6 @@ public final class Checker {
         checker.nodesStayedUp());
   }
 
-  
-
   /** The authorities that no fault keeps from the board at the end, so each must open. */
   public static Set<Integer> dueToOpen(List<Fault> faults) {
     Set<Integer> due = new TreeSet<>();
@@ -127,7 +125,9 @@ public final class Checker {
             "tally-exact", "The tally equals the answers of the ballots that hold receipts.");
     ExpectedCounts counts = new ExpectedCounts(workload, seen.history());
     List<Long> expected = counts.total();
-    if (record.yes() != null && workload.sections() != null) { counts.check(record.groups(), found); }
+    if (record.yes() != null && workload.sections() != null) {
+      counts.check(record.groups(), found);
+    }
     if (record.yes() != null && !expected.equals(record.yes())) {
       found.add("the audit counts %s; the receipts add up to %s", record.yes(), expected);
     }

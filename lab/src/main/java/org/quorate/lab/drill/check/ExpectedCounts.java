@@ -1,16 +1,14 @@
 package org.quorate.lab.drill.check;
 
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.quorate.protocol.tally.GroupCount;
 import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.protocol.definition.Sections;
-import java.util.BitSet;
-import java.util.TreeMap;
-import java.util.Arrays;
-import java.util.List;
+import org.quorate.protocol.tally.GroupCount;
 
 /** What the attempts that hold a receipt add up to, by weight, in each section. */
 public final class ExpectedCounts {
@@ -19,7 +17,9 @@ public final class ExpectedCounts {
 
   public ExpectedCounts(Workload workload, List<AttemptRecord> history) {
     Sections sections =
-        workload.definedSections().orElseGet(() -> Sections.single(workload.questions(), workload.members(), 0));
+        workload
+            .definedSections()
+            .orElseGet(() -> Sections.single(workload.questions(), workload.members(), 0));
     NavigableMap<Integer, Sections.Band> byFirstMember = new TreeMap<>();
     int first = 0;
     for (Sections.Band band : sections.bands()) {
@@ -30,7 +30,8 @@ public final class ExpectedCounts {
     yes = new long[ballots.length][workload.layout().answers()];
     for (AttemptRecord attempt : history) {
       if (attempt.hasReceipt()) {
-        Sections.Band band = Objects.requireNonNull(byFirstMember.floorEntry(attempt.member())).getValue();
+        Sections.Band band =
+            Objects.requireNonNull(byFirstMember.floorEntry(attempt.member())).getValue();
         ballots[band.section()]++;
         long[] own = yes[band.section()];
         for (int q = 0; q < own.length; q++) {
@@ -52,7 +53,8 @@ public final class ExpectedCounts {
       group.sections().forEach(section -> times[section]++);
       long cast = group.sections().stream().mapToLong(section -> ballots[section]).sum();
       if (!group.yes().equals(of(group.sections())) || group.turnout().ballots() != cast) {
-        found.add("the audit has %s; its %d receipts add up to %s", group, cast, of(group.sections()));
+        found.add(
+            "the audit has %s; its %d receipts add up to %s", group, cast, of(group.sections()));
       }
     }
     for (int section = 0; section < times.length; section++) {

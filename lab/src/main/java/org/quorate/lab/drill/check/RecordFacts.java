@@ -1,11 +1,11 @@
 package org.quorate.lab.drill.check;
 
-import org.quorate.protocol.tally.GroupCount;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.tally.GroupCount;
 
 /**
  * What the public record and its audit say.
@@ -28,7 +28,8 @@ public record RecordFacts(
     Map<Long, String> roots,
     @Nullable String auditFailure,
     @Nullable List<Long> yes,
-    List<GroupCount> groups, Set<Integer> excluded,
+    List<GroupCount> groups,
+    Set<Integer> excluded,
     Changes changes) {
 
   public static final int NO_BALLOT = -1;

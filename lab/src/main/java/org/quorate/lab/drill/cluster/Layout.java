@@ -51,17 +51,20 @@ public record Layout(List<NodeSpec> nodes) {
   /** As {@link #createElection}, but only up to the roll. */
   public LocalElection beginElection(Workload workload, List<String> questions, Path folder)
       throws IOException {
-    LocalElection.Builder builder = LocalElection.builder(
-            IntStream.rangeClosed(1, Workload.AUTHORITIES).mapToObj(this::authority).toList(),
-            IntStream.rangeClosed(1, workload.replicas()).mapToObj(this::replica).toList())
-        .title("Quorate rehearsal")
-        .members(workload.members())
-        .questions(questions)
-        .rules(workload.layout().rules())
-        .threshold(Workload.THRESHOLD)
-        .ownReplicas()
-        .spares(Amending.spares(workload))
-        .officer(true); workload.definedSections().ifPresent(builder::sections); return builder.begin(folder);
+    LocalElection.Builder builder =
+        LocalElection.builder(
+                IntStream.rangeClosed(1, Workload.AUTHORITIES).mapToObj(this::authority).toList(),
+                IntStream.rangeClosed(1, workload.replicas()).mapToObj(this::replica).toList())
+            .title("Quorate rehearsal")
+            .members(workload.members())
+            .questions(questions)
+            .rules(workload.layout().rules())
+            .threshold(Workload.THRESHOLD)
+            .ownReplicas()
+            .spares(Amending.spares(workload))
+            .officer(true);
+    workload.definedSections().ifPresent(builder::sections);
+    return builder.begin(folder);
   }
 
   /** The addresses of the shards that this process may use: none, unless it runs a counter. */

@@ -1,6 +1,5 @@
 package org.quorate.lab.drill.judge;
 
-import java.util.Objects;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.quorate.audit.Audit;
@@ -64,7 +64,8 @@ final class RecordReader {
           reader.opened,
           reader.roots,
           problem == null ? null : "entry " + problem.entry() + ": " + problem.cause(),
-          audit.yes(), Objects.requireNonNullElse(audit.outcome().groups(), List.of()),
+          audit.yes(),
+          Objects.requireNonNullElse(audit.outcome().groups(), List.of()),
           Set.copyOf(audit.excludedAuthorities()),
           new RecordFacts.Changes(
               reader.amendments, reader.extendedBy.toMillis(), reader.byOfficer));

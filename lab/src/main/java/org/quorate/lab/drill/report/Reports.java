@@ -1,6 +1,5 @@
 package org.quorate.lab.drill.report;
 
-import org.quorate.lab.drill.check.ExpectedCounts;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -20,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.check.Checker;
+import org.quorate.lab.drill.check.ExpectedCounts;
 import org.quorate.lab.drill.check.Observations;
 import org.quorate.lab.drill.check.PromiseVerdict;
 import org.quorate.lab.drill.check.RecordFacts;

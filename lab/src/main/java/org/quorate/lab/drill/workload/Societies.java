@@ -1,10 +1,10 @@
 package org.quorate.lab.drill.workload;
 
-import tools.jackson.databind.JsonNode;
-import java.util.stream.IntStream;
-import org.quorate.protocol.definition.Sections;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.quorate.protocol.definition.Sections;
+import tools.jackson.databind.JsonNode;
 
 /**
  * A workload's sections, which all answer every question.
@@ -34,9 +34,12 @@ public record Societies(int count, double zipf, List<Integer> weights, int minim
     if (members < count) {
       throw new IllegalArgumentException("there are more sections than members");
     }
-    double shares = IntStream.rangeClosed(1, count).mapToDouble(k -> StrictMath.pow(k, -zipf)).sum();
+    double shares =
+        IntStream.rangeClosed(1, count).mapToDouble(k -> StrictMath.pow(k, -zipf)).sum();
     int[] sizes =
-        IntStream.rangeClosed(1, count).map(k -> 1 + (int) ((members - count) * StrictMath.pow(k, -zipf) / shares)).toArray();
+        IntStream.rangeClosed(1, count)
+            .map(k -> 1 + (int) ((members - count) * StrictMath.pow(k, -zipf) / shares))
+            .toArray();
     sizes[0] += members - IntStream.of(sizes).sum();
     List<Sections.Band> bands = new ArrayList<>();
     for (int section = 0; section < count; section++) {
@@ -50,7 +53,9 @@ public record Societies(int count, double zipf, List<Integer> weights, int minim
     return new Sections(
         minimumGroup,
         List.of(questions),
-        IntStream.rangeClosed(1, count).mapToObj(k -> new Sections.Section("Society " + k, List.of(0))).toList(),
+        IntStream.rangeClosed(1, count)
+            .mapToObj(k -> new Sections.Section("Society " + k, List.of(0)))
+            .toList(),
         bands,
         0);
   }

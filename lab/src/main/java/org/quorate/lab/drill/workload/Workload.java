@@ -1,15 +1,15 @@
 package org.quorate.lab.drill.workload;
 
-import org.quorate.protocol.definition.Sections;
-import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.lab.drill.Words;
 import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.Sections;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A drill's plan, with the fields of docs/drills.md. {@link WorkloadFile} reads and checks it. */
@@ -22,7 +22,8 @@ public record Workload(
     int workers,
     List<Double> yesShare,
     List<QuestionKind> questionKinds,
-    @Nullable Societies sections, List<Phase> phases,
+    @Nullable Societies sections,
+    List<Phase> phases,
     Voters voters,
     double readingS,
     double hastyShare,

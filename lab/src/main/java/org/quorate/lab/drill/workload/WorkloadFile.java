@@ -80,7 +80,10 @@ public final class WorkloadFile {
     if (workload.sealerZipf() > 0 && workload.voters() != Voters.HOME) {
       throw new IllegalArgumentException("sealer_zipf needs \"voters\": \"home\"");
     }
-    var _ = workload.layout(); if (workload.definedSections().isPresent() && workload.amendShare() > 0) { throw new IllegalArgumentException("give sections or amend_share, not both"); }
+    var _ = workload.layout();
+    if (workload.definedSections().isPresent() && workload.amendShare() > 0) {
+      throw new IllegalArgumentException("give sections or amend_share, not both");
+    }
     if (workload.seconds() > MAX_SECONDS) {
       throw new IllegalArgumentException("the phases last more than a day");
     }
@@ -142,7 +145,8 @@ public final class WorkloadFile {
             ? f.list(
                 "question_kinds", 1, MAX_ITEMS, node -> JsonFields.read(node, QuestionKind::read))
             : List.of(QuestionKind.PLAIN),
-        f.has("sections") ? f.object("sections", Societies::read) : null, f.list("phases", 1, MAX_ITEMS, node -> JsonFields.read(node, WorkloadFile::phase)),
+        f.has("sections") ? f.object("sections", Societies::read) : null,
+        f.list("phases", 1, MAX_ITEMS, node -> JsonFields.read(node, WorkloadFile::phase)),
         // "home", or --connection-per-voter, gives each voter her own connections, as real members
         // have. That gains an honest load, which has no figure. Off, since it takes many more files
         // and, in an earlier design, 6 to 11 ms more of the servers' CPU a ballot. Turn it on to

@@ -1,9 +1,5 @@
 package org.quorate.lab.drill.check;
 
-import org.quorate.protocol.definition.Turnout;
-import org.quorate.lab.drill.workload.Societies;
-import org.quorate.protocol.tally.GroupCount;
-import org.quorate.lab.drill.workload.Workload;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
@@ -20,8 +16,12 @@ import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Lie;
+import org.quorate.lab.drill.workload.Societies;
 import org.quorate.lab.drill.workload.Target;
+import org.quorate.lab.drill.workload.Workload;
+import org.quorate.protocol.definition.Turnout;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.tally.GroupCount;
 
 /** Starts from a sound election, plants one failure, and expects exactly the right verdicts. */
 class CheckerTest {
@@ -45,7 +45,9 @@ class CheckerTest {
   private Set<Integer> excluded = Set.of();
   private Set<Integer> accused = Set.of();
   private Set<Integer> openedEarly = Set.of();
-  private int missingLines; private Workload workload = Workloads.steady(1, 10, ""); private List<GroupCount> groups = List.of();
+  private int missingLines;
+  private Workload workload = Workloads.steady(1, 10, "");
+  private List<GroupCount> groups = List.of();
   private RecordFacts.Changes changes = RecordFacts.Changes.NONE;
 
   @Test
@@ -74,11 +76,13 @@ class CheckerTest {
     Turnout one = new Turnout(1, 3, List.of(3L));
     List<Long> ofThree = List.of(3L, 3L);
     List<Long> ofSeven = List.of(3L, 0L);
-    groups = List.of(new GroupCount(List.of(0), one, ofThree), new GroupCount(List.of(1), one, ofSeven));
+    groups =
+        List.of(new GroupCount(List.of(0), one, ofThree), new GroupCount(List.of(1), one, ofSeven));
     assertBroken();
     groups = groups.subList(0, 1);
     assertBroken("tally-exact");
-    groups = List.of(new GroupCount(List.of(0), one, ofSeven), new GroupCount(List.of(1), one, ofThree));
+    groups =
+        List.of(new GroupCount(List.of(0), one, ofSeven), new GroupCount(List.of(1), one, ofThree));
     assertBroken("tally-exact");
   }
 
@@ -231,7 +235,10 @@ class CheckerTest {
             opened,
             Map.of(3L, "root3"),
             null,
-            yes, groups, excluded, changes);
+            yes,
+            groups,
+            excluded,
+            changes);
     assertEquals(
         Set.of(names),
         Checker.check(workload, seen, record).stream()

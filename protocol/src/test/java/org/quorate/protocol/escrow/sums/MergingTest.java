@@ -1,11 +1,14 @@
 package org.quorate.protocol.escrow.sums;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -97,6 +100,51 @@ class MergingTest {
       merged += groups.size() > 1 && groups.size() < all.size() ? 1 : 0;
     }
     assertTrue(merged > SEEDS / 5, merged + " elections were merged in part");
+  }
+
+  /**
+   * A paper's published figures are each group's and the total. A reader may subtract any from any.
+   */
+  @Test
+  void noFigureOrDifferenceOfFiguresCoversTooFewUnlessTheTotalItselfDoes() {
+    int partial = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Case election = random(new Random(seed));
+      List<Set<Integer>> figures = new ArrayList<>(election.groups());
+      figures.add(
+          Set.copyOf(IntStream.range(0, election.sections.sections().size()).boxed().toList()));
+      for (List<Integer> covered : differences(figures)) {
+        for (int paper = 0; paper < election.sections.papers().size(); paper++) {
+          if (election.count(covered, paper, _ -> true)
+              < election.count(figures.getLast(), paper, _ -> true)) {
+            for (int weight : WEIGHTS) {
+              assertFalse(election.isThin(covered, paper, weight), "seed " + seed);
+              partial += election.ofClass(covered, paper, weight) > 0 ? 1 : 0;
+            }
+          }
+        }
+      }
+    }
+    assertTrue(partial > SEEDS, partial + " differences covered a part of a class");
+  }
+
+  /** The sections that do not cancel in one figure less any set of them. The last covers all. */
+  private static Set<List<Integer>> differences(List<Set<Integer>> figures) {
+    Set<List<Integer>> all = new HashSet<>();
+    for (Set<Integer> from : figures) {
+      for (long mask = 0; mask < 1 << figures.size(); mask++) {
+        List<Set<Integer>> less =
+            BitSet.valueOf(new long[] {mask}).stream().mapToObj(figures::get).toList();
+        all.add(
+            figures.getLast().stream()
+                .filter(
+                    s ->
+                        less.stream().filter(one -> one.contains(s)).count()
+                            != (from.contains(s) ? 1 : 0))
+                .toList());
+      }
+    }
+    return all;
   }
 
   @Test

@@ -1,0 +1,218 @@
+package org.quorate.organiser.electionfile;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.election.Progress;
+import org.quorate.organiser.members.Banding;
+import org.quorate.organiser.members.Census;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Sections.Band;
+
+class SectionTablesTest {
+  private static final String HEAD =
+      """
+      version = 1
+      title = "Federation"
+      time_zone = "UTC"
+      opens = "2030-03-30 09:00"
+      closes = "2030-04-01 18:00"
+      allow_fewer_replicas = true
+      authority = [{ name = "A", address = "a.example:443" }, { name = "B", address = "b.example:443" }]
+      replica = [{ name = "R", address = "r.example:443", peer_address = "r.example:7000" }]
+      """;
+  private static final String SECTIONS =
+      """
+      section_column = "Region"
+      weight_column = "Votes"
+      minimum_group = 2
+
+      [[section]]
+      name = "North"
+      members = 2
+
+      [[section]]
+      name = "South"
+      members = 3
+      weights = { 5 = 3 }
+
+      [[question]]
+      text = "For all?"
+
+      [[question]]
+      text = "For the south?"
+      sections = ["South"]
+      """;
+  private static final String LIST =
+      "id,Region,Votes\n1,North,1\n2,South,5\n3, south ,5.0\n4,NORTH,1\n5,South,05\n";
+
+  @TempDir Path dir;
+
+  private Definition read(String text) throws IOException {
+    return ElectionFile.sketch(Files.writeString(dir.resolve("election.toml"), HEAD + text));
+  }
+
+  private MemberList list(String text) throws IOException {
+    return MemberList.of(Files.writeString(dir.resolve("members.csv"), text));
+  }
+
+  @Test
+  void questionsBecomePapersAndWeightsBecomeBands() throws IOException {
+    Definition definition = Definition.decode(read(SECTIONS).encode());
+    assertEquals(
+        new Sections(
+            2,
+            List.of(1, 1),
+            List.of(
+                new Sections.Section("North", List.of(0)),
+                new Sections.Section("South", List.of(0, 1))),
+            List.of(new Band(0, 1, 2, 2, false), new Band(1, 5, 3, 3, false)),
+            0),
+        definition.sections());
+    int[] bands = Banding.of(definition).bandsOfRows(list(LIST), Progress.NONE);
+    assertEquals(List.of(0, 1, 1, 0, 1), IntStream.of(bands).boxed().toList());
+  }
+
+  @Test
+  void aQuorumCountsWhatTheFileSays() throws IOException {
+    assertEquals(
+        9, read("quorum = '1/2'\nquorum_by = 'weight'\n" + SECTIONS).sections().quorumByWeight());
+    assertEquals(3, read("quorum = '1/2'\nquorum_by = 'ballots'\n" + SECTIONS).ballotsForQuorum());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0,0", "1,0,1", "2,1,1", "102,41,61"})
+  void sparesAreSharedOut(int spares, int north, int south) throws IOException {
+    List<Band> bands = read("spare_codes = " + spares + "\n" + SECTIONS).sections().bands();
+    assertEquals(List.of(north, south), bands.stream().map(Band::spares).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          minimum_group = 2 | minimum_group = 3 | section "North" is too small: question 1 is put to only 2 members of weight 1
+          minimum_group = 2 | `` | minimum_group is 10
+          { 5 = 3 } | { 5 = 2 } | section "South" is too small: question 2 is put to only 1 member of weight 1
+          { 5 = 3 } | { 5 = 4 } | section "South": weights lists 4 members, and the section has 3
+          { 5 = 3 } | { 0 = 3 } | section "South": weights must be each weight
+          { 5 = 3 } | { 1.5 = 3 } | section "South": weights must be each weight
+          name = "North" | name = "south" | section "South": name is another section's too
+          ["South"] | ["Suoth"] | question 2: sections has "Suoth"
+          section_column = "Region" | `` | section_column is missing
+          weight_column = "Votes" | `` | weights needs weight_column
+          minimum_group = 2 | members = 6 | members is 6, but the sections have 5
+          minimum_group = 2 | minimum_group = 2;quorum = 3 | quorum_by must say
+          text = "For all?" | text = "?";sections = ["South"] | section "North": name is in no question's sections
+          members = 2 | members = 2147483647 | more members than a roll can hold
+          """)
+  void aWrongFileIsRefusedByName(String right, String wrong, String complaint) {
+    String text = SECTIONS.replace(right, wrong.replace(';', '\n'));
+    String message = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
+    assertTrue(message.contains(complaint), message);
+  }
+
+  @Test
+  void aRareWeightIsTakenOnceItIsPublic() throws IOException {
+    String text = SECTIONS.replace("{ 5 = 3 }", "{ 5 = 2, 90 = 1 }\npublic_weights = [90]");
+    assertEquals(
+        List.of(false, false, true),
+        read(text).sections().bands().stream().map(Band::isPublic).toList());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2,South,5 | 2,,5 | line 3: "2" is in no section
+          2,South,5 | 2,East,5 | line 3: "2" is in no section: the election has none named "East"
+          2,South,5 | 2,South, | line 3: "2" has no weight
+          2,South,5 | 2,South,0 | line 3: "2" has the weight "0"
+          2,South,5 | 2,South,2.5 | line 3: "2" has the weight "2.5"
+          2,South,5 | 2,South,5.000 | line 3: "2" has the weight "5.000"
+          2,South,5 | 2,South,7 | line 3: "2" has the weight 7, which the election gives to nobody
+          2,South,5 | 2,North,1 | "North" with weight 1 has 3 members in the list, and 2 in the election
+          Region | Area | no column is headed "Region"
+          """)
+  void aWrongListIsRefusedByRow(String right, String wrong, String complaint) throws IOException {
+    Banding banding = Banding.of(read(SECTIONS));
+    MemberList list = list(LIST.replace(right, wrong));
+    String message =
+        assertThrows(IllegalArgumentException.class, () -> banding.bandsOfRows(list, Progress.NONE))
+            .getMessage();
+    assertTrue(message.contains(complaint), message);
+  }
+
+  @Test
+  void thePrintedTablesFitTheirListWhateverTheNames() throws IOException {
+    Random random = new Random(41);
+    List<String> marks = List.of("", "\"\"", "\\", "é", "#", "\u200f", "]");
+    StringBuilder rows = new StringBuilder("id,Region,Votes\n");
+    for (int id = 1; id <= 20_000; id++) {
+      int section = random.nextInt(800);
+      rows.append(
+          "%d,\"Society%s %d\",%d\n"
+              .formatted(id, marks.get(section % marks.size()), section, 1 + random.nextInt(3)));
+    }
+    MemberList list = list(rows.toString());
+    String tables = Census.tables(list, new ListColumns("Region", "Votes"), Progress.NONE);
+    Definition definition = read("questions = ['Merge?']\n" + tables);
+    assertEquals(800, definition.sections().sections().size());
+    assertEquals(20_000, Banding.of(definition).bandsOfRows(list, Progress.NONE).length);
+  }
+
+  @Test
+  void weightsThatNobodyReadsAreNotPassedOverInSilence() throws IOException {
+    assertTrue(
+        Census.unreadWeights(list(LIST), ListColumns.NONE).orElseThrow().contains("\"Votes\""));
+    assertFalse(Census.unreadWeights(list(LIST), new ListColumns("", "Votes")).isPresent());
+  }
+
+  @Test
+  void aDamagedFileIsReadOrRefusedInWords() throws IOException {
+    Random random = new Random(41);
+    List<String> pieces =
+        List.of(
+            "",
+            "0",
+            "-1",
+            "2147483647",
+            "99999999999",
+            "\"\"",
+            "[]",
+            "{}",
+            "true",
+            "1",
+            "{ 999999999 = 2 }");
+    int refused = 0;
+    for (int round = 0; round < 300; round++) {
+      String[] lines = ("spare_codes = 4\n" + SECTIONS).split("\n");
+      int at = random.nextInt(lines.length);
+      lines[at] = lines[at].replaceFirst("= .*", "= " + pieces.get(random.nextInt(pieces.size())));
+      try {
+        assertEquals(2, read(String.join("\n", lines)).sections().sections().size());
+      } catch (IllegalArgumentException e) {
+        refused++;
+      }
+    }
+    assertTrue(refused > 100, refused + " were refused");
+  }
+}
