@@ -35,6 +35,7 @@ public final class BallotPoster {
     BoardLinks links =
         new BoardLinks(
             policy.replicas(),
+            manifest.definition().authorities().size(),
             replica -> books.get().publicPorts(replica),
             new DutyRota(System::currentTimeMillis),
             ThreadLocalRandom.current().nextDouble());

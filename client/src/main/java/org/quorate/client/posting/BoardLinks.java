@@ -1,5 +1,7 @@
 package org.quorate.client.posting;
 
+import java.util.Map;
+import java.util.HashMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,13 +18,23 @@ import org.quorate.net.Endpoint;
  * link takes the next post. Times are in milliseconds, by a clock that never goes back. Not
  * thread-safe.
  *
+ * <p>Posts go to the nearest replica that is well and has room, and by the {@link DutyRota} among
+ * those that are equally near. Each worker's {@link Pulse} shows both.
+ *
  * <p>Each link has a window of posts, which grows by one with each receipt. A refusal halves it,
  * and blames nobody. A link that holds a post back while others serve theirs is benched: it sits
  * out for a while, and must then serve one post alone. At most f links are benched, so no load can
  * take the board away from a sealer.
  */
 final class BoardLinks {
-  private static final int MAX_WINDOW = 256;
+  /** One link may carry all of a busy sealer's posts, through a stall of half a second. */
+  private static final int MAX_WINDOW = 2048;
+
+  /** Round trips that differ by no more than this are equally near. */
+  private static final long NEAR_MS = 10;
+
+  /** A link tries this many of its replica's workers for one that is well. */
+  private static final int WORKERS_TRIED = 3;
 
   /** This many posts in a row take the same link, so their receipts share a packet and a head. */
   private static final int RUN = 8;
@@ -61,8 +73,18 @@ final class BoardLinks {
 
     private long movedAt = Long.MIN_VALUE;
 
-    private Link(int replica) {
+    /** The worker that it leads to, and that one's place in its replica. */
+    private Pulse pulse;
+
+    private int place;
+
+    /** The last of its workers to have been measured. Siblings are taken to be alike. */
+    private Pulse measured;
+
+    private Link(int replica, Pulse pulse) {
       this.replica = replica;
+      this.pulse = pulse;
+      measured = pulse;
     }
 
     /** Whether a post on this link may well be lost. */
@@ -75,6 +97,13 @@ final class BoardLinks {
   private final IntFunction<List<Endpoint>> workers;
   private final DutyRota rota;
   private final double seat;
+  private final int authorities;
+  private final Map<Endpoint, Pulse> pulses = new HashMap<>();
+
+  /** A cell is one worker of each replica. No more are used than the board's rate needs. */
+  private int cell;
+
+  private int onDutyInCell = 1;
   private long receipts;
   private long nextForgivenAt;
   private int posts;
@@ -85,11 +114,83 @@ final class BoardLinks {
    *
    * @param seat from 0 up to 1. Sealers with like seats post to the same workers
    */
-  BoardLinks(int replicas, IntFunction<List<Endpoint>> workers, DutyRota rota, double seat) {
-    links = IntStream.rangeClosed(1, replicas).mapToObj(Link::new).toList();
+  BoardLinks(
+      int replicas,
+      int authorities,
+      IntFunction<List<Endpoint>> workers,
+      DutyRota rota,
+      double seat) {
+    this.authorities = authorities;
     this.workers = workers;
     this.rota = rota;
     this.seat = seat;
+    links =
+        IntStream.rangeClosed(1, replicas)
+            .mapToObj(replica -> new Link(replica, pulse(workers.apply(replica).getFirst())))
+            .toList();
+  }
+
+  private Pulse pulse(Endpoint worker) {
+    return pulses.computeIfAbsent(worker, Pulse::new);
+  }
+
+  /**
+   * Chooses each link's worker anew, and returns those that are to be pinged. Call it before the
+   * links are used, and every {@link Pulse#TICK_MS} while they are.
+   */
+  List<Pulse> tick(long now) {
+    chooseCell();
+    List<Pulse> due = new ArrayList<>();
+    for (Link link : links) {
+      forgiveIfDue(link);
+      List<Endpoint> all = workers.apply(link.replica);
+      int usual = place(cell, link.replica, links.size(), all.size()) + link.moves;
+      for (int skip = 0; skip < Math.min(WORKERS_TRIED, all.size()); skip++) {
+        Pulse pulse = pulse(all.get((usual + skip) % all.size()));
+        pulse.tick(now);
+        if (pulse.takesPing(link.unanswered > 0, now)) {
+          due.add(pulse);
+        }
+        if (skip == 0 || pulse.isWell(now)) {
+          leadTo(link, usual + skip);
+        }
+        if (pulse.isWell(now)) {
+          break;
+        }
+      }
+    }
+    return due;
+  }
+
+  private void leadTo(Link link, int place) {
+    link.place = place;
+    link.pulse = pulse(link, 0);
+    link.measured = link.pulse.isMeasured() ? link.pulse : link.measured;
+  }
+
+  /** Sealers elsewhere have as many replicas near them as this one has, and post to those. */
+  private void chooseCell() {
+    List<Pulse> measured = links.stream().map(link -> link.measured).filter(Pulse::isMeasured).toList();
+    long nearest = measured.stream().mapToLong(Pulse::distanceMs).min().orElse(0);
+    int[] cores =
+        measured.stream()
+            .filter(pulse -> pulse.distanceMs() <= nearest + NEAR_MS)
+            .mapToInt(Pulse::cores)
+            .sorted()
+            .toArray();
+    if (2 * measured.size() > links.size()) {
+      int sites = Math.min(authorities, measured.size() / cores.length);
+      int onDuty = rota.onDuty(sites, cores[cores.length / 2]);
+      int most = links.stream().mapToInt(link -> workers.apply(link.replica).size()).max().orElse(1);
+      int cells = Math.min(most, onDuty);
+      cell = (int) (seat * cells);
+      onDutyInCell = Math.ceilDiv(onDuty, cells);
+    }
+  }
+
+  /** If more than f replicas seem to fail, the trouble is the board's or this sealer's. */
+  boolean fewAreFailing() {
+    return links.stream().filter(link -> link.pulse.isFailing()).count() <= faults();
   }
 
   /** How many replicas may be faulty. */
@@ -105,14 +206,28 @@ final class BoardLinks {
     return links.stream().anyMatch(link -> hasRoom(link, now));
   }
 
-  /** One of the first few links from the rota's turn on that have room, or null if none has. */
+  /**
+   * One of the first few of the nearest links that have room, from the rota's turn on, or null if
+   * none has room. A link that is not well is taken only if no other has room.
+   */
   @Nullable Link next(Predicate<Link> allowed, long now) {
-    int onDuty = Math.ceilDiv(workersOnDuty(), cells());
-    long first = rota.turn() + (long) cell() * onDuty;
+    Predicate<Link> usable = link -> hasRoom(link, now) && allowed.test(link);
+    Link well = nextNearest(usable.and(link -> link.pulse.isWell(now)));
+    return well != null ? well : nextNearest(usable);
+  }
+
+  private @Nullable Link nextNearest(Predicate<Link> usable) {
+    long nearest = Long.MAX_VALUE;
+    for (Link link : links) {
+      if (link.measured.distanceMs() < nearest && usable.test(link)) {
+        nearest = link.measured.distanceMs();
+      }
+    }
+    long first = rota.turn() + (long) cell * onDutyInCell;
     List<Link> open = new ArrayList<>();
-    for (int i = 0; i < links.size() && open.size() < onDuty; i++) {
+    for (int i = 0; i < links.size() && open.size() < onDutyInCell; i++) {
       Link link = links.get(Math.floorMod(first + i, links.size()));
-      if (hasRoom(link, now) && allowed.test(link)) {
+      if (link.measured.distanceMs() - NEAR_MS <= nearest && usable.test(link)) {
         open.add(link);
       }
     }
@@ -132,10 +247,10 @@ final class BoardLinks {
   /** A worker for a question that no post depends on. */
   Endpoint forLookUp(long now) {
     Link link = next(one -> !one.isOnTrial(), now);
-    return worker(link != null ? link : links.get(Math.floorMod(rota.turn(), links.size())), 0);
+    return (link != null ? link : links.get(Math.floorMod(rota.turn(), links.size()))).pulse.worker();
   }
 
-  private boolean hasRoom(Link link, long now) {
+  private void forgiveIfDue(Link link) {
     if (link.moves > 0 && receipts >= Math.max(link.forgivenAt, nextForgivenAt)) {
       // Its usual worker is tried again with one post, and the other links wait their turn.
       nextForgivenAt = receipts + FIRST_BENCH;
@@ -143,32 +258,17 @@ final class BoardLinks {
       link.moves = 0;
       link.bench.forgive();
     }
+  }
+
+  private boolean hasRoom(Link link, long now) {
     return now >= link.restUntil
         && (!link.benched || link.bench.isOver(receipts))
         && link.unanswered < link.window;
   }
 
-  private int workersOnDuty() {
-    return Math.max(1, rota.onDuty());
-  }
-
-  /** A cell is one worker of each replica. No more are used than the board's rate needs. */
-  private int cells() {
-    int most = 1;
-    for (Link link : links) {
-      most = Math.max(most, workers.apply(link.replica).size());
-    }
-    return Math.min(most, workersOnDuty());
-  }
-
-  private int cell() {
-    return (int) (seat * cells());
-  }
-
-  private Endpoint worker(Link link, int skip) {
+  private Pulse pulse(Link link, int skip) {
     List<Endpoint> all = workers.apply(link.replica);
-    int place = place(cell(), link.replica, links.size(), all.size());
-    return all.get((place + link.moves + skip) % all.size());
+    return pulse(all.get((link.place + skip) % all.size()));
   }
 
   /**
@@ -188,9 +288,9 @@ final class BoardLinks {
    *
    * @param skip 0 for the link's own worker, or 1 for the next of that replica
    */
-  Endpoint take(Link link, int skip) {
+  Pulse take(Link link, int skip) {
     link.unanswered++;
-    return worker(link, skip);
+    return pulse(link, skip);
   }
 
   void release(Link link) {
@@ -242,6 +342,7 @@ final class BoardLinks {
       return false;
     }
     link.moves++;
+    leadTo(link, link.place + 1);
     link.movedAt = now;
     link.forgivenAt = receipts + FORGIVEN_AFTER;
     return true;

@@ -16,6 +16,9 @@ final class DutyRota {
   /** Ballots a second for one worker on duty: enough to fill the vector lanes at each beat. */
   private static final int RATE_PER_WORKER = 2000;
 
+  /** A small worker takes only this many for each of its cores. */
+  private static final int RATE_PER_CORE = 700;
+
   /** Below this rate few ballots would share a batch anyway. */
   private static final int LEAST_RATE = 200;
 
@@ -54,14 +57,15 @@ final class DutyRota {
     }
   }
 
-  /** How many workers are on duty at a time, or 0 if the board is too quiet for a rota. */
-  int onDuty() {
-    return rate < LEAST_RATE ? 0 : (int) Math.ceil(rate / RATE_PER_WORKER);
+  /** How many workers of that size are on duty at each of the sites that share the posts. */
+  int onDuty(int sites, int cores) {
+    int each = Math.min(RATE_PER_WORKER, cores * RATE_PER_CORE);
+    return Math.max(1, (int) Math.ceil(rate / sites / each));
   }
 
   /** How long a new post waits for others. */
   int untilDepartureMs() {
-    return onDuty() == 0 ? 0 : Math.floorMod(-LEAD_MS - wallMillis.getAsLong(), DEPARTURE_MS);
+    return rate < LEAST_RATE ? 0 : Math.floorMod(-LEAD_MS - wallMillis.getAsLong(), DEPARTURE_MS);
   }
 
   /** The place of the first on duty, in an endless list of all workers. */

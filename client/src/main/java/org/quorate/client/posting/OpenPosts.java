@@ -30,10 +30,12 @@ import org.quorate.net.Response;
 /**
  * Carries a sealer's posts until the board has decided each. Thread-safe, and it never blocks.
  *
- * <p>A post is one copy on one of the {@link BoardLinks}. It gets another when that one is refused
- * or <em>overtaken</em>: a later post has had its receipt for a while. A stalled board overtakes
- * nothing, so it is sent no more copies. A silent replica with all the posts looks the same, and so
- * one post in each pause is <em>rescued</em> with a copy elsewhere. Its receipt overtakes the rest.
+ * <p>A post is one copy on one of the {@link BoardLinks}. It gets another when that one is refused,
+ * when its worker fails its {@link Pulse}, or when it is <em>overtaken</em>: a later post has had
+ * its receipt for a while. A stalled board overtakes nothing, so it is sent no more copies. A liar
+ * that holds all the posts looks the same, and so one post in each pause is <em>rescued</em> with a
+ * copy elsewhere. Its receipt overtakes the rest. A replica that has always been slow needs no
+ * rescues, so now and then a post goes elsewhere as a <em>scout</em>.
  */
 final class OpenPosts {
   /** A replica holds a post for 10 s before it says 503. */
@@ -44,8 +46,11 @@ final class OpenPosts {
 
   private static final double MOST_USUAL_MS = 1000;
 
-  /** The pause between rescues is three usual waits, and this at least. */
+  /** The pause between rescues is the wait after which a post is late, and this at least. */
   private static final long LEAST_RESCUE_MS = 300;
+
+  /** After this many posts in a row on one link comes a scout: too few to move the p99. */
+  private static final int SCOUT_AFTER = 256;
 
   /** A ballot that is early is posted again after this, and then twice as long, up to 8 s. */
   private static final long FIRST_SLEEP_MS = 500;
@@ -63,6 +68,7 @@ final class OpenPosts {
 
     long lastSentAt;
     int sleeps;
+    boolean scout;
 
     Post(byte[] ballot, Function<Response, BoardAnswer> check) {
       this.ballot = ballot;
@@ -77,7 +83,7 @@ final class OpenPosts {
 
   /** {@code knownSize} is the log's size when it was sent, as far as this sealer knew. */
   private record Copy(
-      Post post, Link link, Hold hold, long sentAt, long knownSize, boolean trial) {}
+      Post post, Link link, Pulse pulse, Hold hold, long sentAt, long knownSize, boolean trial) {}
 
   private final Network network;
   private final BoardLinks links;
@@ -107,14 +113,26 @@ final class OpenPosts {
   private long newestServed = Long.MIN_VALUE;
 
   private long overtakenBefore = Long.MIN_VALUE;
+
+  /** The same for scouts. */
+  private long newestScout = Long.MIN_VALUE;
+
+  private long scoutedBefore = Long.MIN_VALUE;
+
+  private @Nullable Link lastLink;
+  private int postsInARow;
+
+  private long nextTickAt = Long.MIN_VALUE;
+  private long nextLookAt;
   private long nextRescueAt = Long.MIN_VALUE;
   private boolean rescueBySibling;
-  private boolean looking;
+  private boolean ticking;
 
   OpenPosts(Network network, BoardLinks links, LongSupplier millis) {
     this.network = network;
     this.links = links;
     this.millis = millis;
+    nextLookAt = millis.getAsLong();
   }
 
   CompletableFuture<Response> post(byte[] ballot, Function<Response, BoardAnswer> check) {
@@ -145,8 +163,11 @@ final class OpenPosts {
     gathered.clear();
   }
 
-  synchronized Endpoint workerForLookUp() {
-    return links.forLookUp(millis.getAsLong());
+  Endpoint workerForLookUp() {
+    step(_ -> {});
+    synchronized (this) {
+      return links.forLookUp(millis.getAsLong());
+    }
   }
 
   /** Makes one change under the lock, and then does what follows from it. */
@@ -154,12 +175,15 @@ final class OpenPosts {
     List<Runnable> due;
     synchronized (this) {
       long now = millis.getAsLong();
+      if (now >= nextTickAt) {
+        tick(now);
+      }
       change.accept(now);
       sendWaiting(now);
-      if (!looking && !awake.isEmpty()) {
-        looking = true;
-        Duration margin = Duration.ofMillis(marginMs());
-        effects.add(() -> network.after(margin, () -> step(this::look)));
+      if (!ticking && !awake.isEmpty()) {
+        ticking = true;
+        Duration wait = Duration.ofMillis(Math.max(0, Math.min(nextTickAt, nextLookAt) - now));
+        effects.add(() -> network.after(wait, () -> step(this::woken)));
       }
       due = List.copyOf(effects);
       effects.clear();
@@ -167,8 +191,40 @@ final class OpenPosts {
     Tasks.runEach(due);
   }
 
+  private void woken(long now) {
+    ticking = false;
+    if (now >= nextLookAt) {
+      nextLookAt = now + marginMs();
+      look(now);
+    }
+  }
+
+  private void tick(long now) {
+    nextTickAt = now + Pulse.TICK_MS;
+    for (Pulse pulse : links.tick(now)) {
+      effects.add(
+          () ->
+              Futures.then(
+                  network.send(pulse.worker(), Request.get(Pulse.PATH), Pulse.TIMEOUT),
+                  (reply, _) -> step(then -> pulse.heard(reply, then))));
+    }
+    if (links.fewAreFailing()) {
+      watched.stream().filter(copy -> copy.pulse().isFailing()).toList().forEach(this::giveUpOn);
+    }
+  }
+
+  /** The copy stays open, since it may yet bring the first receipt. */
+  private void giveUpOn(Copy copy) {
+    watched.remove(copy);
+    waiting.add(copy.post());
+  }
+
   private long marginMs() {
-    return Math.max(LEAST_MARGIN_MS, (long) usualMs.value() / 2);
+    return Math.max(LEAST_MARGIN_MS, (long) usualMs.value() / 4);
+  }
+
+  private long lateMs() {
+    return (long) usualMs.value() + 2 * marginMs();
   }
 
   private void wake(Post post, long now) {
@@ -182,9 +238,16 @@ final class OpenPosts {
   private void sendWaiting(long now) {
     for (Iterator<Post> each = waiting.iterator(); each.hasNext() && links.anyHasRoom(now); ) {
       Post post = each.next();
-      Link link = links.next(post::mayUse, now);
+      Link other =
+          postsInARow < SCOUT_AFTER
+              ? null
+              : links.next(one -> !one.equals(lastLink) && post.mayUse(one), now);
+      Link link = other != null ? other : links.next(post::mayUse, now);
       if (link != null) {
         each.remove();
+        post.scout = other != null;
+        postsInARow = link.equals(lastLink) ? postsInARow + 1 : 0;
+        lastLink = link;
         send(post, link, 0, now);
       }
     }
@@ -194,12 +257,13 @@ final class OpenPosts {
     if (post.copies.size() > links.faults()) {
       abandon(post.copies.getFirst());
     }
-    Copy copy = new Copy(post, link, new Hold(), now, knownSize, link.isOnTrial());
+    Pulse pulse = links.take(link, skip);
+    Copy copy = new Copy(post, link, pulse, new Hold(), now, knownSize, link.isOnTrial());
     post.copies.add(copy);
     post.lastSentAt = now;
     awake.addLast(post);
     watched.add(copy);
-    Endpoint worker = links.take(link, skip);
+    Endpoint worker = pulse.worker();
     Request request = Request.post("/ballots", post.ballot).withHold(copy.hold());
     effects.add(
         () ->
@@ -207,27 +271,26 @@ final class OpenPosts {
   }
 
   private void look(long now) {
-    looking = false;
     for (Copy copy : List.copyOf(watched)) {
       long waited = now - copy.sentAt();
       boolean overtaken =
-          copy.sentAt() < overtakenBefore && waited > usualMs.value() + 2 * marginMs();
+          copy.sentAt() < scoutedBefore || (copy.sentAt() < overtakenBefore && waited > lateMs());
       if (overtaken) {
         links.bench(copy.link(), copy.sentAt(), now);
       }
       // So that trying a doubtful link costs its member no more than one usual wait or two.
       if (overtaken || (copy.trial() && waited > usualMs.value() + marginMs())) {
-        watched.remove(copy);
-        waiting.add(copy.post());
+        giveUpOn(copy);
       }
     }
     overtakenBefore = newestServed;
+    scoutedBefore = newestScout;
     sendWaiting(now);
     rescue(now);
   }
 
   private void rescue(long now) {
-    long pause = Math.max(LEAST_RESCUE_MS, (long) (3 * usualMs.value()));
+    long pause = Math.max(LEAST_RESCUE_MS, lateMs());
     if (now >= nextRescueAt && !awake.isEmpty() && now - awake.getFirst().lastSentAt >= pause) {
       Post post = awake.getFirst();
       awake.addLast(post);
@@ -284,11 +347,13 @@ final class OpenPosts {
     // The proof of an old entry comes at once even from a stalled board, and shows nothing.
     if (answer.position() >= copy.knownSize()) {
       newestServed = Math.max(newestServed, copy.sentAt());
+      newestScout = post.scout ? Math.max(newestScout, copy.sentAt()) : newestScout;
       usualMs.add(now - copy.sentAt());
     }
     knownSize = Math.max(knownSize, answer.headSize());
     for (Copy beaten : post.copies) {
-      if (beaten.sentAt() < copy.sentAt()) {
+      // A worker that has failed its pulse is left out for that, and is used once it is well.
+      if (beaten.sentAt() < copy.sentAt() && !beaten.pulse().hasFailedSince(beaten.sentAt())) {
         links.bench(beaten.link(), beaten.sentAt(), now);
       }
     }

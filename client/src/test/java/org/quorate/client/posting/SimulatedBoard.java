@@ -1,5 +1,6 @@
 package org.quorate.client.posting;
 
+import java.util.function.IntUnaryOperator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +58,15 @@ final class SimulatedBoard implements Network {
   /** By replica, from 1, and worker, from 0. */
   BiFunction<Integer, Integer, Conduct> conduct = (_, _) -> Conduct.HONEST;
 
+  /** What a worker does with a ping. By default even a faulty one answers, as a liar would. */
+  BiFunction<Integer, Integer, Conduct> pingConduct = (_, _) -> Conduct.HONEST;
+
+  IntUnaryOperator roundTripMs = _ -> 1;
+  final Set<Endpoint> workersPinged = new HashSet<>();
+  final int[] postsAt = new int[11];
+  int pings;
+
+  long slowMs = 150;
   int extraMs;
   int requests;
   int posted;
@@ -81,7 +91,7 @@ final class SimulatedBoard implements Network {
                         .mapToObj(w -> new Endpoint("r" + replica + ":" + w, Pin.of(new byte[32])))
                         .toList())
             .toList();
-    BoardLinks links = new BoardLinks(10, r -> all.get(r - 1), new DutyRota(() -> now), 0.5);
+    BoardLinks links = new BoardLinks(10, 7, r -> all.get(r - 1), new DutyRota(() -> now), 0.5);
     posts = new OpenPosts(this, links, () -> now);
   }
 
@@ -150,21 +160,40 @@ final class SimulatedBoard implements Network {
 
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    String[] place = to.address().substring(1).split(":", 2);
+    int replica = Integer.parseInt(place[0]);
+    int worker = Integer.parseInt(place[1]);
+    if (request.path().equals(Pulse.PATH)) {
+      workersPinged.add(to);
+      return ping(replica, worker, timeout);
+    }
     requests++;
+    postsAt[replica]++;
     workersUsed.add(to);
     packets.add(Map.entry(to, now));
     CompletableFuture<Response> reply = new CompletableFuture<>();
     unanswered++;
     Futures.then(reply, (_, _) -> unanswered--);
     request.hold().onLeave(() -> reply.cancel(false));
-    String[] place = to.address().substring(1).split(":", 2);
-    int replica = Integer.parseInt(place[0]);
-    int worker = Integer.parseInt(place[1]);
     Conduct first = conduct.apply(replica, worker);
     if (first != Conduct.HOLDS) {
       at(timeout.toMillis(), () -> reply.completeExceptionally(new Unreachable("late", false)));
     }
-    at(1, () -> handle(first, replica, worker, request, reply));
+    at(roundTripMs.applyAsInt(replica), () -> handle(first, replica, worker, request, reply));
+    return reply;
+  }
+
+  private CompletableFuture<Response> ping(int replica, int worker, Duration timeout) {
+    pings++;
+    CompletableFuture<Response> reply = new CompletableFuture<>();
+    int roundTrip = roundTripMs.applyAsInt(replica);
+    switch (pingConduct.apply(replica, worker)) {
+      case SILENT ->
+          at(timeout.toMillis(), () -> reply.completeExceptionally(new Unreachable("late", false)));
+      case BUSY -> at(roundTrip, () -> reply.complete(BUSY));
+      case SLOW -> at(roundTrip + slowMs, () -> reply.complete(Pulse.answer(4)));
+      default -> at(roundTrip, () -> reply.complete(Pulse.answer(4)));
+    }
     return reply;
   }
 
@@ -172,7 +201,7 @@ final class SimulatedBoard implements Network {
       Conduct does, int replica, int worker, Request request, CompletableFuture<Response> reply) {
     switch (does) {
       case HONEST -> serve(request, reply);
-      case SLOW -> at(150, () -> serve(request, reply));
+      case SLOW -> at(slowMs, () -> serve(request, reply));
       case SILENT -> {}
       case HOLDS -> {
         if (!reply.isDone()) {

@@ -132,6 +132,7 @@ public final class BatchCertifier<B> {
   private List<Ask<B>> asks = new ArrayList<>();
   private List<Certificate> certificates = new ArrayList<>();
   private OptionalLong certifiedInMs = OptionalLong.empty();
+  private long certifiedAt = Long.MIN_VALUE;
 
   /** The usual wait for a certificate. */
   private final RunningMedian usualMs = new RunningMedian(50, 1.125, MOST_PATIENCE_MS);
@@ -160,6 +161,14 @@ public final class BatchCertifier<B> {
 
   public double usualMs() {
     return usualMs.value();
+  }
+
+  /** Whether ballots wait for a certificate, and asking twice over has brought none. */
+  public boolean lacksAcks(long now) {
+    long since = now - 2 * patience() - RETRY_MS / 2;
+    return certifiedAt < since
+        && flights.stream()
+            .anyMatch(one -> one.ballots && one.certificate == null && one.startedAt < since);
   }
 
   /** Starts on a batch whose entries this worker has verified. */
@@ -380,6 +389,7 @@ public final class BatchCertifier<B> {
         usualMs.add(now - flight.startedAt);
       }
       certifiedInMs = OptionalLong.of(now - flight.startedAt);
+      certifiedAt = now;
       flight.certificate = certificate;
       flight.asks.clear();
       submit(flight, certificate, now);

@@ -9,6 +9,10 @@ import java.util.Map;
  */
 final class ConnectionAllowance {
   static final int INITIAL = 32;
+
+  /** A sealer whose own replica has failed brings all its open posts at once. */
+  static final int INITIAL_OF_AUTHORITY = 256;
+
   static final int MAX = 1024;
 
   /** A connection keeps its allowance while it has this many valid entries to each invalid one. */
@@ -20,8 +24,12 @@ final class ConnectionAllowance {
   /** One connection's record. */
   static final class Account {
     final Echoes echoes = new Echoes();
-    private int allowance = INITIAL;
+    private int allowance;
     private int queued;
+
+    private Account(int allowance) {
+      this.allowance = allowance;
+    }
 
     /** Takes a place in the main queue, if the allowance covers it. */
     synchronized boolean enter() {
@@ -47,7 +55,7 @@ final class ConnectionAllowance {
         }
       };
 
-  synchronized Account of(long connection) {
-    return accounts.computeIfAbsent(connection, _ -> new Account());
+  synchronized Account of(long connection, boolean authority) {
+    return accounts.computeIfAbsent(connection, _ -> new Account(authority ? INITIAL_OF_AUTHORITY : INITIAL));
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.net.Pin;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -37,6 +38,7 @@ final class Intake implements AutoCloseable {
 
   private final VerifyQueue queue;
   private final BatchSender sender;
+  private final List<Pin> authorities;
   private final EchoGuard echoGuard;
   private final CurrentAnswers current;
   private final Waiters waiters;
@@ -62,9 +64,11 @@ final class Intake implements AutoCloseable {
     this.waiters = waiters;
     this.store = store;
     int perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
+    authorities =
+        replica.manifest().definition().authorities().stream().map(one -> Pin.of(one.pin())).toList();
     echoGuard =
         new EchoGuard(
-            replica.peers().self(), replica.peers().count(), replica.committee().faults());
+            replica.peers().self(), replica.peers().count(), replica.committee().faults(), authorities, System::nanoTime);
     current =
         new CurrentAnswers(
             LOOK_UP,
@@ -95,11 +99,13 @@ final class Intake implements AutoCloseable {
       return refuse(expected, Verdict.invalid(String.valueOf(e.getMessage())));
     }
     Item item = candidate.item();
-    ConnectionAllowance.Account account = standing.of(request.caller().connection());
+    Pin caller = request.caller().pin();
+    ConnectionAllowance.Account account =
+        standing.of(request.caller().connection(), caller != null && authorities.contains(caller));
     if (expected != Item.Kind.BALLOT || log.decided(item) || sender.carries(item)) {
       return take(candidate, account);
     }
-    Duration hold = echoGuard.hold(item, account.echoes, sender.usualCertifyMs());
+    Duration hold = echoGuard.hold(item, account.echoes, caller, sender.usualCertifyMs());
     return (hold.isZero() ? take(candidate, account) : takeAfter(hold, candidate, account))
         .thenApply(
             response -> {
