@@ -10,7 +10,6 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.RunningMedian;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Signatures;
@@ -24,7 +23,8 @@ import org.quorate.replica.sequencer.Item;
  * Carries one worker's own batches to certificates, and repeats each step until the log has decided
  * them. It is deterministic, with no clock, thread or socket, so the simulator runs this very code.
  *
- * <p>Every replica is asked to store a batch. This one and f others are asked to verify it too.
+ * <p>Every replica is asked to store a batch. This one and f others are asked to verify it too,
+ * and a spare one if the replicas are far apart and not short of CPU.
  * Nobody is waited for: once an answer is late, another replica is asked to verify, or another
  * worker of that replica to store, and later batches are planned without the late one.
  *
@@ -33,11 +33,8 @@ import org.quorate.replica.sequencer.Item;
  * @param <B> a batch with its entries
  */
 public final class BatchCertifier<B> {
-  /** An answer is late after this many times the usual wait for a certificate. */
-  private static final int LATE_FACTOR = 3;
-
-  private static final long LEAST_PATIENCE_MS = 20;
-  private static final long MOST_PATIENCE_MS = 1000;
+  /** From this round trip on, asking again costs more than a spare verifier does. */
+  public static final long FAR_MS = 40;
 
   /** A worker that failed or refused is asked again after this. */
   private static final long RETRY_MS = 100;
@@ -134,8 +131,7 @@ public final class BatchCertifier<B> {
   private OptionalLong certifiedInMs = OptionalLong.empty();
   private long certifiedAt = Long.MIN_VALUE;
 
-  /** The usual wait for a certificate. */
-  private final RunningMedian usualMs = new RunningMedian(50, 1.125, MOST_PATIENCE_MS);
+  private final AckPatience patience = new AckPatience();
 
   /** Takes how many workers each replica has, replica 1 first. */
   public BatchCertifier(int self, List<Integer> workerCounts, AckChecker checker) {
@@ -160,12 +156,17 @@ public final class BatchCertifier<B> {
   }
 
   public double usualMs() {
-    return usualMs.value();
+    return patience.usualMs();
+  }
+
+  /** The shortest recent wait for a certificate. */
+  public double bestMs() {
+    return patience.roundTripMs();
   }
 
   /** Whether ballots wait for a certificate, and asking twice over has brought none. */
   public boolean lacksAcks(long now) {
-    long since = now - 2 * patience() - RETRY_MS / 2;
+    long since = now - 2 * patience.lateMs() - RETRY_MS / 2;
     return certifiedAt < since
         && flights.stream()
             .anyMatch(one -> one.ballots && one.certificate == null && one.startedAt < since);
@@ -182,7 +183,7 @@ public final class BatchCertifier<B> {
       // A lane's own worker always gets the batch. That keeps its store whole, and tests it.
       int owner = header.lane() % records.get(replica - 1).size();
       if (isFree(flight, replica, owner, false)) {
-        send(flight, replica, owner, record(replica, owner).takesTrial(now, patience()), now);
+        send(flight, replica, owner, record(replica, owner).takesTrial(now, patience.lateMs()), now);
       }
     }
     return actions(flight.wakeAt);
@@ -192,10 +193,10 @@ public final class BatchCertifier<B> {
   public Actions<B> answered(Ask<B> ask, byte @Nullable [] signature, long now) {
     Flight<B> flight = ask.flight;
     boolean signed = signature != null && signature.length == Signatures.BYTES;
-    if (!signed || now - ask.sentAt > patience()) {
+    if (!signed || now - ask.sentAt > patience.lateMs()) {
       blame(ask, now);
     } else if (ask.verify
-        && now - ask.sentAt > Math.max(LEAST_PATIENCE_MS / 2, 2 * usualMs.value())) {
+        && now - ask.sentAt > patience.slowMs()) {
       record(ask.replica, ask.worker).verifiedSlowly(ask.sentAt, now);
     } else if (ask.verify) {
       record(ask.replica, ask.worker).verifiedPromptly(now);
@@ -252,21 +253,23 @@ public final class BatchCertifier<B> {
     return actions;
   }
 
-  private long patience() {
-    return Math.clamp((long) (LATE_FACTOR * usualMs.value()), LEAST_PATIENCE_MS, MOST_PATIENCE_MS);
+  /** A spare hides one verifier's hiccup. Once work queues for half a round trip, it only adds. */
+  private int spares() {
+    double roundTrip = patience.roundTripMs();
+    return roundTrip >= FAR_MS && patience.usualMs() < 1.5 * roundTrip ? 1 : 0;
   }
 
   /** Asks whoever is needed beside those who have answered, or may still answer in time. */
   private void ask(Flight<B> flight, long now) {
     flight.asks.removeIf(ask -> now >= ask.failedAt + RETRY_MS);
     for (Ask<B> ask : flight.asks) {
-      if (isAwaited(ask) && now - ask.sentAt > patience()) {
+      if (isAwaited(ask) && now - ask.sentAt > patience.lateMs()) {
         ask.late = true;
         flight.wereLate.add(record(ask.replica, ask.worker));
         blame(ask, now);
       }
     }
-    int verifiers = 0;
+    int verifiers = -spares();
     List<Integer> others = new ArrayList<>();
     for (int replica : flight.replicas) {
       if (counts(flight, replica, true)) {
@@ -280,13 +283,13 @@ public final class BatchCertifier<B> {
       boolean verify = verifiers <= members.faults() || replica == self || !flight.ballots;
       int worker = freeWorker(flight, replica, verify);
       if (worker >= 0 && (verify || !counts(flight, replica, false))) {
-        boolean trial = !verify && record(replica, worker).takesTrial(now, patience());
+        boolean trial = !verify && record(replica, worker).takesTrial(now, patience.lateMs());
         send(flight, replica, worker, verify || trial, now);
         verifiers += verify ? 1 : 0;
       }
     }
     boolean awaited = flight.asks.stream().anyMatch(BatchCertifier::isAwaited);
-    flight.wakeAt = now + (awaited ? patience() + 1 : RETRY_MS);
+    flight.wakeAt = now + (awaited ? patience.lateMs() + 1 : RETRY_MS);
   }
 
   private static boolean isAwaited(Ask<?> ask) {
@@ -386,7 +389,7 @@ public final class BatchCertifier<B> {
     }
     if (allValid) {
       if (flight.ballots) {
-        usualMs.add(now - flight.startedAt);
+        patience.certifiedIn(now - flight.startedAt, now);
       }
       certifiedInMs = OptionalLong.of(now - flight.startedAt);
       certifiedAt = now;

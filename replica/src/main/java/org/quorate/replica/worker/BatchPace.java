@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.replica.acks.BatchCertifier;
 import java.time.Instant;
 
 /**
@@ -7,7 +8,7 @@ import java.time.Instant;
  * moments, the multiples of a period on their wall clocks. Their batches then share syncs, vector
  * lanes and one consensus round, and a ballot waits for company once instead of at every step.
  *
- * <p>Each worker finds the period by itself. The periods all divide the longest, so workers that
+ * <p>Each worker finds the period by itself. The periods have common multiples, so workers that
  * differ still share some beats. Clocks that differ cost only that sharing.
  */
 final class BatchPace {
@@ -25,7 +26,13 @@ final class BatchPace {
 
   private static final int PEAK_MS = 32;
 
-  /** The period on a board that is short of CPU. */
+  /** From this rate on, each of seven sites that are far apart has 16 ballots in one step. */
+  private static final double SHORT_RATE = 7000;
+
+  /** The period lengthens by this much at a time. */
+  private static final int STEP_MS = 16;
+
+  /** The longest period, on a board that is short of CPU. */
   private static final int CROWDED_MS = 3 * PEAK_MS;
 
   /**
@@ -37,30 +44,35 @@ final class BatchPace {
   /** Each update moves the rate this far, so that it settles in about half a second. */
   private static final double SMOOTHING = 0.3;
 
-  /** The best wait seen is forgotten at this pace for each update, in case the network changed. */
-  private static final double FORGETTING = 1.002;
-
   private long lastSize;
   private long lastNanos;
   private double rate;
-  private double bestMs = Double.MAX_VALUE / 2;
   private volatile int periodMs;
 
   /**
    * Call it about ten times a second, from one thread.
    *
    * @param nanos the time by a clock that never goes back
-   * @param certifyMs the usual wait for a certificate; what it has above its best is queueing
+   * @param certifyMs the usual wait for a certificate; what it has above {@code bestMs} is queueing
    */
-  void update(long logSize, long nanos, double certifyMs) {
+  void update(long logSize, long nanos, double certifyMs, double bestMs) {
     double entriesPerSecond =
         lastSize == 0 ? 0 : (logSize - lastSize) * 1e9 / Math.max(1, nanos - lastNanos);
     lastSize = logSize;
     lastNanos = nanos;
     rate += SMOOTHING * (entriesPerSecond - rate);
-    bestMs = Math.min(bestMs * FORGETTING, certifyMs);
-    int usual = rate < BUSY_RATE ? BUSY_MS / 2 : rate < PEAK_RATE ? BUSY_MS : PEAK_MS;
-    periodMs = rate < QUIET_RATE ? 0 : certifyMs - bestMs > QUEUEING_MS ? CROWDED_MS : usual;
+    periodMs = rate < QUIET_RATE ? 0 : period(certifyMs - bestMs, bestMs);
+  }
+
+  private int period(double queueingMs, double bestMs) {
+    if (queueingMs > QUEUEING_MS) {
+      return Math.min(CROWDED_MS, ((int) queueingMs / STEP_MS - 1) * STEP_MS);
+    }
+    // Where replicas are close, the wait is short enough, and not worth twice the batches.
+    if (rate >= SHORT_RATE && bestMs >= BatchCertifier.FAR_MS && queueingMs < STEP_MS) {
+      return STEP_MS;
+    }
+    return rate < BUSY_RATE ? BUSY_MS / 2 : rate < PEAK_RATE ? BUSY_MS : PEAK_MS;
   }
 
   int periodMs() {

@@ -46,7 +46,7 @@ final class BatchWriter implements AutoCloseable {
     this.replica = replica;
     this.store = store;
     this.disk = disk;
-    this.copy = new SiblingCopy(replica.peers(), worker);
+    this.copy = new SiblingCopy(replica.peers(), worker, System::nanoTime);
     this.writer = new Batcher<>("storage", 1, MAX_PER_SYNC, CAPACITY, BETWEEN_SYNCS, this::keepAll);
     this.signer =
         new Batcher<>("sign-stored", 1, MAX_PER_SYNC, CAPACITY, Duration.ZERO, this::keepAll);

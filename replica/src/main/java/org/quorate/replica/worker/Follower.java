@@ -68,6 +68,11 @@ final class Follower {
       }
     }
     waiters.wake();
+    if (waiters.count() > 0 || store.disk().syncMs() > 0) {
+      try (var _ = store.disk().begin()) {
+        store.saveOrder();
+      }
+    }
   }
 
   /**
@@ -95,8 +100,6 @@ final class Follower {
     boolean caughtUp = newest != null && newest.size() <= log.tree().size();
     if (newest != null && caughtUp && (served == null || served.size() < newest.size())) {
       store.certify(newest);
-    } else {
-      store.saveOrderEarly();
     }
     ready = feed.ready() && (ready || caughtUp);
   }

@@ -116,17 +116,24 @@ final class WorkerStore implements Closeable {
   void certify(SignedHead head) throws IOException {
     if (knowsAllItOnceDid() && log.extendsHead(head.head())) {
       if (order.size() < head.size()) {
-        saveOrderEarly();
+        saveOrderIfSlow();
       }
       order.extendTo(head.size());
-      disk.together(this::saveOrderEarly, () -> heads.raise(head));
+      disk.together(this::saveOrderIfSlow, () -> heads.raise(head));
     }
     log.certify(head);
   }
 
-  /** A slow disk syncs the order while the head is still being signed, and saves a wait. */
-  void saveOrderEarly() throws IOException {
-    if (disk.syncMs() > 0 && knowsAllItOnceDid() && order.size() < log.tree().size()) {
+  /** On a slow disk each sync takes along all that it can. */
+  private void saveOrderIfSlow() throws IOException {
+    if (disk.syncMs() > 0) {
+      saveOrder();
+    }
+  }
+
+  /** Syncs the order while its head is still being signed, so that a receipt waits for one sync. */
+  void saveOrder() throws IOException {
+    if (knowsAllItOnceDid() && order.size() < log.tree().size()) {
       order.extendTo(log.tree().size());
     }
   }

@@ -1,5 +1,11 @@
 package org.quorate.replica.sequencer;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.quorate.replica.acks.BatchCertifier.Actions;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayDeque;
@@ -33,6 +39,66 @@ class BatchCertifierTest {
     asks.addAll(certifier.tick(2701).asks());
     assertEquals(
         List.of(0, 1), asks.stream().filter(ask -> ask.replica() == 2).map(Ask::worker).toList());
+  }
+
+  /** Answers take a round trip of 60 ms, and 5 more to verify. */
+  private static long certifyFarApart(
+      BatchCertifier<BatchHeader> certifier, int batch, int silentVerifiers) {
+    long start = 200L * batch;
+    BatchHeader header = new BatchHeader(10, 0, LocalBoard.ballots(batch, batch + 1));
+    Queue<Actions<BatchHeader>> due = new ArrayDeque<>(List.of(certifier.start(header, header, start)));
+    List<Integer> silent =
+        due.element().asks().stream()
+            .filter(ask -> ask.verify() && ask.replica() != 10)
+            .limit(silentVerifiers)
+            .map(Ask::replica)
+            .toList();
+    Map<Ask<BatchHeader>, Long> answerAt = new LinkedHashMap<>();
+    for (long now = start; ; now++) {
+      for (var answer : answerAt.entrySet()) {
+        Ask<BatchHeader> ask = answer.getKey();
+        if (answer.getValue() == now && !silent.contains(ask.replica())) {
+          Ack ack = FakeKeys.ack(ask.replica(), header.digest(), ask.verify());
+          due.add(certifier.answered(ask, ack.signature(), now));
+        }
+      }
+      due.add(certifier.tick(now));
+      for (Actions<BatchHeader> actions; (actions = due.poll()) != null; ) {
+        if (!actions.certificates().isEmpty()) {
+          certifier.drop(_ -> true);
+          return now - start;
+        }
+        for (Ask<BatchHeader> ask : actions.asks()) {
+          answerAt.put(ask, now + (ask.verify() ? 65 : 60));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 65", "3, 170"})
+  void farApartOneSilentVerifierCostsNothingAndThreeLittleOverARoundTrip(int silent, long most) {
+    var certifier =
+        new BatchCertifier<BatchHeader>(10, Collections.nCopies(10, 1), FakeKeys::checkAcks);
+    for (int batch = 0; batch < 20; batch++) {
+      assertEquals(65, certifyFarApart(certifier, batch, 0));
+    }
+    long waited = certifyFarApart(certifier, 20, silent);
+    assertTrue(waited <= most, waited + " ms");
+  }
+
+  @Test
+  void aWorkerLacksAcksOnlyWhileItsBallotsGetNone() {
+    var certifier =
+        new BatchCertifier<BatchHeader>(10, Collections.nCopies(10, 1), FakeKeys::checkAcks);
+    assertEquals(65, certifyFarApart(certifier, 0, 0));
+    assertFalse(certifier.lacksAcks(5000));
+    BatchHeader header = new BatchHeader(10, 0, LocalBoard.ballots(1, 2));
+    certifier.start(header, header, 5000);
+    assertFalse(certifier.lacksAcks(5170));
+    assertTrue(certifier.lacksAcks(5300));
+    certifier.drop(_ -> true);
+    assertFalse(certifier.lacksAcks(5300));
   }
 
   @ParameterizedTest

@@ -9,12 +9,13 @@ class BatchPaceTest {
   private final BatchPace beat = new BatchPace();
   private long size = 1;
   private long nanos;
+  private double bestMs = 5;
 
   private int periodAfterTwoSeconds(int entriesPerSecond, double certifyMs) {
     for (int tick = 0; tick < 20; tick++) {
       size += entriesPerSecond / 10;
       nanos += 100_000_000;
-      beat.update(size, nanos, certifyMs);
+      beat.update(size, nanos, certifyMs, bestMs);
     }
     return beat.periodMs();
   }
@@ -26,7 +27,8 @@ class BatchPaceTest {
     assertEquals(24, periodAfterTwoSeconds(2000, 5));
     assertEquals(32, periodAfterTwoSeconds(9000, 5));
     assertEquals(32, periodAfterTwoSeconds(9000, 35));
-    assertEquals(96, periodAfterTwoSeconds(9000, 80));
+    assertEquals(48, periodAfterTwoSeconds(9000, 80));
+    assertEquals(64, periodAfterTwoSeconds(9000, 90));
     assertEquals(96, periodAfterTwoSeconds(9000, 900));
     assertEquals(32, periodAfterTwoSeconds(9000, 50), "large batches take this long by themselves");
     assertEquals(0, periodAfterTwoSeconds(20, 5));
@@ -35,7 +37,10 @@ class BatchPaceTest {
 
   @Test
   void distanceIsNotTakenForQueueing() {
-    assertEquals(32, periodAfterTwoSeconds(9000, 65));
+    bestMs = 65;
+    assertEquals(16, periodAfterTwoSeconds(9000, 70));
+    assertEquals(32, periodAfterTwoSeconds(9000, 90));
+    assertEquals(32, periodAfterTwoSeconds(5000, 70));
     assertEquals(29_000_000, beat.nanosToNext(Instant.ofEpochMilli(4_800_003)));
   }
 }

@@ -1,5 +1,7 @@
 package org.quorate.replica.worker;
 
+import org.quorate.net.Pin;
+import org.quorate.net.Network;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -43,7 +45,8 @@ import org.quorate.replica.node.ReplicaPart;
  *
  * <p>The phases are {@code healthy}, {@code silent} (three replicas), {@code slow} (three, by 50
  * ms), {@code worker} (the second of each replica is silent), {@code straggler} (one worker, by 200
- * ms) and {@code far} (all, by 30 ms).
+ * ms) and {@code far} (all, by 30 ms). With the prefix {@code sites-}, server N stands beside
+ * replica N, and 60 ms of round trip from the others, as replicas do from each other.
  */
 public final class BoardBenchmark {
   private static final int REPLICAS = 10;
@@ -58,6 +61,7 @@ public final class BoardBenchmark {
   private final int workers;
   private final LocalElection election;
   private final Traffic traffic;
+  private volatile boolean apart;
 
   /** Each replica's workers' networks. The first worker is the sequencer too. */
   private final List<List<WatchedNetwork>> networks = new ArrayList<>();
@@ -102,12 +106,9 @@ public final class BoardBenchmark {
     System.gc();
     Thread.sleep(SETTLING);
     List<BallotPoster> posters =
-        Stream.generate(
-                () ->
-                    new BallotPoster(
-                        board.election.folder().manifest(),
-                        board.traffic.through(HttpNetwork.client(1))))
-            .limit(POSTERS)
+        IntStream.rangeClosed(1, POSTERS)
+            .mapToObj(site -> board.at(site, HttpNetwork.client(1)))
+            .map(network -> new BallotPoster(board.election.folder().manifest(), network))
             .toList();
     ThreadTimes times = new ThreadTimes();
     for (int i = 0; i < phases.size(); i++) {
@@ -149,7 +150,7 @@ public final class BoardBenchmark {
       for (int worker = 1; worker <= workers; worker++) {
         var network =
             new WatchedNetwork(
-                traffic.through(HttpNetwork.node(keys.tls(), CORES)), _ -> false, new AtomicLong());
+                at(replica, HttpNetwork.node(keys.tls(), CORES)), _ -> false, new AtomicLong());
         networks.getLast().add(network);
         Path data = folder.resolve(replica + "-" + worker);
         var config =
@@ -170,7 +171,14 @@ public final class BoardBenchmark {
     }
   }
 
-  private void setFaults(String phase) {
+  private Network at(int site, Network wire) {
+    Pin beside = Pin.of(election.folder().definition().replica(site).pin());
+    return traffic.through(new FarNetwork(wire, beside, () -> apart));
+  }
+
+  private void setFaults(String name) {
+    String phase = name.replaceFirst("^sites-", "");
+    apart = !phase.equals(name);
     for (int replica = 1; replica <= REPLICAS; replica++) {
       for (int part = 1; part <= workers; part++) {
         networks.get(replica - 1).get(part - 1).lateMs =

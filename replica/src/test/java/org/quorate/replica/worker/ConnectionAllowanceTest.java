@@ -12,7 +12,7 @@ final class ConnectionAllowanceTest {
   @ParameterizedTest
   @CsvSource({"ADMITTED, 272", "EARLY, 0", "INVALID, 0"})
   void onlyAdmittedEntriesBuyPlacesInTheMainQueue(Verdict.Kind kind, long places) {
-    ConnectionAllowance.Account account = new ConnectionAllowance().of(1);
+    ConnectionAllowance.Account account = new ConnectionAllowance().of(1, false);
     IntStream.range(0, 240).forEach(_ -> account.judged(new Verdict(kind, "")));
     assertEquals(places, IntStream.range(0, 5_000).filter(_ -> account.enter()).count());
   }
