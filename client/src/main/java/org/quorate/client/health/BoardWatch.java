@@ -2,30 +2,30 @@ package org.quorate.client.health;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import org.quorate.base.Futures;
 import org.quorate.client.health.BoardHealth.Answer;
-import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
-import org.quorate.net.Pin;
-import org.quorate.net.Request;
+import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
 /**
- * Keeps asking the sequencers' {@code /health}, to know which answer, and for which election. One
- * that is not ready counts too, or those that were cut off would wait for each other.
+ * Keeps greeting the replicas, to know which answer, and for which election. One that is not ready
+ * counts too, or those that were cut off would wait for each other.
  */
 public final class BoardWatch implements AutoCloseable {
   private static final Duration EVERY = Duration.ofSeconds(1);
   private static final Duration WHILE_MISSING = Duration.ofMillis(250);
-  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final Network network;
   private final Definition definition;
   private final int self;
+  private final IntFunction<CompletableFuture<Response>> greet;
   private final BoardHealth board;
 
   /** Each replica starts with one, so that it has time for its first. */
@@ -33,7 +33,18 @@ public final class BoardWatch implements AutoCloseable {
 
   private volatile boolean closed;
 
-  private BoardWatch(Manifest manifest, Network network, int self) {
+  /**
+   * For a process of a replica, which needs a quorum of them for as long as it runs.
+   *
+   * @param self the replica whose sequencer is in this process, and counts with no call; or 0
+   * @param greet calls some process of a replica
+   */
+  public BoardWatch(
+      Manifest manifest,
+      Network network,
+      int self,
+      IntFunction<CompletableFuture<Response>> greet) {
+    this.greet = greet;
     this.network = network;
     this.definition = manifest.definition();
     this.self = self;
@@ -46,23 +57,12 @@ public final class BoardWatch implements AutoCloseable {
     answers.keySet().forEach(replica -> network.after(Duration.ZERO, () -> ask(replica)));
   }
 
-  /**
-   * For a process of a replica, which needs a quorum of the sequencers for as long as it runs.
-   *
-   * @param self the replica whose sequencer is in this process, and counts with no call; or 0
-   */
-  public static BoardWatch ofSequencers(Manifest manifest, Network network, int self) {
-    return new BoardWatch(manifest, network, self);
-  }
-
   private void ask(int replica) {
     if (closed) {
       return;
     }
-    Definition.Replica listed = definition.replica(replica);
-    Endpoint sequencer = new Endpoint(listed.sequencer(), Pin.of(listed.pin()));
     Futures.then(
-        network.send(sequencer, Request.get(Routes.HEALTH), TIMEOUT),
+        greet.apply(replica),
         (response, _) -> {
           String named = response == null ? null : response.headers().get(Routes.ELECTION_HEADER);
           if (named != null) {

@@ -1,11 +1,11 @@
 package org.quorate.client.posting;
 
-import java.util.Map;
-import java.util.HashMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -170,7 +170,8 @@ final class BoardLinks {
 
   /** Sealers elsewhere have as many replicas near them as this one has, and post to those. */
   private void chooseCell() {
-    List<Pulse> measured = links.stream().map(link -> link.measured).filter(Pulse::isMeasured).toList();
+    List<Pulse> measured =
+        links.stream().map(link -> link.measured).filter(Pulse::isMeasured).toList();
     long nearest = measured.stream().mapToLong(Pulse::distanceMs).min().orElse(0);
     int[] cores =
         measured.stream()
@@ -181,7 +182,8 @@ final class BoardLinks {
     if (2 * measured.size() > links.size()) {
       int sites = Math.min(authorities, measured.size() / cores.length);
       int onDuty = rota.onDuty(sites, cores[cores.length / 2]);
-      int most = links.stream().mapToInt(link -> workers.apply(link.replica).size()).max().orElse(1);
+      int most =
+          links.stream().mapToInt(link -> workers.apply(link.replica).size()).max().orElse(1);
       int cells = Math.min(most, onDuty);
       cell = (int) (seat * cells);
       onDutyInCell = Math.ceilDiv(onDuty, cells);
@@ -247,7 +249,8 @@ final class BoardLinks {
   /** A worker for a question that no post depends on. */
   Endpoint forLookUp(long now) {
     Link link = next(one -> !one.isOnTrial(), now);
-    return (link != null ? link : links.get(Math.floorMod(rota.turn(), links.size()))).pulse.worker();
+    return (link != null ? link : links.get(Math.floorMod(rota.turn(), links.size())))
+        .pulse.worker();
   }
 
   private void forgiveIfDue(Link link) {

@@ -1,6 +1,5 @@
 package org.quorate.client.posting;
 
-import java.util.function.IntUnaryOperator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
 import org.quorate.client.posting.BoardAnswer.Kind;

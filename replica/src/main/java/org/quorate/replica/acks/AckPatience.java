@@ -23,7 +23,9 @@ final class AckPatience {
   void certifiedIn(long millis, long now) {
     usualMs.add(millis);
     roundTripMs =
-        measured ? Math.min(millis, Math.max(1, roundTripMs) * (1 + FORGETTING_PER_MS * (now - lastAt))) : millis;
+        measured
+            ? Math.min(millis, Math.max(1, roundTripMs) * (1 + FORGETTING_PER_MS * (now - lastAt)))
+            : millis;
     measured = true;
     lastAt = now;
   }

@@ -23,10 +23,10 @@ import org.quorate.replica.sequencer.Item;
  * Carries one worker's own batches to certificates, and repeats each step until the log has decided
  * them. It is deterministic, with no clock, thread or socket, so the simulator runs this very code.
  *
- * <p>Every replica is asked to store a batch. This one and f others are asked to verify it too,
- * and a spare one if the replicas are far apart and not short of CPU.
- * Nobody is waited for: once an answer is late, another replica is asked to verify, or another
- * worker of that replica to store, and later batches are planned without the late one.
+ * <p>Every replica is asked to store a batch. This one and f others are asked to verify it too, and
+ * a spare one if the replicas are far apart and not short of CPU. Nobody is waited for: once an
+ * answer is late, another replica is asked to verify, or another worker of that replica to store,
+ * and later batches are planned without the late one.
  *
  * <p>A crash forgets everything. Nobody holds a receipt for these batches, and voters post again.
  *
@@ -183,7 +183,8 @@ public final class BatchCertifier<B> {
       // A lane's own worker always gets the batch. That keeps its store whole, and tests it.
       int owner = header.lane() % records.get(replica - 1).size();
       if (isFree(flight, replica, owner, false)) {
-        send(flight, replica, owner, record(replica, owner).takesTrial(now, patience.lateMs()), now);
+        send(
+            flight, replica, owner, record(replica, owner).takesTrial(now, patience.lateMs()), now);
       }
     }
     return actions(flight.wakeAt);
@@ -195,8 +196,7 @@ public final class BatchCertifier<B> {
     boolean signed = signature != null && signature.length == Signatures.BYTES;
     if (!signed || now - ask.sentAt > patience.lateMs()) {
       blame(ask, now);
-    } else if (ask.verify
-        && now - ask.sentAt > patience.slowMs()) {
+    } else if (ask.verify && now - ask.sentAt > patience.slowMs()) {
       record(ask.replica, ask.worker).verifiedSlowly(ask.sentAt, now);
     } else if (ask.verify) {
       record(ask.replica, ask.worker).verifiedPromptly(now);

@@ -140,13 +140,19 @@ public final class ReplicaNode implements AutoCloseable {
                 config.onFatal()));
     Supplier<Health> storage = both(files::health, space::health);
     boolean hasSequencer = ReplicaPart.hasSequencerOf(config.part(), own);
-    BoardWatch board = own(BoardWatch.ofSequencers(manifest, network, hasSequencer ? self : 0));
     PeerContact contact =
         own(
             new PeerContact(
                 replica.peers(),
+                election,
                 manifest.definition().quorum(),
+                workers.stream().collect(Collectors.toMap(i -> i, i -> all.get(i).peerAddress())),
                 first -> network.place(first, config.keys().tls())));
+    BoardWatch board =
+        own(
+            hasSequencer
+                ? new BoardWatch(manifest, network, self, contact::greetSequencer)
+                : new BoardWatch(manifest, network, 0, contact::greetWorker));
     if (workers.isEmpty()) {
       Group.warmUpInBackground();
     } else {
@@ -178,7 +184,6 @@ public final class ReplicaNode implements AutoCloseable {
       toCome.add(() -> sequencer.bytesToCome(manifest.definition().members()));
       ordering = sequencer;
       witnesses = own(sequencer.witnessPoll(manifest, network, ownWorkers));
-      contact.greetWorkers();
     } else {
       contact.followSequencer();
     }

@@ -1,7 +1,7 @@
 package org.quorate.replica.worker;
 
-import org.quorate.replica.acks.BatchCertifier;
 import java.time.Instant;
+import org.quorate.replica.acks.BatchCertifier;
 
 /**
  * When a worker sends its next batch. Under load all workers of the board do so at the same

@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quorate.base.Futures;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -31,9 +34,11 @@ final class BundleHolders {
   private final Duration patience;
   private final LongPredicate heldHere;
   private final Map<Keeper, BitSet> answers = new HashMap<>();
-  private boolean askedOthers;
+  private final Set<Keeper> asked = new HashSet<>();
 
-  /** Asks the siblings about the bundles from one on. Other replicas are asked only if need be. */
+  /**
+   * Asks the siblings about the bundles from one on. Owners elsewhere are asked only if need be.
+   */
   BundleHolders(Replica replica, int worker, long from, LongPredicate heldHere, Duration patience)
       throws IOException {
     peers = replica.peers();
@@ -43,7 +48,7 @@ final class BundleHolders {
     this.from = from;
     this.patience = patience;
     this.heldHere = heldHere;
-    ask(IntStream.of(peers.self()));
+    ask(keepers().mapToObj(sibling -> new Keeper(peers.self(), sibling)));
   }
 
   /** A worker's answer, for bundles below {@code end}. */
@@ -55,15 +60,13 @@ final class BundleHolders {
     return bits.toByteArray();
   }
 
-  private void ask(IntStream replicas) throws IOException {
+  private void ask(Stream<Keeper> keepers) throws IOException {
     Map<Keeper, CompletableFuture<Response>> replies = new HashMap<>();
-    for (int replica : replicas.toArray()) {
-      for (int worker = 0; worker < peers.keeperCount(replica); worker++) {
-        Keeper keeper = new Keeper(replica, worker);
-        if (!keeper.equals(self)) {
-          Request question = Request.get(PeerProtocol.BUNDLES + from).allowingAnswerOf(SPAN / 8);
-          replies.put(keeper, peers.ask(peers.worker(replica, worker, 0), question, patience));
-        }
+    Request question = Request.get(PeerProtocol.BUNDLES + from).allowingAnswerOf(SPAN / 8);
+    for (Keeper keeper : keepers.toList()) {
+      if (!keeper.equals(self) && asked.add(keeper)) {
+        replies.put(
+            keeper, peers.ask(peers.worker(keeper.replica, keeper.worker, 0), question, patience));
       }
     }
     Futures.awaitAll(replies.values(), patience);
@@ -104,10 +107,7 @@ final class BundleHolders {
    * all that a certificate promises. An owner never deletes a bundle, so no two rely on each other.
    */
   boolean aQuorumHolds(long bundle) throws IOException {
-    if (!askedOthers) {
-      askedOthers = true;
-      ask(others());
-    }
+    ask(others().boxed().flatMap(r -> owners.in(r, bundle).stream().map(w -> new Keeper(r, w))));
     return others().filter(replica -> anOwnerHolds(replica, bundle)).count() >= quorum;
   }
 

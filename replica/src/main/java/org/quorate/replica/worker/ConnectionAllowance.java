@@ -56,6 +56,7 @@ final class ConnectionAllowance {
       };
 
   synchronized Account of(long connection, boolean authority) {
-    return accounts.computeIfAbsent(connection, _ -> new Account(authority ? INITIAL_OF_AUTHORITY : INITIAL));
+    return accounts.computeIfAbsent(
+        connection, _ -> new Account(authority ? INITIAL_OF_AUTHORITY : INITIAL));
   }
 }

@@ -1,14 +1,14 @@
 package org.quorate.replica.worker;
 
-import org.jspecify.annotations.Nullable;
-import org.quorate.net.Pin;
-import org.quorate.base.TokenBucket;
-import java.util.function.LongSupplier;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.TokenBucket;
+import org.quorate.net.Pin;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.replica.sequencer.Item;
 

@@ -1,6 +1,5 @@
 package org.quorate.replica.worker;
 
-import org.quorate.net.Pin;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.quorate.base.Batcher;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.Proven;
+import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.encoding.Entry;
@@ -65,10 +65,16 @@ final class Intake implements AutoCloseable {
     this.store = store;
     int perBatch = Batch.capacity(replica.manifest().parameters().maxBallotBytes());
     authorities =
-        replica.manifest().definition().authorities().stream().map(one -> Pin.of(one.pin())).toList();
+        replica.manifest().definition().authorities().stream()
+            .map(one -> Pin.of(one.pin()))
+            .toList();
     echoGuard =
         new EchoGuard(
-            replica.peers().self(), replica.peers().count(), replica.committee().faults(), authorities, System::nanoTime);
+            replica.peers().self(),
+            replica.peers().count(),
+            replica.committee().faults(),
+            authorities,
+            System::nanoTime);
     current =
         new CurrentAnswers(
             LOOK_UP,

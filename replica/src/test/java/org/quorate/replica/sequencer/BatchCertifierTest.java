@@ -1,22 +1,22 @@
 package org.quorate.replica.sequencer;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.quorate.replica.acks.BatchCertifier.Actions;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.replica.acks.BatchCertifier;
+import org.quorate.replica.acks.BatchCertifier.Actions;
 import org.quorate.replica.acks.BatchCertifier.Ask;
 
 class BatchCertifierTest {
@@ -46,7 +46,8 @@ class BatchCertifierTest {
       BatchCertifier<BatchHeader> certifier, int batch, int silentVerifiers) {
     long start = 200L * batch;
     BatchHeader header = new BatchHeader(10, 0, LocalBoard.ballots(batch, batch + 1));
-    Queue<Actions<BatchHeader>> due = new ArrayDeque<>(List.of(certifier.start(header, header, start)));
+    Queue<Actions<BatchHeader>> due =
+        new ArrayDeque<>(List.of(certifier.start(header, header, start)));
     List<Integer> silent =
         due.element().asks().stream()
             .filter(ask -> ask.verify() && ask.replica() != 10)

@@ -1,7 +1,5 @@
 package org.quorate.replica.worker;
 
-import org.quorate.net.Pin;
-import org.quorate.net.Network;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -30,6 +28,8 @@ import org.quorate.lab.fixture.PortBlock;
 import org.quorate.lab.fixture.StandInAuthorities;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Pin;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.masking.AuthoritySecrets;
