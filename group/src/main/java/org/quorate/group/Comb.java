@@ -1,23 +1,34 @@
 package org.quorate.group;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Sums over fixed bases, in constant time. Scratch space for one thread.
  *
- * <p>A scalar's digits are laid out in rows of 8 or 4 columns. A row has a table of small multiples
- * of the base, at the weight of the row's first digit. The lanes take the digits of one row, so
- * they share its table, and every lane is busy even for a single term. That leaves one subtotal per
- * column, with no doubling so far. Then the lanes take one sum each, and combine its columns by
- * Horner's rule.
+ * <p>A scalar's digits are laid out in rows. A row has a table of small multiples of the base, at
+ * the weight of the row's first digit, and the columns are combined by Horner's rule. All lanes
+ * read one table at a time, which they can do in two ways.
+ *
+ * <ul>
+ *   <li>Sums over the same bases go <i>abreast</i>, one to a lane. That takes the fewest additions.
+ *   <li>Any other sum is <i>spread</i>: each lane takes one of its columns, so all are busy even
+ *       for a single term. Then the lanes take one such sum each, and combine its columns.
+ * </ul>
  */
 final class Comb<E> {
-  /** One term of a sum. */
-  record Term(Digits scalar, FixedBase base) {}
+  /** Each scalar times the base at the same index. */
+  record Terms(List<Digits> scalars, List<FixedBase> bases) {}
 
+  private final int window;
   private final int columnCount;
-  private final int rowCount;
+  private final int digitCount;
+
+  /** A spread sum needs a column for each lane, so it may use only every other table. */
+  private final int spreadColumns;
+
   private final Field<E> field;
   private final Backend<E> backend;
   private final Edwards<E> edwards;
@@ -25,30 +36,34 @@ final class Comb<E> {
   private final Extended<E> part;
   private final Extended<E> total;
   private final E digits;
+  private final Digits[] scalars;
 
-  /** The subtotal of each column, with one sum to a lane. */
+  /** The subtotal of each column, with one spread sum to a lane. */
   private final E columns;
 
   Comb(Backend<E> backend) {
     this.backend = backend;
     field = backend.field;
+    window = field.sharedWindow;
     columnCount = columnCount(field);
-    rowCount = rowCount(field);
+    digitCount = digitCount(field);
+    spreadColumns = Math.max(columnCount, field.lanes);
     edwards = new Edwards<>(backend);
     multiples = new Multiples<>(backend, edwards);
     part = new Extended<>(backend);
     total = new Extended<>(backend);
-    digits = field.allocate(rowCount * field.lanes);
-    columns = field.createTable(4 * columnCount);
+    digits = field.allocate(field.lanes);
+    scalars = new Digits[field.lanes];
+    columns = field.createTable(4 * spreadColumns);
   }
 
-  /** Fewer columns take fewer doublings and larger tables. */
+  /** Fewer columns take fewer doublings, and larger tables than a short command should build. */
   private static int columnCount(Field<?> field) {
-    return field.lanes == 4 ? 4 : 8;
+    return field.lanes == 1 ? 8 : 4;
   }
 
-  private static int rowCount(Field<?> field) {
-    return Math.ceilDiv(Digits.BITS, field.sharedWindow * columnCount(field));
+  private static int digitCount(Field<?> field) {
+    return Math.ceilDiv(Digits.BITS, field.sharedWindow);
   }
 
   /** Builds the table of each row. */
@@ -57,8 +72,8 @@ final class Comb<E> {
     List<Extended<long[]>> entries = new ArrayList<>();
     Extended<long[]> rowBase = base.unpack();
     Field<E> field = backend.field;
-    for (int row = 0; row < rowCount(field); row++) {
-      if (row > 0) {
+    for (int first = 0; first < digitCount(field); first += columnCount(field)) {
+      if (first > 0) {
         edwards.doubleRepeatedly(rowBase, columnCount(field) * field.sharedWindow);
       }
       for (int e = 0; e < field.sharedChoices; e++) {
@@ -79,35 +94,72 @@ final class Comb<E> {
   }
 
   /** Returns the value of each sum. */
-  Point[] evaluate(List<List<Term>> sums) {
+  Point[] evaluate(List<Terms> sums) {
+    Map<List<FixedBase>, List<Integer>> byBases = new LinkedHashMap<>();
+    for (int i = 0; i < sums.size(); i++) {
+      byBases.computeIfAbsent(sums.get(i).bases, _ -> new ArrayList<>()).add(i);
+    }
     Point[] results = new Point[sums.size()];
-    for (int first = 0; first < results.length; first += field.lanes) {
-      int count = Math.min(field.lanes, results.length - first);
-      for (int slot = 0; slot < count; slot++) {
-        addColumns(sums.get(first + slot), slot);
+    List<Integer> others = new ArrayList<>();
+    for (List<Integer> alike : byBases.values()) {
+      int first = 0;
+      for (; first + field.lanes <= alike.size(); first += field.lanes) {
+        abreast(sums, alike.subList(first, first + field.lanes), results);
       }
-      if (count == 1) {
-        results[first] = combineLoneSum();
-        continue;
-      }
-      combineColumns();
-      for (int slot = 0; slot < count; slot++) {
-        results[first + slot] = new Point(total.get(slot));
-      }
+      others.addAll(alike.subList(first, alike.size()));
+    }
+    for (int first = 0; first < others.size(); first += field.lanes) {
+      spread(sums, others.subList(first, Math.min(first + field.lanes, others.size())), results);
     }
     return results;
   }
 
-  /** Leaves the subtotals of one sum in lane {@code slot} of {@link #columns}. */
-  private void addColumns(List<Term> terms, int slot) {
-    for (int column = 0; column < columnCount; column += field.lanes) {
-      part.setIdentity();
-      for (Term term : terms) {
-        recode(term.scalar, column);
-        List<E> tables = term.base.tables(backend);
-        for (int row = 0; row < rowCount; row++) {
-          multiples.addShared(part, tables.get(row), digits, row * field.lanes);
+  /** Evaluates the chosen sums, which have the same bases and fill the lanes. */
+  private void abreast(List<Terms> sums, List<Integer> chosen, Point[] results) {
+    List<FixedBase> bases = sums.get(chosen.getFirst()).bases;
+    total.setIdentity();
+    for (int column = columnCount - 1; column >= 0; column--) {
+      for (int term = 0; term < bases.size(); term++) {
+        for (int lane = 0; lane < field.lanes; lane++) {
+          scalars[lane] = sums.get(chosen.get(lane)).scalars.get(term);
         }
+        addDigits(total, bases.get(term), column, columnCount, 0);
+      }
+      if (column > 0) {
+        edwards.doubleRepeatedly(total, window);
+      }
+    }
+    collect(chosen, results);
+  }
+
+  /** Evaluates the chosen sums, of which there is at most one for each lane. */
+  private void spread(List<Terms> sums, List<Integer> chosen, Point[] results) {
+    for (int slot = 0; slot < chosen.size(); slot++) {
+      addColumns(sums.get(chosen.get(slot)), slot);
+    }
+    if (chosen.size() == 1) {
+      results[chosen.getFirst()] = combineLoneSum();
+    } else {
+      combineColumns();
+      collect(chosen, results);
+    }
+  }
+
+  private void collect(List<Integer> chosen, Point[] results) {
+    for (int lane = 0; lane < chosen.size(); lane++) {
+      results[chosen.get(lane)] = new Point(total.get(lane));
+    }
+  }
+
+  /** Leaves the subtotals of one sum in lane {@code slot} of {@link #columns}. */
+  private void addColumns(Terms sum, int slot) {
+    for (int column = 0; column < spreadColumns; column += field.lanes) {
+      part.setIdentity();
+      for (int term = 0; term < sum.bases.size(); term++) {
+        for (int lane = 0; lane < field.lanes; lane++) {
+          scalars[lane] = sum.scalars.get(term);
+        }
+        addDigits(part, sum.bases.get(term), column, spreadColumns, 1);
       }
       for (int lane = 0; lane < field.lanes; lane++) {
         part.copyLaneTo(columns, column + lane, slot, lane);
@@ -115,28 +167,33 @@ final class Comb<E> {
     }
   }
 
-  private void recode(Digits scalar, int firstColumn) {
-    for (int row = 0; row < rowCount; row++) {
-      for (int lane = 0; lane < field.lanes; lane++) {
-        int position = (row * columnCount + firstColumn + lane) * field.sharedWindow;
-        field.setDigit(digits, row * field.lanes + lane, scalar.at(position, field.sharedWindow));
+  /**
+   * Adds one column of each lane's {@link #scalars scalar}: every {@code step}th digit from {@code
+   * first + skew * lane} on.
+   */
+  private void addDigits(Extended<E> sum, FixedBase base, int first, int step, int skew) {
+    List<E> tables = base.tables(backend);
+    for (int digit = first; digit < digitCount; digit += step) {
+      for (int lane = 0; lane < scalars.length; lane++) {
+        field.setDigit(digits, lane, scalars[lane].at((digit + skew * lane) * window, window));
       }
+      multiples.addShared(sum, tables.get(digit / columnCount), digits, 0);
     }
   }
 
   private Point combineLoneSum() {
-    List<long[]> subtotals = new ArrayList<>(columnCount);
-    for (int column = 0; column < columnCount; column++) {
+    List<long[]> subtotals = new ArrayList<>(spreadColumns);
+    for (int column = 0; column < spreadColumns; column++) {
       part.load(columns, column);
       subtotals.add(part.get(0));
     }
-    return Point.horner(subtotals, field.sharedWindow);
+    return Point.horner(subtotals, window);
   }
 
   private void combineColumns() {
-    total.load(columns, columnCount - 1);
-    for (int column = columnCount - 2; column >= 0; column--) {
-      edwards.doubleRepeatedly(total, field.sharedWindow);
+    total.load(columns, spreadColumns - 1);
+    for (int column = spreadColumns - 2; column >= 0; column--) {
+      edwards.doubleRepeatedly(total, window);
       part.load(columns, column);
       edwards.add(total, part);
     }

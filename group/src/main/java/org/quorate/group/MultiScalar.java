@@ -46,9 +46,10 @@ public final class MultiScalar {
       parts.add(Straus.evaluate(backend, List.of(variable), false)[0]);
     }
     if (!fixed.isEmpty()) {
-      List<Comb.Term> terms = new ArrayList<>();
+      Comb.Terms terms = new Comb.Terms(new ArrayList<>(), new ArrayList<>());
       for (Map.Entry<FixedBase, Scalar[]> entry : fixed.entrySet()) {
-        terms.add(new Comb.Term(entry.getValue()[0].digits(), entry.getKey()));
+        terms.scalars().add(entry.getValue()[0].digits());
+        terms.bases().add(entry.getKey());
       }
       parts.add(backend.scratch().comb.evaluate(List.of(terms))[0]);
     }

@@ -100,15 +100,18 @@ public final class Sums {
 
   /** With {@code halve}, it gives half of each combination in which every point has a scalar. */
   Point[] evaluate(Backend<?> backend, boolean halve) {
-    List<List<Comb.Term>> fixed = new ArrayList<>();
+    List<Comb.Terms> fixed = new ArrayList<>();
     List<List<ScaledPoint>> variable = new ArrayList<>();
     for (Sum sum : sums) {
       boolean halved = halve && sum.plain.isEmpty();
       if (!sum.fixed.isEmpty()) {
-        fixed.add(new ArrayList<>(sum.fixed.size()));
+        List<Digits> scalars = new ArrayList<>(sum.fixed.size());
+        List<FixedBase> bases = new ArrayList<>(sum.fixed.size());
         for (Term<FixedBase> term : sum.fixed) {
-          fixed.getLast().add(new Comb.Term(term.digits(halved), term.base));
+          scalars.add(term.digits(halved));
+          bases.add(term.base);
         }
+        fixed.add(new Comb.Terms(scalars, bases));
       }
       if (!sum.variable.isEmpty()) {
         variable.add(new ArrayList<>(sum.variable.size()));
