@@ -1,5 +1,6 @@
 package org.quorate.group;
 
+import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.group.Oracle.assertSamePoint;
@@ -72,6 +73,29 @@ class CombinationTest {
         for (int i = 0; i < count; i++) {
           assertSamePoint(expected.get(i), results[i]);
         }
+      }
+    }
+  }
+
+  @Test
+  void sumsOverTheSameBasesMatchTheOracleHoweverTheyAreMixed() {
+    List<FixedBase> bases =
+        Stream.generate(() -> FixedBase.of(Oracle.point(random))).limit(4).toList();
+    Sums sums = new Sums();
+    List<RistrettoElement> expected = new ArrayList<>();
+    for (int i = 0; i < 70; i++) {
+      Sums.Sum sum = sums.next();
+      RistrettoElement total = RistrettoElement.IDENTITY;
+      for (FixedBase base : bases.subList(random.nextInt(2), 2 + 2 * random.nextInt(2))) {
+        Scalar scalar = scalar();
+        sum.add(scalar, base);
+        total = total.add(Oracle.times(scalar, base.point()));
+      }
+      expected.add(total);
+    }
+    for (Point[] results : bothWays(sums)) {
+      for (int i = 0; i < expected.size(); i++) {
+        assertSamePoint(expected.get(i), results[i]);
       }
     }
   }
