@@ -1,5 +1,7 @@
 package org.quorate.authority;
 
+import org.quorate.base.CpuUse;
+import org.quorate.authority.counting.Arrears;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.counting.Counter;
@@ -71,6 +72,9 @@ public final class AuthorityNode implements AutoCloseable {
    * one more for each this many entries that it is behind.
    */
   private static final int BACKLOG_PER_CORE = 4096;
+
+  /** Above this share of its cores, members' requests queue in a process. */
+  private static final double CROWDED_CPU = 0.75;
 
   /**
    * What to run.
@@ -331,7 +335,7 @@ public final class AuthorityNode implements AutoCloseable {
     Supplier<Health> counting;
     if (elsewhere == null) {
       Counter counter =
-          own(newCounter(counterFiles, metrics, backlog -> allowance(casting, backlog)));
+          own(newCounter(counterFiles, metrics, casting));
       counter.addTo(routes, metrics, around);
       counter.start();
       counting = () -> counter.status().health();
@@ -418,20 +422,32 @@ public final class AuthorityNode implements AutoCloseable {
     return casting.hasLine() ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
   }
 
+  private Arrears.Demand demand(@Nullable CastingServer casting, CpuUse cpu) {
+    if (casting == null || hours.phase() != VotingHours.Phase.OPEN) {
+      return Arrears.Demand.NONE;
+    }
+    return cpu.share() > CROWDED_CPU || casting.hasLine() ? Arrears.Demand.ALL : Arrears.Demand.SOME;
+  }
+
   private Counter newCounter(
-      CounterFiles counterFiles, Metrics metrics, LongToIntFunction allowance) {
+      CounterFiles counterFiles, Metrics metrics, @Nullable CastingServer casting) {
     HeadTracker heads = newTracker();
     List<Endpoint> shards =
         config.shards().stream().map(at -> new Endpoint(at, self.keys().tls().pin())).toList();
     LocalCounting local = own(new LocalCounting(self, config.threads(), network));
     metrics.gauge(
         "quorate.counter.vouched", "Ballots that its own replica had verified", local::skipped);
+    CpuUse cpu = new CpuUse();
     return new Counter(
         self,
         config.clock(),
         network,
         heads,
-        new Dispatcher(self, network, local, shards, allowance),
+        new Dispatcher(self, network, local, shards, backlog -> allowance(casting, backlog)),
+        new Arrears(
+            Arrears.limit(self.parameters(), config.threads()),
+            () -> demand(casting, cpu),
+            System::nanoTime),
         counterFiles,
         config.patience());
   }

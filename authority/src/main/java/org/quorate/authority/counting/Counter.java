@@ -67,6 +67,7 @@ public final class Counter implements AutoCloseable {
   private final Clock clock;
   private final HeadTracker heads;
   private final Dispatcher dispatcher;
+  private final Arrears arrears;
   private final CounterFiles counterFiles;
   private final HeadComparer headComparer;
   private final Opener opener;
@@ -84,6 +85,7 @@ public final class Counter implements AutoCloseable {
   private CountedPrefix ledger;
   private Optional<CounterFiles.Checkpoint> unchecked;
   private long savedSize;
+  private long leavesSize;
   private long outcomeSize;
   private boolean caughtUp;
 
@@ -124,12 +126,14 @@ public final class Counter implements AutoCloseable {
       Network network,
       HeadTracker heads,
       Dispatcher dispatcher,
+      Arrears arrears,
       CounterFiles counterFiles,
       Duration patience) {
     this.self = self;
     this.clock = clock;
     this.heads = heads;
     this.dispatcher = dispatcher;
+    this.arrears = arrears;
     this.counterFiles = counterFiles;
     headComparer = new HeadComparer(self.manifest().policy(), heads);
     later = new LaterDeadlines(self, counterFiles);
@@ -328,7 +332,8 @@ public final class Counter implements AutoCloseable {
     }
     CertifiedLog log = refresh();
     haltOnFork();
-    dispatcher.count(log, ledger.size(), this::append);
+    dispatcher.count(log, ledger.size(), arrears.countTo(ledger.size(), log.size()), this::append);
+    addUncountedLeaves(log);
     counterFiles.orHalt(() -> memory.raise(log.head()));
     caughtUp = true;
     publish();
@@ -343,7 +348,7 @@ public final class Counter implements AutoCloseable {
     }
     headComparer.settle();
     if (memory.takeDamage()) {
-      mendLeaves(log, ledger.size());
+      mendLeaves(log, log.size());
     }
   }
 
@@ -403,10 +408,24 @@ public final class Counter implements AutoCloseable {
       if (from + Tile.WIDTH > size
           || !memory.holdsTile(
               index, log.hashTile(1, index / Tile.WIDTH).get((int) (index % Tile.WIDTH)))) {
-        byte[] hashes = Hash.join(log.hashTile(0, index));
-        counterFiles.orHalt(() -> memory.addLeaves(from, hashes));
+        addTile(log, index);
       }
     }
+  }
+
+  /** It remembers the whole log even while it is in arrears, so that it stays a witness. */
+  private void addUncountedLeaves(CertifiedLog log) throws IOException {
+    leavesSize = Math.max(leavesSize, ledger.size());
+    while (leavesSize < log.size()) {
+      long index = leavesSize / Tile.WIDTH;
+      addTile(log, index);
+      leavesSize = Math.min(log.size(), (index + 1) * Tile.WIDTH);
+    }
+  }
+
+  private void addTile(CertifiedLog log, long index) throws IOException {
+    byte[] hashes = Hash.join(log.hashTile(0, index));
+    counterFiles.orHalt(() -> memory.addLeaves(index * Tile.WIDTH, hashes));
   }
 
   private void append(Count.Segment segment) throws IOException {

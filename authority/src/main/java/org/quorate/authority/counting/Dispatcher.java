@@ -81,20 +81,20 @@ public final class Dispatcher {
     }
   }
 
-  /** Counts from a position to the end of the log. On failure the sink has had a prefix of that. */
-  void count(CertifiedLog log, long from, Sink sink) throws IOException, InterruptedException {
+  /** Counts between two positions. On failure the sink has had a prefix of that. */
+  void count(CertifiedLog log, long from, long to, Sink sink) throws IOException, InterruptedException {
     Deque<CompletableFuture<Count.Segment>> started = new ArrayDeque<>();
     long next = from;
-    while (next < log.size() || !started.isEmpty()) {
+    while (next < to || !started.isEmpty()) {
       finished.drainPermits();
       if (!started.isEmpty() && started.getFirst().isDone()) {
         sink.accept(result(started.removeFirst()));
         continue;
       }
-      long end = Math.min(log.size(), (next / LocalCounting.RANGE + 1) * LocalCounting.RANGE);
+      long end = Math.min(to, (next / LocalCounting.RANGE + 1) * LocalCounting.RANGE);
       boolean more = next < end && started.size() < maxWaiting;
       Endpoint shard = more ? takeShard() : null;
-      int allowed = Math.clamp(allowance.applyAsInt(log.size() - next), 1, local.width());
+      int allowed = Math.clamp(allowance.applyAsInt(to - next), 1, local.width());
       if (shard != null || (more && runningLocally.get() < allowed)) {
         var count = shard != null ? onShard(shard, log, next, end) : locally(log, next, end);
         Futures.then(count, (_, _) -> finished.release());

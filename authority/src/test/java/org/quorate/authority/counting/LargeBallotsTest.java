@@ -47,10 +47,10 @@ class LargeBallotsTest {
           PublicRecord record = PublicRecord.replicas(self.definition(), network);
           LocalCounting local = new LocalCounting(self, 8, network)) {
         AtomicLong ballots = new AtomicLong();
+        var log = new HeadTracker(record, self.manifest(), _ -> {}).refresh();
         new Dispatcher(self, network, local, List.of(), _ -> Integer.MAX_VALUE)
             .count(
-                new HeadTracker(record, self.manifest(), _ -> {}).refresh(),
-                0,
+log, 0, log.size(),
                 segment -> ballots.addAndGet(segment.count().ballots()));
         System.out.println("counted " + ballots);
       }
