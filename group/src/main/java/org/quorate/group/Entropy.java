@@ -1,5 +1,6 @@
 package org.quorate.group;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -20,6 +21,7 @@ public final class Entropy {
 
   private static final int KEY_BYTES = 32;
   private static final SecureRandom SYSTEM = new SecureRandom();
+  private static final AtomicInteger DISCARDS = new AtomicInteger();
   private static final ThreadLocal<Entropy> LOCAL = ThreadLocal.withInitial(Entropy::new);
 
   private static final RandomGenerator SECURE =
@@ -37,6 +39,7 @@ public final class Entropy {
 
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int position = BUFFER_BYTES;
+  private int discardsSeen;
 
   private Entropy() {}
 
@@ -52,7 +55,17 @@ public final class Entropy {
     return out;
   }
 
+  /** No thread gives out what it has buffered, which a copy of this process may have used. */
+  public static void discardBuffers() {
+    DISCARDS.incrementAndGet();
+  }
+
   private void fill(byte[] out) {
+    int discards = DISCARDS.get();
+    if (discards != discardsSeen) {
+      discardsSeen = discards;
+      position = BUFFER_BYTES;
+    }
     for (int done = 0; done < out.length; ) {
       if (position == BUFFER_BYTES) {
         refill();
@@ -68,6 +81,8 @@ public final class Entropy {
   private void refill() {
     byte[] key = new byte[KEY_BYTES];
     SYSTEM.nextBytes(key);
+    // Two runs from one snapshot then differ, even if their kernel gives both the same bytes.
+    Limbs.putWord(key, 0, Limbs.word(key, 0) ^ System.nanoTime());
     try {
       Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
       cipher.init(

@@ -75,6 +75,7 @@ final class CastingSteps implements AutoCloseable {
       Deliveries deliveries,
       Doorway door,
       AuthorityLinks peers,
+      SessionStock stock,
       SessionTable sessions,
       RecentSeals seals,
       RateLimit forgeries,
@@ -85,9 +86,8 @@ final class CastingSteps implements AutoCloseable {
     this.peers = peers;
     this.authenticator = new Authenticator(self.manifest(), self.number(), self.election());
     this.masks = BallotScheme.of(self.manifest()).issuer(self.number(), self.secrets());
-    this.sealer =
-        BallotScheme.of(self.manifest()).sealer(self.number(), self.election(), self.secrets());
-    this.stock = new SessionStock(sealer);
+    this.sealer = stock.sealer();
+    this.stock = stock;
     this.sessions = sessions;
     this.seals = seals;
     this.forgeries = forgeries;

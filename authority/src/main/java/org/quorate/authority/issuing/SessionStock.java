@@ -1,32 +1,56 @@
 package org.quorate.authority.issuing;
 
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.CpuUse;
+import org.quorate.group.Entropy;
+import org.quorate.net.Metrics;
 import org.quorate.protocol.masking.Sealer;
+import org.quorate.protocol.scheme.BallotScheme;
 
 /**
- * Keeps a sealer stocked with prepared sessions. They are made in bulk on a thread of their own, so
- * no waiting voter pays for them. When the stock runs out, an open prepares its own.
+ * Keeps a sealer stocked with prepared sessions, by the {@link StockRule}. They are made on a
+ * thread of their own, so no waiting voter pays for them. When the stock runs out, an open prepares
+ * its own.
  */
 final class SessionStock implements AutoCloseable {
-  /** A few milliseconds of work. */
-  private static final int BULK = 16;
+  /** Nobody waits for a deeper stock, so it takes a quarter of one core at most. */
+  private static final int RESTS_PER_WORK = 3;
 
-  /** Under half a megabyte, and a third of a second of one server's share of a peak. */
-  private static final int FULL = 192;
+  private static final long PERIOD = TimeUnit.MILLISECONDS.toNanos(StockRule.PERIOD);
 
   private final Sealer sealer;
+  private final VotingHours hours;
+  private final StockRule rule;
   private final Thread thread;
 
-  SessionStock(Sealer sealer) {
-    this.sealer = sealer;
+  SessionStock(Authority self, VotingHours hours, Metrics metrics) {
+    this.hours = hours;
+    sealer =
+        BallotScheme.of(self.manifest()).sealer(self.number(), self.election(), self.secrets());
+    int servers = self.listing().servers().size();
+    long heap = Runtime.getRuntime().maxMemory();
+    rule = new StockRule(StockRule.deepest(self.parameters(), servers, heap));
+    metrics.gauge("quorate.booth.prepared", "Sessions prepared and unused", sealer::prepared);
     thread = Thread.ofPlatform().daemon().name("cast-stock").start(this::refill);
+  }
+
+  Sealer sealer() {
+    return sealer;
   }
 
   /** Call it after sessions have been opened. */
   void used() {
-    if (sealer.prepared() <= FULL - BULK) {
+    if (sealer.prepared() + StockRule.BULK <= StockRule.LEAST) {
       LockSupport.unpark(thread);
     }
+  }
+
+  /** Drops every secret that an earlier run from the same memory may have used. */
+  void forget() {
+    Entropy.discardBuffers();
+    sealer.forgetSessions();
   }
 
   @Override
@@ -35,11 +59,22 @@ final class SessionStock implements AutoCloseable {
   }
 
   private void refill() {
+    CpuUse cpu = new CpuUse();
+    long start = System.nanoTime();
+    long made = 0;
     while (!Thread.currentThread().isInterrupted()) {
-      if (sealer.prepared() <= FULL - BULK) {
-        sealer.prepare(BULK);
-      } else {
-        LockSupport.park(this);
+      long now = System.nanoTime();
+      int prepared = sealer.prepared();
+      long millis = TimeUnit.NANOSECONDS.toMillis(now - start);
+      StockRule.Duty duty = rule.next(prepared, made - prepared, cpu.share(), millis);
+      if (duty == StockRule.Duty.REST || hours.closed() != null) {
+        LockSupport.parkNanos(this, PERIOD);
+        continue;
+      }
+      sealer.prepare(StockRule.BULK);
+      made += StockRule.BULK;
+      if (duty == StockRule.Duty.DEEPEN) {
+        LockSupport.parkNanos(this, Math.min(PERIOD, RESTS_PER_WORK * (System.nanoTime() - now)));
       }
     }
   }

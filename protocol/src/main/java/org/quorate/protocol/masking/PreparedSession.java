@@ -1,5 +1,9 @@
 package org.quorate.protocol.masking;
 
+import java.util.ArrayList;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.protocol.encoding.FieldCodec;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -15,9 +19,40 @@ import org.quorate.protocol.definition.Manifest;
 /**
  * All of a sealer's arithmetic for one session that needs nothing from the voter, which is most of
  * it. It lives in memory only, and serves one session.
+ *
+ * @param packed the sealer's own points, k, the seed, E and each B_q. As one array they take a
+ *     third of the memory, and the collector has nothing to trace
  */
-record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
+record PreparedSession(BallotShape shape, byte[] packed) {
+  /** What the sealer adds to X, Y and Z, and then N. */
+  private static final int OWN_POINTS = 4;
+
+  /** A session as an open needs it. */
+  record Unpacked(OpenReply reply, SealerSession.BeforeCommit secrets) {}
+
   private record Drawn(BallotShape shape, Scalar k, Scalar seed) {}
+
+  private record Computed(Drawn drawn, List<Point> points) {}
+
+  static int packedBytes(BallotShape shape) {
+    return (OWN_POINTS + 1 + shape.layout().bits()) * Point.BYTES + 2 * Scalar.BYTES;
+  }
+
+  static List<Unpacked> unpack(List<PreparedSession> sessions) {
+    return StagedBatch.of(sessions)
+        .each(session -> new ByteReader(session.packed))
+        .decode(in -> in.list(OWN_POINTS, ByteReader::bytes32), PreparedSession::readRest)
+        .values();
+  }
+
+  private static Unpacked readRest(ByteReader in, List<Point> own) {
+    var secrets =
+        new SealerSession.BeforeCommit(
+            FieldCodec.scalar(in), FieldCodec.scalar(in), own.subList(0, 3), own.get(3));
+    byte[] id = in.bytes32();
+    return new Unpacked(
+        new OpenReply(id, in.list(in.remaining() / Point.BYTES, ByteReader::bytes32)), secrets);
+  }
 
   /** Prepares sessions for one election. Thread-safe if its generator is. */
   static final class Maker {
@@ -32,7 +67,11 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
     }
 
     List<PreparedSession> make(List<BallotShape> shapes) {
-      return StagedBatch.of(shapes).each(this::draw).combine(this::terms, this::prepared).values();
+      return StagedBatch.of(shapes)
+          .each(this::draw)
+          .combine(this::terms, Maker::addBlinders)
+          .pooled(Computed::points, all -> List.of(Point.encodeAll(all)), Maker::pack)
+          .values();
     }
 
     private Drawn draw(BallotShape shape) {
@@ -61,13 +100,18 @@ record PreparedSession(OpenReply reply, SealerSession.BeforeCommit secrets) {
       }
     }
 
-    private PreparedSession prepared(Drawn drawn, List<Point> points) {
-      List<Point> blinders = points.subList(5, points.size());
-      List<Point> added =
-          List.of(points.get(0).add(Point.sum(blinders)), points.get(1), points.get(2));
+    private static Computed addBlinders(Drawn drawn, List<Point> sums) {
+      List<Point> points = new ArrayList<>(sums);
+      points.set(0, sums.getFirst().add(Point.sum(sums.subList(OWN_POINTS + 1, sums.size()))));
+      return new Computed(drawn, points);
+    }
+
+    private static PreparedSession pack(Computed computed, List<byte[]> points) {
+      Drawn drawn = computed.drawn;
+      ByteWriter out = new ByteWriter(packedBytes(drawn.shape)).raw(points.subList(0, OWN_POINTS));
+      out.raw(drawn.k.encode()).raw(drawn.seed.encode());
       return new PreparedSession(
-          new OpenReply(points.get(4).encode(), blinders.stream().map(Point::encode).toList()),
-          new SealerSession.BeforeCommit(drawn.k, drawn.seed, added, points.get(3)));
+          drawn.shape, out.raw(points.subList(OWN_POINTS, points.size())).bytes());
     }
   }
 }

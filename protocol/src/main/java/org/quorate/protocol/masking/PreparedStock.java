@@ -29,6 +29,7 @@ final class PreparedStock {
   private final Deque<BallotShape> toReplace = new ArrayDeque<>();
   private double place;
   private int size;
+  private volatile boolean forgotten;
 
   PreparedStock(Manifest manifest, RandomGenerator random) {
     parameters = manifest.parameters();
@@ -46,12 +47,22 @@ final class PreparedStock {
     }
   }
 
+  /** Ends every session that came from it, or ever will. */
+  synchronized void forget() {
+    forgotten = true;
+    ready.clear();
+  }
+
+  boolean isForgotten() {
+    return forgotten;
+  }
+
   synchronized int size() {
     return size;
   }
 
   /** Returns a session of each shape, and makes those that are not in stock. */
-  List<PreparedSession> take(List<BallotShape> shapes) {
+  List<PreparedSession.Unpacked> take(List<BallotShape> shapes) {
     List<Optional<PreparedSession>> found = shapes.stream().map(this::poll).toList();
     List<BallotShape> lacking =
         IntStream.range(0, shapes.size())
@@ -59,7 +70,7 @@ final class PreparedStock {
             .mapToObj(shapes::get)
             .toList();
     Iterator<PreparedSession> made = maker.make(lacking).iterator();
-    return found.stream().map(session -> session.orElseGet(made::next)).toList();
+    return PreparedSession.unpack(found.stream().map(session -> session.orElseGet(made::next)).toList());
   }
 
   private synchronized Optional<PreparedSession> poll(BallotShape shape) {

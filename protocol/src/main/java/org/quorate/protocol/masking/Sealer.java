@@ -1,5 +1,8 @@
 package org.quorate.protocol.masking;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.quorate.protocol.ballot.SessionName;
@@ -18,16 +21,28 @@ import org.quorate.protocol.masking.CastingRequest.Step;
  */
 public abstract class Sealer {
   /** A new session, and the reply that tells the voter of it. */
-  public record Opened(SealerSession session, OpenReply reply) {}
+  public record Opened(SealerSession session, OpenReply reply) {
+    /** The session takes no request until this is called, even from one who knows its id. */
+    @Override
+    public OpenReply reply() {
+      session.announce();
+      return reply;
+    }
+  }
 
   /** A request, and the member's live session. */
   public record Call(SealerSession session, Authentic request) {}
+
+  /** The headers of a prepared session, and its place in a queue. */
+  private static final int OBJECT_BYTES = 48;
 
   private final int authority;
 
   private final AuthoritySecrets secrets;
   private final Parameters parameters;
-  private final PreparedStock stock;
+  private final Supplier<PreparedStock> emptyStock;
+  private final AtomicReference<PreparedStock> stock;
+  private final AtomicLong sessionsOpened = new AtomicLong();
 
   /**
    * Draws each session's k and then its seed from a generator, which must be secure for real use.
@@ -39,26 +54,43 @@ public abstract class Sealer {
 
     this.secrets = secrets.requireOf(manifest.definition(), authority);
     parameters = manifest.parameters();
-    stock = new PreparedStock(manifest, random);
+    emptyStock = () -> new PreparedStock(manifest, random);
+    stock = new AtomicReference<>(emptyStock.get());
   }
 
   /** Does most of the arithmetic for so many future sessions. */
   public void prepare(int count) {
-    stock.prepare(count);
+    stock.get().prepare(count);
   }
 
   /** How many sessions are prepared and unused. */
   public int prepared() {
-    return stock.size();
+    return stock.get().size();
+  }
+
+  /** The most heap that one of them takes. */
+  public static int preparedBytes(Parameters parameters) {
+    return PreparedSession.packedBytes(parameters.allPapers()) + OBJECT_BYTES;
+  }
+
+  /** How many sessions it has ever opened. */
+  public long sessionsOpened() {
+    return sessionsOpened.get();
+  }
+
+  /** Ends every session: open, prepared, or being prepared. */
+  public void forgetSessions() {
+    stock.getAndSet(emptyStock.get()).forget();
   }
 
   /** Step 1. It prepares whatever sessions are not in stock. */
   public List<Result<Opened>> open(List<Authentic> requests) {
+    PreparedStock from = stock.get();
     return StagedBatch.of(requests)
         .each(authentic -> authentic.expect(Step.OPEN, authority))
         .together(
-            all -> stock.take(all.stream().map(open -> parameters.shape(open.member())).toList()),
-            this::opened)
+            all -> from.take(all.stream().map(open -> parameters.shape(open.member())).toList()),
+            (request, prepared) -> opened(request, prepared, from))
         .results();
   }
 
@@ -70,10 +102,11 @@ public abstract class Sealer {
    */
   public abstract List<Result<SealReply>> respond(List<Call> calls);
 
-  private Opened opened(CastingRequest request, PreparedSession prepared) {
+  private Opened opened(CastingRequest request, PreparedSession.Unpacked prepared, PreparedStock from) {
+    sessionsOpened.incrementAndGet();
     SessionName name =
         new SessionName(request.member(), authority, prepared.reply().session().clone());
-    return new Opened(new SealerSession(name, prepared.secrets()), prepared.reply());
+    return new Opened(new SealerSession(name, prepared.secrets(), from), prepared.reply());
   }
 
   /** Signs each statement as a seal. */

@@ -28,12 +28,15 @@ public final class SealerSession {
   public interface BeforeResponse {}
 
   private final SessionName name;
+  private final PreparedStock source;
+  private volatile boolean announced;
   private @Nullable BeforeCommit beforeCommit;
   private @Nullable BeforeResponse beforeResponse;
   private List<Integer> standby = List.of();
   private boolean ended;
 
-  SealerSession(SessionName name, BeforeCommit secrets) {
+  SealerSession(SessionName name, BeforeCommit secrets, PreparedStock source) {
+    this.source = source;
     this.name = name;
     beforeCommit = secrets;
   }
@@ -65,7 +68,7 @@ public final class SealerSession {
   }
 
   public synchronized boolean ended() {
-    return ended;
+    return ended || source.isForgotten();
   }
 
   /** Drops the session's secrets, as when it expires or a new one replaces it. */
@@ -79,8 +82,15 @@ public final class SealerSession {
     return name;
   }
 
+  void announce() {
+    announced = true;
+  }
+
   /** Refuses a request that is not for this session. */
   void requireOwn(CastingRequest request) {
+    if (!announced || source.isForgotten()) {
+      throw Refusal.WRONG_STEP.because("the session has not begun, or has ended");
+    }
     if (request.member() != name.member()
         || request.recipient() != name.sealer()
         || !Arrays.equals(request.session(), name.id())) {

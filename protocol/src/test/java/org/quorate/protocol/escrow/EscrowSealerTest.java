@@ -154,6 +154,34 @@ class EscrowSealerTest {
     assertTrue(sitting.finish(sitting.sendResponse(response).value()).ok());
   }
 
+  /** She could know its id from a run before the machine was put back from a snapshot. */
+  @Test
+  void aSessionTakesNoCommitBeforeItsOpenReplyIsGiven() {
+    Sitting sitting = new Sitting(ONE);
+    byte[] body = Sitting.body(sitting.commit());
+    Sealer.Opened other =
+        sitting.sealer.open(List.of(Sitting.authentic(sitting.openRequest))).getFirst().value();
+    var draft = sitting.session.toSealer(other.session().name(), CastingRequest.Step.COMMIT, body);
+    byte[] commit = MemberMessage.all(MANIFEST, Label.REQUEST, List.of(draft)).getFirst();
+    var calls = List.of(new Sealer.Call(other.session(), Sitting.authentic(commit)));
+
+    assertEquals(Refusal.WRONG_STEP, sitting.sealer.commit(calls).getFirst().refusal());
+    var _ = other.reply();
+    assertInstanceOf(CommitReply.Mismatch.class, sitting.sealer.commit(calls).getFirst().value());
+  }
+
+  @Test
+  void forgettingEndsPreparedAndOpenSessions() {
+    Sitting sitting = new Sitting(ONE);
+    byte[] response = sitting.response();
+    sitting.sealer.prepare(3);
+    sitting.sealer.forgetSessions();
+
+    assertEquals(0, sitting.sealer.prepared());
+    assertEquals(Refusal.WRONG_STEP, sitting.sendResponse(response).refusal());
+    assertTrue(sitting.opened.session().ended());
+  }
+
   /** One key file and one series of requests, twice: nothing that the sealer draws repeats. */
   @Test
   void noSecretOfASessionFollowsFromTheSealersKeyFile() {
@@ -180,13 +208,14 @@ class EscrowSealerTest {
               .sealer(SEALER, ELECTION, ELECTION.secrets(SEALER), new Tape(tape));
       Sealer.Opened opened =
           sealer.open(List.of(Sitting.authentic(sitting.openRequest))).getFirst().value();
+      List<byte[]> blinders = opened.reply().blinders();
       Authentic request =
           Sitting.authentic(sitting.request(CastingRequest.Step.COMMIT, commit.encode()));
       EscrowCommitReply reply =
           (EscrowCommitReply)
               sealer.commit(List.of(new Sealer.Call(opened.session(), request))).getFirst().value();
       Stream.of(
-              opened.reply().blinders(),
+              blinders,
               reply.shares().ciphertexts(),
               reply.first(),
               List.of(reply.checkCom()),

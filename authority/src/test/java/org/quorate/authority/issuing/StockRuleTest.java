@@ -1,0 +1,47 @@
+package org.quorate.authority.issuing;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.masking.Sealer;
+
+class StockRuleTest {
+  private static final int MOST = 3200;
+
+  private final StockRule rule = new StockRule(MOST);
+  private int prepared;
+  private long taken;
+  private long now;
+
+  /** Plays some periods, and returns the stock after them. */
+  private int play(int periods, int opens, double cpuShare) {
+    for (int i = 0; i < periods; i++) {
+      now += StockRule.PERIOD;
+      prepared = Math.max(0, prepared - opens);
+      taken += opens;
+      while (rule.next(prepared, taken, cpuShare, now) != StockRule.Duty.REST) {
+        prepared += StockRule.BULK;
+      }
+    }
+    return prepared;
+  }
+
+  @Test
+  void itDeepensWhenIdleIsSpentWhenBusyAndIsReplacedWithSpareCpu() {
+    assertEquals(StockRule.LEAST, play(5, 160, 0.3));
+    assertEquals(MOST, play(5, 0, 0.3));
+    assertEquals(MOST, play(5, 160, 0.3));
+    assertEquals(MOST - 5 * 160, play(5, 160, 0.7));
+    assertEquals(StockRule.LEAST, play(50, 160, 0.7));
+    assertEquals(MOST, play(1, 160, 0.3));
+  }
+
+  @Test
+  void theHeapAndTheRollBoundIt() {
+    Parameters large = Rehearsal.standard(4_200_000);
+    assertEquals(65_625, StockRule.deepest(large, 4, 8L << 30));
+    assertEquals((48 << 20) / Sealer.preparedBytes(large), StockRule.deepest(large, 1, 384 << 20));
+  }
+}
