@@ -1,5 +1,6 @@
 package org.quorate.group;
 
+import java.util.ArrayList;
 import java.math.BigInteger;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -32,7 +33,39 @@ public final class Ed25519Verifier {
     minusKey = FixedBase.of(decode(encoded).negate());
   }
 
+  /** A signature to check under the key of {@code verifier}. */
+  public record SignedBytes(Ed25519Verifier verifier, byte[] message, byte[] signature) {}
+
   public boolean accepts(byte[] message, byte[] signature) {
+    return acceptAll(List.of(new SignedBytes(this, message, signature)))[0];
+  }
+
+  /** Checks each exactly as if it were alone. They share only vector lanes and one inversion. */
+  public static boolean[] acceptAll(List<SignedBytes> all) {
+    Sums sums = new Sums();
+    List<Integer> wellFormed = new ArrayList<>(all.size());
+    for (int i = 0; i < all.size(); i++) {
+      SignedBytes one = all.get(i);
+      if (one.verifier.addCommitment(sums, one.message, one.signature)) {
+        wellFormed.add(i);
+      }
+    }
+    boolean[] valid = new boolean[all.size()];
+    if (wellFormed.isEmpty()) {
+      return valid;
+    }
+    List<Extended<long[]>> points = Arrays.stream(sums.evaluate()).map(Point::unpack).toList();
+    Extended.makeAffine(Backend.SCALAR, points);
+    for (int i = 0; i < points.size(); i++) {
+      byte[] signature = all.get(wellFormed.get(i)).signature;
+      valid[wellFormed.get(i)] =
+          Arrays.equals(encode(points.get(i)), 0, Point.BYTES, signature, 0, Point.BYTES);
+    }
+    return valid;
+  }
+
+  /** Adds the sum that R must be, unless the signature is malformed. */
+  private boolean addCommitment(Sums sums, byte[] message, byte[] signature) {
     Scalar s =
         signature.length == Point.BYTES + Scalar.BYTES
             ? Scalar.decodeOrNull(signature, Point.BYTES)
@@ -40,18 +73,15 @@ public final class Ed25519Verifier {
     if (s == null) {
       return false;
     }
-    MessageDigest hash = sha512();
+    MessageDigest hash = Schnorr.sha512();
     hash.update(signature, 0, Point.BYTES);
     hash.update(encoded);
-    Sums sums = new Sums();
     sums.next().add(s, B).add(Scalar.reduceWide(hash.digest(message)), minusKey);
-    return Arrays.equals(encode(sums.evaluate()[0]), 0, Point.BYTES, signature, 0, Point.BYTES);
+    return true;
   }
 
   /** RFC 8032, section 5.1.2. */
-  private static byte[] encode(Point point) {
-    Extended<long[]> affine = point.unpack();
-    Extended.makeAffine(Backend.SCALAR, List.of(affine));
+  private static byte[] encode(Extended<long[]> affine) {
     long[] coordinates = affine.get(0);
     byte[] y = canonical(coordinates, Extended.Y);
     y[Point.BYTES - 1] |= (byte) (canonical(coordinates, Extended.X)[0] << 7);
@@ -91,13 +121,5 @@ public final class Ed25519Verifier {
       System.arraycopy(Limbs.of(values.get(i)), 0, coordinates, i * Limbs.COUNT, Limbs.COUNT);
     }
     return new Point(coordinates);
-  }
-
-  private static MessageDigest sha512() {
-    try {
-      return MessageDigest.getInstance("SHA-512");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("this JDK has no SHA-512", e);
-    }
   }
 }

@@ -1,5 +1,6 @@
 package org.quorate.tlog;
 
+import org.quorate.group.Ed25519Verifier.SignedBytes;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
@@ -31,6 +32,10 @@ public final class Ed25519PublicKey {
 
   boolean accepts(byte[] message, byte[] signature) {
     return verifier.accepts(message, signature);
+  }
+
+  SignedBytes signed(byte[] message, byte[] signature) {
+    return new SignedBytes(verifier, message, signature);
   }
 
   @Override

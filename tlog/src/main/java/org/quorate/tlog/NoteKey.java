@@ -1,5 +1,7 @@
 package org.quorate.tlog;
 
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Ed25519Verifier.SignedBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -57,14 +59,18 @@ record NoteKey(String name, Type type, Ed25519PublicKey key, int id, int replica
     return Note.SIGNATURE_MARK + name + " " + StrictText.base64(tagged) + "\n";
   }
 
-  /** Whether the bytes after the key id are this key's signature on the note text. */
-  boolean accepts(String text, byte[] signature) {
+  /**
+   * What must hold for the bytes after the key id to be this key's signature on the note text. Null
+   * if they cannot be.
+   */
+  @Nullable SignedBytes signed(String text, byte[] signature) {
     if (type == Type.LOG) {
-      return key.accepts(text.getBytes(UTF_8), signature);
+      return key.signed(text.getBytes(UTF_8), signature);
     }
     long time = signature.length < TIME_BYTES ? -1 : ByteBuffer.wrap(signature).getLong();
-    return time >= 0
-        && key.accepts(
+    return time < 0
+        ? null
+        : key.signed(
             cosigned(text, time), Arrays.copyOfRange(signature, TIME_BYTES, signature.length));
   }
 

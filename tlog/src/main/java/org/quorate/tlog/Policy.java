@@ -1,5 +1,7 @@
 package org.quorate.tlog;
 
+import java.util.Optional;
+import org.quorate.tlog.SignatureCache.Offered;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -129,18 +131,20 @@ public final class Policy {
     if (!parsed.origin().equals(origin)) {
       throw new IllegalArgumentException("the head belongs to another log than " + origin);
     }
-    List<NoteKey> signed = new ArrayList<>();
+    List<Offered> signed = new ArrayList<>();
     for (Note.Signature signature : parsed.signatures()) {
       NoteKey key = byName.get(new KeyName(signature.name(), signature.keyId()));
       if (key != null) {
-        require(key, parsed.head(), signature.bytes());
-        signed.add(key);
+        signed.add(new Offered(key, signature.bytes()));
       }
     }
     if (signed.isEmpty()) {
       throw new IllegalArgumentException("no replica has signed the head");
     }
-    return signedHead(parsed.head(), bytes, signed);
+    // Repeats are refused first, which bounds the work on a bad note.
+    SignedHead head = signedHead(parsed.head(), bytes, signed.stream().map(Offered::key).toList());
+    require(parsed.head(), signed);
+    return head;
   }
 
   /** Whether this is that replica's signature from {@link HeadSigner#state}. */
@@ -200,9 +204,14 @@ public final class Policy {
   }
 
   private void require(NoteKey key, TreeHead head, byte[] signature) {
-    if (!cache.isValid(key, head, signature)) {
+    require(head, List.of(new Offered(key, signature)));
+  }
+
+  private void require(TreeHead head, List<Offered> signatures) {
+    Optional<NoteKey> wrong = cache.findWrong(head, signatures);
+    if (wrong.isPresent()) {
       throw new IllegalArgumentException(
-          "the signature of replica " + key.replica() + " on the head is wrong");
+          "the signature of replica " + wrong.get().replica() + " on the head is wrong");
     }
   }
 

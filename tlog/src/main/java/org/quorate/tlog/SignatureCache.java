@@ -1,5 +1,10 @@
 package org.quorate.tlog;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.group.Ed25519Verifier;
+import org.quorate.group.Ed25519Verifier.SignedBytes;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -12,6 +17,9 @@ final class SignatureCache {
   /** Several seconds of heads from ten replicas, in about a megabyte. */
   static final int SLOTS = 4096;
 
+  /** A key's alleged signature, whose bytes must never change. */
+  record Offered(NoteKey key, byte[] signature) {}
+
   private record Valid(NoteKey key, TreeHead head, byte[] signature) {}
 
   private final AtomicReferenceArray<Valid> slots;
@@ -22,20 +30,41 @@ final class SignatureCache {
     this.origin = origin;
   }
 
-  /** Whether {@code signature}, which must never change afterwards, is the key's on the head. */
-  boolean isValid(NoteKey key, TreeHead head, byte[] signature) {
-    int slot = Math.floorMod(Arrays.hashCode(signature), slots.length());
-    Valid known = slots.get(slot);
-    if (known != null
-        && Arrays.equals(known.signature, signature)
+  /** The key of one signature that is not valid on the head, if there is any. */
+  Optional<NoteKey> findWrong(TreeHead head, List<Offered> offered) {
+    List<Offered> unknown = offered.stream().filter(one -> !isKnown(head, one)).toList();
+    if (unknown.isEmpty()) {
+      return Optional.empty();
+    }
+    String text = Note.text(origin, head);
+    List<SignedBytes> claims = new ArrayList<>(unknown.size());
+    for (Offered one : unknown) {
+      SignedBytes claim = one.key.signed(text, one.signature);
+      if (claim == null) {
+        return Optional.of(one.key);
+      }
+      claims.add(claim);
+    }
+    boolean[] valid = Ed25519Verifier.acceptAll(claims);
+    for (int i = 0; i < valid.length; i++) {
+      Offered one = unknown.get(i);
+      if (!valid[i]) {
+        return Optional.of(one.key);
+      }
+      slots.set(slot(one), new Valid(one.key, head, one.signature));
+    }
+    return Optional.empty();
+  }
+
+  private boolean isKnown(TreeHead head, Offered one) {
+    Valid known = slots.get(slot(one));
+    return known != null
+        && Arrays.equals(known.signature, one.signature)
         && known.head.equals(head)
-        && known.key.equals(key)) {
-      return true;
-    }
-    boolean valid = key.accepts(Note.text(origin, head), signature);
-    if (valid) {
-      slots.set(slot, new Valid(key, head, signature));
-    }
-    return valid;
+        && known.key.equals(one.key);
+  }
+
+  private int slot(Offered one) {
+    return Math.floorMod(Arrays.hashCode(one.signature), slots.length());
   }
 }

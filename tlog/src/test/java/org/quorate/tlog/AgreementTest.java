@@ -1,5 +1,7 @@
 package org.quorate.tlog;
 
+import org.quorate.group.Ed25519Verifier;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -86,6 +88,8 @@ class AgreementTest {
   void theJdkGivesTheSameVerdictOnGeneratedSignatures() throws GeneralSecurityException {
     Random random = new Random(8);
     int accepted = 0;
+    List<Ed25519Verifier.SignedBytes> all = new ArrayList<>();
+    boolean[] verdicts = new boolean[240];
     for (int i = 0; i < 240; i++) {
       Ed25519SecretKey key = TestLog.logKey(i / 4);
       byte[] message = new byte[random.nextInt(200)];
@@ -100,7 +104,10 @@ class AgreementTest {
       boolean expected = jdkAccepts(key, message, signature);
       assertEquals(expected, key.verifyingKey().accepts(message, signature), "case " + i);
       accepted += expected ? 1 : 0;
+      all.add(key.verifyingKey().signed(message, signature));
+      verdicts[i] = expected;
     }
+    assertArrayEquals(verdicts, Ed25519Verifier.acceptAll(all));
     assertTrue(accepted > 60 && accepted < 180, accepted + " were valid");
   }
 
