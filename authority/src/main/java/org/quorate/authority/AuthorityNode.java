@@ -1,7 +1,5 @@
 package org.quorate.authority;
 
-import org.quorate.base.CpuUse;
-import org.quorate.authority.counting.Arrears;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.authority.counting.Arrears;
 import org.quorate.authority.counting.Counter;
 import org.quorate.authority.counting.CounterFiles;
 import org.quorate.authority.counting.Dispatcher;
@@ -28,6 +27,7 @@ import org.quorate.authority.issuing.CloseWatch;
 import org.quorate.authority.issuing.MovingServers;
 import org.quorate.authority.issuing.SessionTable;
 import org.quorate.authority.issuing.VotingHours;
+import org.quorate.base.CpuUse;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
 import org.quorate.base.RepeatedTask;
@@ -334,8 +334,7 @@ public final class AuthorityNode implements AutoCloseable {
     Supplier<Health> around = () -> outside.get().and(files.health()).and(space.health());
     Supplier<Health> counting;
     if (elsewhere == null) {
-      Counter counter =
-          own(newCounter(counterFiles, metrics, casting));
+      Counter counter = own(newCounter(counterFiles, metrics, casting));
       counter.addTo(routes, metrics, around);
       counter.start();
       counting = () -> counter.status().health();
@@ -426,7 +425,9 @@ public final class AuthorityNode implements AutoCloseable {
     if (casting == null || hours.phase() != VotingHours.Phase.OPEN) {
       return Arrears.Demand.NONE;
     }
-    return cpu.share() > CROWDED_CPU || casting.hasLine() ? Arrears.Demand.ALL : Arrears.Demand.SOME;
+    return cpu.share() > CROWDED_CPU || casting.hasLine()
+        ? Arrears.Demand.ALL
+        : Arrears.Demand.SOME;
   }
 
   private Counter newCounter(

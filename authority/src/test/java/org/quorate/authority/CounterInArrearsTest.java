@@ -6,7 +6,6 @@ import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.quorate.net.Response;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Arrays;
@@ -22,6 +21,7 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.base.DataFolder;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 

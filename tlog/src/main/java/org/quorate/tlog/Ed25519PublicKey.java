@@ -1,11 +1,11 @@
 package org.quorate.tlog;
 
-import org.quorate.group.Ed25519Verifier.SignedBytes;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Ed25519Verifier;
+import org.quorate.group.Ed25519Verifier.SignedBytes;
 
 /** A public Ed25519 key of prime order, decoded once. */
 public final class Ed25519PublicKey {

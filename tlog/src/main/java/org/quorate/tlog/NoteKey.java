@@ -1,13 +1,13 @@
 package org.quorate.tlog;
 
-import org.jspecify.annotations.Nullable;
-import org.quorate.group.Ed25519Verifier.SignedBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Ed25519Verifier.SignedBytes;
 
 /** A named key of c2sp.org/signed-note, and the replica that holds it. */
 record NoteKey(String name, Type type, Ed25519PublicKey key, int id, int replica) {

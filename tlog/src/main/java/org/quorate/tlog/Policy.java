@@ -1,7 +1,5 @@
 package org.quorate.tlog;
 
-import java.util.Optional;
-import org.quorate.tlog.SignatureCache.Offered;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -11,10 +9,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.quorate.tlog.SignatureCache.Offered;
 
 /**
  * Says which heads count: those of one origin with a log signature from any replica and

@@ -1,12 +1,12 @@
 package org.quorate.tlog;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.quorate.group.Ed25519Verifier;
 import org.quorate.group.Ed25519Verifier.SignedBytes;
-import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Remembers valid signatures on heads, since many receipts share a head. It holds single signatures

@@ -1,9 +1,8 @@
 package org.quorate.tlog;
 
-import org.quorate.group.Ed25519Verifier;
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -23,6 +22,7 @@ import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.bouncycastle.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.quorate.group.Ed25519Verifier;
 
 /**
  * Generates the receipts in {@code receipts.txt}, with the verdict on each. The page, the second

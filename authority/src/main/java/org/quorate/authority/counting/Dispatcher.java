@@ -82,7 +82,8 @@ public final class Dispatcher {
   }
 
   /** Counts between two positions. On failure the sink has had a prefix of that. */
-  void count(CertifiedLog log, long from, long to, Sink sink) throws IOException, InterruptedException {
+  void count(CertifiedLog log, long from, long to, Sink sink)
+      throws IOException, InterruptedException {
     Deque<CompletableFuture<Count.Segment>> started = new ArrayDeque<>();
     long next = from;
     while (next < to || !started.isEmpty()) {

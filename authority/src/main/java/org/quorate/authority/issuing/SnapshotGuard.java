@@ -73,7 +73,12 @@ final class SnapshotGuard {
     }
 
     byte[] bytes() {
-      return ByteBuffer.allocate(BYTES).putLong(run).putLong(number).putLong(nanos).put(tag).array();
+      return ByteBuffer.allocate(BYTES)
+          .putLong(run)
+          .putLong(number)
+          .putLong(nanos)
+          .put(tag)
+          .array();
     }
 
     String text() {

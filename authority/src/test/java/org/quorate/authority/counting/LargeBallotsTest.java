@@ -49,9 +49,7 @@ class LargeBallotsTest {
         AtomicLong ballots = new AtomicLong();
         var log = new HeadTracker(record, self.manifest(), _ -> {}).refresh();
         new Dispatcher(self, network, local, List.of(), _ -> Integer.MAX_VALUE)
-            .count(
-log, 0, log.size(),
-                segment -> ballots.addAndGet(segment.count().ballots()));
+            .count(log, 0, log.size(), segment -> ballots.addAndGet(segment.count().ballots()));
         System.out.println("counted " + ballots);
       }
     }

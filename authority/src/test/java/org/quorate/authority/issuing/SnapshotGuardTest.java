@@ -55,7 +55,8 @@ class SnapshotGuardTest {
             @Override
             public CompletableFuture<Response> send(Endpoint at, Request sent, Duration timeout) {
               return to.handle(
-                  new Request("POST", sent.path(), sent.body(), sent.headers(), new Caller(1, PIN)));
+                  new Request(
+                      "POST", sent.path(), sent.body(), sent.headers(), new Caller(1, PIN)));
             }
           };
       Request frame = Request.post(AuthorityLinks.PATH, new byte[0]);
@@ -114,7 +115,8 @@ class SnapshotGuardTest {
           byte[] mark = Base64.getDecoder().decode(sent);
           mark[random.nextInt(mark.length)] ^= (byte) (1 << random.nextInt(8));
           String text = Base64.getEncoder().encodeToString(mark);
-          String cut = text.substring(0, random.nextInt(text.length())) + "=?".charAt(random.nextInt(2));
+          String cut =
+              text.substring(0, random.nextInt(text.length())) + "=?".charAt(random.nextInt(2));
           return NOTES.withHeader(SnapshotGuard.HEADER, random.nextBoolean() ? text : cut).now();
         });
     assertEquals(0, sealer.forgotten);

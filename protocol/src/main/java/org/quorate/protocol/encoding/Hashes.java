@@ -3,6 +3,7 @@ package org.quorate.protocol.encoding;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Scalar;
@@ -20,13 +21,18 @@ public final class Hashes {
 
   /** The specification's {@code Expand}: independent uniform scalars from one hash. */
   public static List<Scalar> expand(byte[] hash, int count) {
+    return expand(hash, 0, count);
+  }
+
+  /** So many of those scalars, from index {@code first} on. */
+  public static List<Scalar> expand(byte[] hash, int first, int count) {
     MessageDigest sha512 = SHA512.get();
     List<Scalar> scalars = new ArrayList<>(count);
-    for (int i = 0; i < count; i++) {
-      sha512.update(hash);
-      sha512.update((byte) (i >>> Byte.SIZE));
-      sha512.update((byte) i);
-      scalars.add(Scalar.reduceWide(sha512.digest()));
+    byte[] input = Arrays.copyOf(hash, hash.length + Short.BYTES);
+    for (int i = first; i < first + count; i++) {
+      input[hash.length] = (byte) (i >>> Byte.SIZE);
+      input[hash.length + 1] = (byte) i;
+      scalars.add(Scalar.reduceWide(sha512.digest(input)));
     }
     return scalars;
   }

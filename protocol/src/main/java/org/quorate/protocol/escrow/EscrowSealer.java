@@ -41,8 +41,7 @@ public final class EscrowSealer extends Sealer {
    * @param nonce o' and omega'
    * @param check nu4 and nu3
    */
-  private record Drawn(
-      Blinding blinding, List<Scalar> ephemeral, LinkScalars nonce, LinkScalars check) {}
+  private record Drawn(List<Scalar> ephemeral, LinkScalars nonce, LinkScalars check) {}
 
   private record Parsed(SealerSession session, EscrowCommit commit, SlotRoles roles) {}
 
@@ -241,15 +240,16 @@ public final class EscrowSealer extends Sealer {
     challenge.requireHash(manifest, asked.session.name(), state.challengeHash);
     BallotShape shape = shape(asked.session);
     Drawn drawn = draw(shape, state.seed, state.escrow());
+    Blinding blinding = Blinding.from(manifest, shape, state.seed, 0);
     EscrowProof hers = asked.response.proof();
     Scalar e = EscrowProof.e(state.digest, hers.o());
-    Responses responses = drawn.blinding.complete(shape, hers.responses(), e, state.sigma);
+    Responses responses = blinding.complete(shape, hers.responses(), e, state.sigma);
     LinkScalars link = hers.link().plus(Scalar.ONE, drawn.nonce).plus(e, state.witness);
     return new Answered(
         state,
         BitProof.equation(shape, e, state.x, state.y, responses),
         new EscrowProof(hers.o(), responses, link),
-        challenge.c().multiplyAdd(state.sigma, drawn.blinding.nu()),
+        challenge.c().multiplyAdd(state.sigma, blinding.nu()),
         drawn.check.plus(challenge.c(), state.witness));
   }
 
@@ -259,16 +259,15 @@ public final class EscrowSealer extends Sealer {
   }
 
   private Drawn draw(BallotShape shape, Scalar seed, boolean escrow) {
+    if (!escrow) {
+      return new Drawn(List.of(), LinkScalars.NONE, LinkScalars.NONE);
+    }
     int lanes = shape.lanes();
-    Blinding blinding = Blinding.from(manifest, shape, seed, escrow ? 3 * lanes + 2 : 0);
-    List<Scalar> more = blinding.more();
-    return escrow
-        ? new Drawn(
-            blinding,
-            Lanes.run(more, 0, lanes),
-            new LinkScalars(Lanes.run(more, 1, lanes), more.get(3 * lanes)),
-            new LinkScalars(Lanes.run(more, 2, lanes), more.get(3 * lanes + 1)))
-        : new Drawn(blinding, List.of(), LinkScalars.NONE, LinkScalars.NONE);
+    List<Scalar> more = Blinding.moreFrom(manifest, shape, seed, 3 * lanes + 2);
+    return new Drawn(
+        Lanes.run(more, 0, lanes),
+        new LinkScalars(Lanes.run(more, 1, lanes), more.get(3 * lanes)),
+        new LinkScalars(Lanes.run(more, 2, lanes), more.get(3 * lanes + 1)));
   }
 
   private BallotShape shape(SealerSession session) {

@@ -1,8 +1,10 @@
 package org.quorate.protocol.escrow;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Parameters;
@@ -16,11 +18,10 @@ import org.quorate.protocol.masking.Mask;
  */
 public record SlotRoles(
     List<Integer> fresh, List<Integer> anchors, List<Integer> written, List<Integer> escrow) {
-  /** The inverse of each distance between two of the points 0 to n. */
-  private static final List<Scalar> INVERSES =
-      IntStream.rangeClosed(1, Parameters.MAX_AUTHORITIES)
-          .mapToObj(distance -> Scalar.of(distance).invert())
-          .toList();
+  private record Ratio(int above, int below) {}
+
+  /** Ratios of distances between two of the points 0 to n. There are about 4,000 at most. */
+  private static final Map<Ratio, Scalar> RATIOS = new ConcurrentHashMap<>();
 
   public static SlotRoles of(Parameters parameters, List<Slot> slots) {
     List<Integer> fresh = Slot.authorities(slots, Slot.Kind.FRESH);
@@ -48,18 +49,19 @@ public record SlotRoles(
     return value;
   }
 
-  /** Lagrange(Nodes, node, at), with no inversion. */
+  /** Lagrange(Nodes, node, at). */
   private Scalar lagrange(int node, int at) {
-    Scalar weight = node == 0 ? Scalar.ONE : ratio(at, node);
-    for (int other : anchors) {
-      if (other != node) {
-        weight = weight.multiply(ratio(at - other, node - other));
-      }
+    Scalar weight = null;
+    for (int anchor : anchors) {
+      int other = anchor == node ? 0 : anchor;
+      Scalar factor = ratio(at - other, node - other);
+      weight = weight == null ? factor : weight.multiply(factor);
     }
-    return weight;
+    return Objects.requireNonNull(weight);
   }
 
   private static Scalar ratio(int above, int below) {
-    return Scalar.of(below < 0 ? -above : above).multiply(INVERSES.get(Math.abs(below) - 1));
+    return RATIOS.computeIfAbsent(
+        new Ratio(above, below), _ -> Scalar.of(above).multiply(Scalar.of(below).invert()));
   }
 }

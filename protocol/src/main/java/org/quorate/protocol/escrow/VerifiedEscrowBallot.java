@@ -67,7 +67,8 @@ public final class VerifiedEscrowBallot implements VerifiedBallot {
     return Mask.fresh(manifest, secrets, ballot.name(), serial);
   }
 
-  Mask offset() {
+  /** The veil's. */
+  public Mask offset() {
     return offset;
   }
 

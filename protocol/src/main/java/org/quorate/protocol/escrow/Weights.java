@@ -22,7 +22,7 @@ import org.quorate.protocol.encoding.Label;
  *
  * @param w one for each authority. They reconstruct any valid sharing, and turn any other into
  *     noise
- * @param gamma one for each lane. They do the same to an error in one lane
+ * @param gamma one for each lane, if a slot is in escrow. They do the same to an error in one lane
  */
 public record Weights(byte[] digest, List<Scalar> w, List<Scalar> gamma) {
   /** {@code first} holds X, Y and Z. */
@@ -39,7 +39,8 @@ public record Weights(byte[] digest, List<Scalar> w, List<Scalar> gamma) {
     Parameters parameters = manifest.parameters();
     BallotShape shape = parameters.shape(name.member());
     int free = parameters.authorities() - parameters.threshold();
-    List<Scalar> drawn = Hashes.expand(digest, free + shape.lanes());
+    List<Scalar> drawn =
+        Hashes.expand(digest, free + (shares.ciphertexts().isEmpty() ? 0 : shape.lanes()));
     return new Weights(
         digest, shape.sharing().weights(drawn.subList(0, free)), drawn.subList(free, drawn.size()));
   }

@@ -28,8 +28,7 @@ public record Blinding(
   public static Blinding from(Manifest manifest, BallotShape shape, Scalar seed, int more) {
     BallotLayout layout = shape.layout();
     int bits = layout.bits();
-    byte[] hash = Hashes.hash(Label.SEALER_SESSION.begin().raw(manifest.id()).raw(seed.encode()));
-    List<Scalar> drawn = Hashes.expand(hash, 2 * bits + 4 + more);
+    List<Scalar> drawn = Hashes.expand(hash(manifest, seed), common(shape) + more);
     return new Blinding(
         layout.complete(drawn.subList(0, bits), Scalar.ZERO),
         drawn.subList(bits, 2 * bits),
@@ -37,7 +36,20 @@ public record Blinding(
         drawn.get(2 * bits + 1),
         drawn.get(2 * bits + 2),
         drawn.get(2 * bits + 3),
-        drawn.subList(2 * bits + 4, drawn.size()));
+        drawn.subList(common(shape), drawn.size()));
+  }
+
+  /** Only the {@link #more} of {@link #from}. */
+  public static List<Scalar> moreFrom(Manifest manifest, BallotShape shape, Scalar seed, int more) {
+    return Hashes.expand(hash(manifest, seed), common(shape), more);
+  }
+
+  private static int common(BallotShape shape) {
+    return 2 * shape.layout().bits() + 4;
+  }
+
+  private static byte[] hash(Manifest manifest, Scalar seed) {
+    return Hashes.hash(Label.SEALER_SESSION.begin().raw(manifest.id()).raw(seed.encode()));
   }
 
   /**

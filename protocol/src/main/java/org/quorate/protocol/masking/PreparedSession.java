@@ -1,12 +1,11 @@
 package org.quorate.protocol.masking;
 
 import java.util.ArrayList;
-import org.quorate.base.ByteReader;
-import org.quorate.base.ByteWriter;
-import org.quorate.protocol.encoding.FieldCodec;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
@@ -15,6 +14,7 @@ import org.quorate.protocol.batch.StagedBatch;
 import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.definition.Generators;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.FieldCodec;
 
 /**
  * All of a sealer's arithmetic for one session that needs nothing from the voter, which is most of

@@ -70,7 +70,8 @@ final class PreparedStock {
             .mapToObj(shapes::get)
             .toList();
     Iterator<PreparedSession> made = maker.make(lacking).iterator();
-    return PreparedSession.unpack(found.stream().map(session -> session.orElseGet(made::next)).toList());
+    return PreparedSession.unpack(
+        found.stream().map(session -> session.orElseGet(made::next)).toList());
   }
 
   private synchronized Optional<PreparedSession> poll(BallotShape shape) {

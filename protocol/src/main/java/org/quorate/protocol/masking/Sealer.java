@@ -1,9 +1,9 @@
 package org.quorate.protocol.masking;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import java.util.List;
 import java.util.random.RandomGenerator;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.batch.Result;
@@ -102,7 +102,8 @@ public abstract class Sealer {
    */
   public abstract List<Result<SealReply>> respond(List<Call> calls);
 
-  private Opened opened(CastingRequest request, PreparedSession.Unpacked prepared, PreparedStock from) {
+  private Opened opened(
+      CastingRequest request, PreparedSession.Unpacked prepared, PreparedStock from) {
     sessionsOpened.incrementAndGet();
     SessionName name =
         new SessionName(request.member(), authority, prepared.reply().session().clone());

@@ -1,5 +1,7 @@
 package org.quorate.protocol.escrow.sums;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -46,9 +48,13 @@ public final class EscrowPublicSums implements PublicSums {
     bands.add(
         verified,
         (lanes, ballots) ->
-            IntStream.rangeClosed(1, authorities)
-                .mapToObj(j -> SlotSums.of(j, lanes, ballots))
-                .toList());
+            ballots.stream()
+                .collect(groupingBy(ballot -> ballot.roles().escrow()))
+                .values()
+                .stream()
+                .map(alike -> SlotSums.of(lanes, alike))
+                .reduce(EscrowPublicSums::plus)
+                .orElseThrow());
   }
 
   @Override

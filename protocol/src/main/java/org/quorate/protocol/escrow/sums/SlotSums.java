@@ -1,9 +1,8 @@
 package org.quorate.protocol.escrow.sums;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -11,6 +10,8 @@ import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.encoding.FieldCodec;
+import org.quorate.protocol.escrow.Shares;
+import org.quorate.protocol.escrow.SlotRoles;
 import org.quorate.protocol.escrow.VerifiedEscrowBallot;
 
 /**
@@ -23,23 +24,31 @@ import org.quorate.protocol.escrow.VerifiedEscrowBallot;
  * @param enc the sum of Enc_j; likewise
  */
 record SlotSums(Point commitment, List<Scalar> posted, List<Point> eph, List<Point> enc) {
-  static SlotSums of(int authority, int lanes, List<VerifiedEscrowBallot> ballots) {
-    List<Scalar> posted = Collections.nCopies(lanes, Scalar.ZERO);
-    List<Point> commitments = new ArrayList<>();
-    List<VerifiedEscrowBallot> escrowed = new ArrayList<>();
-    for (VerifiedEscrowBallot ballot : ballots) {
-      posted = Sharing.plus(posted, ballot.posted(authority));
-      if (ballot.ballot().slots().get(authority - 1).isFresh()) {
-        commitments.add(ballot.commitment(authority));
-      } else {
-        escrowed.add(ballot);
-      }
-    }
-    return new SlotSums(
-        Point.sum(commitments),
-        posted,
-        sumByLane(escrowed, lanes, VerifiedEscrowBallot::eph),
-        sumByLane(escrowed, lanes, ballot -> ballot.enc(authority)));
+  /** Each authority's sums, over ballots that all have the same slots in escrow. */
+  static List<SlotSums> of(int lanes, List<VerifiedEscrowBallot> ballots) {
+    SlotRoles roles = ballots.getFirst().roles();
+    List<Scalar> offset = addUp(ballots, ballot -> ballot.offset().values());
+    Shares shares =
+        new Shares(addUp(ballots, ballot -> ballot.ballot().shares().written()), List.of());
+    List<Point> eph =
+        roles.hasEscrow() ? sumByLane(ballots, lanes, VerifiedEscrowBallot::eph) : List.of();
+    IntFunction<SlotSums> ofAuthority =
+        j -> {
+          List<Scalar> posted = Sharing.minus(shares.masked(roles, j), offset);
+          if (roles.escrow().contains(j)) {
+            List<Point> enc = sumByLane(ballots, lanes, ballot -> ballot.enc(j));
+            return new SlotSums(Point.IDENTITY, posted, eph, enc);
+          }
+          List<Point> commitments = ballots.stream().map(ballot -> ballot.commitment(j)).toList();
+          return new SlotSums(Point.sum(commitments), posted, List.of(), List.of());
+        };
+    int authorities = roles.fresh().size() + roles.escrow().size();
+    return IntStream.rangeClosed(1, authorities).mapToObj(ofAuthority).toList();
+  }
+
+  private static List<Scalar> addUp(
+      List<VerifiedEscrowBallot> ballots, Function<VerifiedEscrowBallot, List<Scalar>> field) {
+    return ballots.stream().map(field).reduce(Sharing::plus).orElseThrow();
   }
 
   SlotSums plus(SlotSums other) {
@@ -68,7 +77,7 @@ record SlotSums(Point commitment, List<Scalar> posted, List<Point> eph, List<Poi
       int lanes,
       Function<VerifiedEscrowBallot, List<Point>> field) {
     List<List<Point>> all = ballots.stream().map(field).toList();
-    return IntStream.range(0, all.isEmpty() ? 0 : lanes)
+    return IntStream.range(0, lanes)
         .mapToObj(lane -> Point.sum(all.stream().map(points -> points.get(lane)).toList()))
         .toList();
   }
