@@ -148,6 +148,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
 | [test-schedule](test-schedule.md) | Running the suite's parts side by side |
 | [reproducible-release](reproducible-release.md) | The same archive from the same commit, and the committed class list |
+| [answers-name-their-election](answers-name-their-election.md) | Why the election id is in every answer, and not in every path |
 | [second-verifier](second-verifier.md) | What a verifier written from the specification found missing in it |
 | [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |
 | [review-of-version-2](review-of-version-2.md) | The faults and weakened tests that a model's review found, and what it left unread |

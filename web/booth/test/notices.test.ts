@@ -73,6 +73,14 @@ test("pages written before a notice use the servers that it adds or moves", asyn
     manifest.authorities.map(({ servers }) => servers.length),
     [1, 2],
   );
+
+  const statusFrom = async (election: string, path: string) => {
+    const node: Network = async () => ({ ...NO_REPLY, status: 404, election });
+    return (await followNotices(manifest, node, node)({ address: old, path, timeout: 1 })).status;
+  };
+  assert.equal(await statusFrom(manifest.idHex, "/result"), 404);
+  assert.equal(await statusFrom("ab".repeat(32), "/result"), 503);
+  assert.equal(await statusFrom("ab".repeat(32), "/status"), 404);
 });
 
 test("when every address has moved, the page learns that from its site", async (t) => {

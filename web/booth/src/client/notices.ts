@@ -12,6 +12,7 @@ const NOTICE = 0x40;
 const [ADD_SERVER, ADD_WORKER, MOVE, REMOVE_SERVER] = [1, 2, 3, 4];
 const MAX_NOTICE_BYTES = 4096;
 const MAX_PROCESSES = 255;
+const OTHER_ELECTION: Reply = { status: 503, body: new Uint8Array(), isText: true };
 const ADDRESS = /^([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):[0-9]{1,5}$/;
 
 /** One server is asked no more often, whatever it claims to have, and holds up an answer no longer. */
@@ -37,9 +38,12 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
   let heard = false;
   let fromSite: Promise<boolean> | undefined;
 
-  function send(call: Call): Promise<Reply> {
+  async function send(call: Call): Promise<Reply> {
     const address = places.get(call.address);
-    return address === undefined ? listed(call) : beyond({ ...call, address });
+    const reply = await (address === undefined ? listed(call) : beyond({ ...call, address }));
+    // A rehearsal may run at the same address. Only its /status is read, to report the mix-up.
+    const isOurs = (reply.election ?? manifest.idHex) === manifest.idHex;
+    return isOurs || call.path === "/status" ? reply : OTHER_ELECTION;
   }
 
   function apply(notice: Bytes): void {

@@ -65,6 +65,7 @@ public final class Directory extends ForwardingNetwork {
   private static final Logger LOG = LoggerFactory.getLogger(Directory.class);
 
   private final Manifest manifest;
+  private final String electionId;
   private final AtomicReference<AddressBook> book;
   private final Set<Runnable> onChange;
   private final Map<Endpoint, Asked> asked;
@@ -84,6 +85,7 @@ public final class Directory extends ForwardingNetwork {
       @Nullable Map<Endpoint, Long> offered) {
     super(inner);
     this.manifest = manifest;
+    this.electionId = manifest.idHex();
     this.book = book;
     this.onChange = onChange;
     this.asked = asked;
@@ -324,10 +326,13 @@ public final class Directory extends ForwardingNetwork {
     CompletableFuture<Response> result = new CompletableFuture<>();
     var _ =
         sent.whenComplete(
-            (response, failure) -> {
-              if (response == null) {
+            (answer, failure) -> {
+              if (answer == null) {
                 result.completeExceptionally(failure);
-              } else if (shouldAsk(to, response.headers().get(HEADER))) {
+                return;
+              }
+              Response response = OneElection.checked(request, answer, electionId);
+              if (shouldAsk(to, response.headers().get(HEADER))) {
                 Duration left = timeout.minusNanos(System.nanoTime() - sentAt);
                 Cancel timer = after(left, () -> result.complete(response));
                 Futures.then(
@@ -387,7 +392,8 @@ public final class Directory extends ForwardingNetwork {
   public Listener listen(ListenOptions options, Handler handler) {
     Handler routes =
         request ->
-            request.path().equals(PATH) ? serve(request).now() : tagged(handler.handle(request));
+            (request.path().equals(PATH) ? serve(request).now() : tagged(handler.handle(request)))
+                .thenApply(answer -> OneElection.named(answer, electionId));
     return new MovingListener(
         () -> place(options.address(), options.identity()),
         address ->
