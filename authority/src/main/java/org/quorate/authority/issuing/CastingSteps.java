@@ -61,6 +61,7 @@ final class CastingSteps implements AutoCloseable {
   private final Deliveries deliveries;
   private final Doorway door;
   private final AuthorityLinks peers;
+  private final PostDesk posts;
   private final Authenticator authenticator;
   private final MaskIssuer masks;
   private final Sealer sealer;
@@ -75,6 +76,7 @@ final class CastingSteps implements AutoCloseable {
       Deliveries deliveries,
       Doorway door,
       AuthorityLinks peers,
+      PostDesk posts,
       SessionStock stock,
       SessionTable sessions,
       RecentSeals seals,
@@ -84,6 +86,7 @@ final class CastingSteps implements AutoCloseable {
     this.deliveries = deliveries;
     this.door = door;
     this.peers = peers;
+    this.posts = posts;
     this.authenticator = new Authenticator(self.manifest(), self.number(), self.election());
     this.masks = BallotScheme.of(self.manifest()).issuer(self.number(), self.secrets());
     this.sealer = stock.sealer();
@@ -103,15 +106,19 @@ final class CastingSteps implements AutoCloseable {
     List<Job.Signed> signed = new ArrayList<>();
     List<Job.Masks> frames = new ArrayList<>();
     List<Runnable> chores = new ArrayList<>();
+    List<Job.Carried> carried = new ArrayList<>();
     for (Job job : jobs) {
       switch (job) {
         case Job.Signed request -> signed.add(request);
         case Job.Masks frame -> frames.add(frame);
+        case Job.Carried post -> carried.add(post);
         case Job.Chore(Runnable task) -> chores.add(task);
       }
     }
     signed.removeIf(request -> request.waiting().hold.hasLeft());
     frames.removeIf(frame -> frame.hold().hasLeft());
+    carried.removeIf(post -> post.waiting().hold.hasLeft());
+    posts.verify(carried);
     Map<Step, List<Ready>> ready = new EnumMap<>(Step.class);
     try {
       authenticate(signed, ready);
@@ -257,7 +264,7 @@ final class CastingSteps implements AutoCloseable {
       Function<List<Sealer.Call>, List<Result<T>>> step,
       Function<T, byte[]> encode) {
     List<Sealer.Call> calls = new ArrayList<>();
-    List<Waiting> waiting = new ArrayList<>();
+    List<HeldRequest> waiting = new ArrayList<>();
     for (Ready each : ready) {
       CastingRequest request = each.job.request();
       SealerSession session = sessions.find(request.member(), request.session());

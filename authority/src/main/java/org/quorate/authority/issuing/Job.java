@@ -10,7 +10,10 @@ import org.quorate.protocol.masking.RelayFrame;
 /** Work for a server's arithmetic threads. */
 sealed interface Job {
   /** A member's request, not yet authenticated. */
-  record Signed(CastingRequest request, long connection, Waiting waiting) implements Job {}
+  record Signed(CastingRequest request, long connection, HeldRequest waiting) implements Job {}
+
+  /** A posted ballot that this server has no seal for, not yet verified. */
+  record Carried(int member, byte[] ballot, long connection, HeldRequest waiting) implements Job {}
 
   /** Masks to issue for a sealer, which may be this one. */
   record Masks(int sender, List<MaskJob> jobs, Hold hold, CompletableFuture<RelayFrame.Reply> reply)

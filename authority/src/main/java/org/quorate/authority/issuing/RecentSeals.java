@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.function.LongSupplier;
 
 /**
- * The seals that this server has given out. Each buys one relayed post, so that nobody can spend
- * the server's standing with the replicas on junk. Thread-safe. When it is full, the oldest goes.
+ * The seals that this server has given out. Each buys one post that the server does not verify.
+ * Thread-safe. When it is full, the oldest goes.
  */
 final class RecentSeals {
   /** She has her seal from when she reviews her answers until she presses Cast. */

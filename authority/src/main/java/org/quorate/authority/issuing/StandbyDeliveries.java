@@ -40,7 +40,7 @@ record StandbyDeliveries(Authority self, int needed, WorkLoop work) implements D
             .boxed()
             .toList();
     opened.session().goWithout(standby);
-    Waiting waiting = entrant.waiting();
+    HeldRequest waiting = entrant.waiting();
     Runnable reply =
         () -> {
           try {

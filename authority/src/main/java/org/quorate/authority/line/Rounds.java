@@ -24,6 +24,9 @@ public final class Rounds<J> {
   /** A fetch costs about what an open does, and a lying sealer can make her send three. */
   private static final int FETCHES_SHARE = 3 * OPENS;
 
+  /** Anybody can post a ballot from the log, so verifying those gets a small part of a round. */
+  private static final int CARRIED_SHARE = 2 * OPENS;
+
   /** Forgeries are checked one by one, at several times the cost. */
   private static final int SUSPECTS_SHARE = 2;
 
@@ -40,6 +43,8 @@ public final class Rounds<J> {
   public enum Lane {
     /** The steps of members who have a session, and have pressed Cast. */
     STARTED,
+    /** Posted ballots of other sealers, which are verified before they are carried. */
+    CARRIED,
     /** Opens that are on their way to the gate. */
     ARRIVING,
     /** Any step of a member who has not pressed Cast. */
@@ -61,6 +66,7 @@ public final class Rounds<J> {
       return switch (this) {
         case STARTED, ARRIVING, AHEAD -> SHARE;
         case FETCHING -> FETCHES_SHARE;
+        case CARRIED -> CARRIED_SHARE;
         case SUSPECT -> SUSPECTS_SHARE;
       };
     }

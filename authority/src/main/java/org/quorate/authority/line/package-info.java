@@ -1,6 +1,7 @@
 /**
  * A sealer's decisions: whom it lets in, what it works on next, and which authorities it waits for.
  * These classes have no clock, thread, socket or cryptography, so a simulator runs them as they
- * are. Times are in milliseconds, and the caller makes one call at a time.
+ * are. Times are in milliseconds, and the caller makes one call at a time unless a class says
+ * otherwise.
  */
 package org.quorate.authority.line;

@@ -45,7 +45,7 @@ class SessionTest extends ClusterFixture {
   }
 
   @Test
-  void aSessionYieldsAValidBallotLeavesNothingBehindAndBuysOnePost() {
+  void aSessionYieldsAValidBallotAndLeavesNothingBehind() {
     Attempt voter = attempt(3);
     byte[] opened = voter.ask("/ahead/open", voter.openRequest());
     byte[] committed = voter.ask("/ahead/commit", voter.commitRequest(opened));
@@ -54,9 +54,25 @@ class SessionTest extends ClusterFixture {
     assertEquals(3, verifier.verify(List.of(ballot)).getFirst().value().member());
     assertEquals(0, gauge("booth.sessions"));
 
-    assertEquals(421, post(2, "/ballots", ballot).status());
     assertEquals(200, status("/ballots", ballot));
-    assertEquals(421, status("/ballots", ballot));
+    assertEquals(200, status("/ballots", ballot));
+    assertEquals(1, cluster.board.ballots());
+  }
+
+  @Test
+  void anotherServerCarriesHerBallotButNoFalseOneEvenIfSheSignsIt() {
+    Attempt voter = attempt(3);
+    byte[] committed = voter.ask("/commit", voter.commitRequest(open(voter)));
+    byte[] ballot = voter.finish(voter.ask("/respond", voter.respondRequest(committed)));
+    BallotScheme scheme = BallotScheme.of(parties.manifest);
+    byte[] spoiled = ballot.clone();
+    spoiled[scheme.decode(ballot).unsigned().length - 20] ^= 1;
+    byte[] signed = scheme.decode(spoiled).sign(parties.manifest, parties.key(3));
+    assertEquals(421, post(2, "/ballots", spoiled).status());
+    assertEquals(421, post(2, "/ballots", signed).status());
+    assertEquals(0, cluster.board.ballots());
+
+    assertEquals(200, post(2, "/ballots", ballot).status());
     assertEquals(1, cluster.board.ballots());
   }
 

@@ -13,6 +13,10 @@ final class Costs {
   static final int REQUEST = 110;
 
   static final int BEAT = 12;
+
+  /** Verifying another sealer's ballot, in a small batch. */
+  static final int VERIFY = 175;
+
   static final int TICKET = 40;
   static final int SIGNATURE = 60;
   static final int SESSION = 500;

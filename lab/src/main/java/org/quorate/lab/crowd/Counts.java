@@ -18,6 +18,8 @@ final class Counts {
     FETCHES,
     COME_BACKS,
     DIRECT_ASKS,
+    /** Ballots that a server posted for another sealer. */
+    CARRIED_POSTS,
     /** Ballots that members signed, whether or not the board took them. */
     BALLOTS_MADE,
     /** Slots that are not fresh. */

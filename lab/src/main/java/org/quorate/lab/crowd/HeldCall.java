@@ -1,13 +1,16 @@
 package org.quorate.lab.crowd;
 
+import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.quorate.authority.line.LineProof;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.Held;
 import org.quorate.protocol.line.Beat;
 
 /** A member's request at a server, from its arrival to its answer. */
-final class HeldCall implements Held.Waiter {
+final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
   static final Answer FAILED = new Answer.Failed();
 
   final Connection connection;
@@ -20,6 +23,10 @@ final class HeldCall implements Held.Waiter {
   boolean unwanted;
 
   boolean answered;
+
+  /** Whether it had its first beat as it arrived. */
+  boolean beaten;
+
   Supplier<Beat> news = () -> Beat.WORKING;
   Runnable onLeave = () -> {};
 
@@ -41,8 +48,20 @@ final class HeldCall implements Held.Waiter {
   }
 
   @Override
+  public boolean isOver() {
+    return answered || left;
+  }
+
+  @Override
+  public void show(List<Integer> authorities) {
+    if (!authorities.isEmpty()) {
+      connection.port.vouch(this, Set.copyOf(authorities));
+    }
+  }
+
+  @Override
   public boolean beat() {
-    if (answered || left) {
+    if (isOver()) {
       return false;
     }
     connection.port.beat(this, news.get());

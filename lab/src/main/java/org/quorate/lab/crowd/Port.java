@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.quorate.client.member.Answer;
@@ -125,7 +126,9 @@ final class Port {
           if (!connection.closedByServer) {
             connection.serving = call;
             handler.accept(call);
-            if (!call.answered) {
+            if (call.beaten) {
+              held.addBeaten(call, crowd.now());
+            } else if (!call.answered) {
               held.add(call, crowd.now());
             }
           }
@@ -163,6 +166,11 @@ final class Port {
   void beat(HeldCall call, Beat beat) {
     crowd.counts.add(Count.BEATS, 1);
     loops.run(Costs.BEAT, () -> send(() -> call.voter().heard(call, beat)));
+  }
+
+  void vouch(HeldCall call, Set<Integer> authorities) {
+    crowd.counts.add(Count.BEATS, 1);
+    loops.run(Costs.BEAT, () -> send(() -> call.voter().vouched(call, authorities)));
   }
 
   /** The process ends, and the kernel resets its connections. */

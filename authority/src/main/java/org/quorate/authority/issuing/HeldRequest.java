@@ -1,14 +1,18 @@
 package org.quorate.authority.issuing;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.quorate.authority.line.LineProof;
+import org.quorate.base.Futures;
 import org.quorate.client.member.Held;
 import org.quorate.net.Hold;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Waiting;
 
 /** A member's request, from its arrival to its answer. Thread-safe. */
-final class Waiting implements Held.Waiter {
+final class HeldRequest implements Held.Waiter, LineProof.Doubter<Waiting> {
   final Hold hold;
 
   /** She has not pressed Cast, so its work may gather with others'. */
@@ -18,7 +22,7 @@ final class Waiting implements Held.Waiter {
 
   private volatile Supplier<Beat> news = () -> Beat.WORKING;
 
-  Waiting(Hold hold, boolean ahead) {
+  HeldRequest(Hold hold, boolean ahead) {
     this.hold = hold;
     this.ahead = ahead;
   }
@@ -32,9 +36,25 @@ final class Waiting implements Held.Waiter {
     reply.complete(response);
   }
 
+  /** Runs a short task when it is answered, and when its member leaves. */
+  void whenOver(Runnable task) {
+    hold.onLeave(task);
+    Futures.then(reply, (_, _) -> task.run());
+  }
+
+  @Override
+  public boolean isOver() {
+    return reply.isDone() || hold.hasLeft();
+  }
+
+  @Override
+  public void show(List<Waiting> statements) {
+    Waiting.beats(statements).forEach(hold::beat);
+  }
+
   @Override
   public boolean beat() {
-    if (reply.isDone() || hold.hasLeft()) {
+    if (isOver()) {
       return false;
     }
     hold.beat(news.get().encode());
