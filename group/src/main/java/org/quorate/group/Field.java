@@ -58,6 +58,22 @@ abstract class Field<E> {
   /** Takes {@code ifOne} in the lanes whose bit is set in {@code mask}, else {@code ifZero}. */
   abstract void select(E out, int mask, E ifZero, E ifOne);
 
+  /**
+   * Looks at each lane's one representative from 0 to p - 1. Bit j of the result says that lane j's
+   * is zero, and bit {@code lanes + j} that it is odd.
+   */
+  int zerosAndOdds(E a) {
+    long[] n = new long[Limbs.COUNT];
+    int masks = 0;
+    for (int lane = 0; lane < lanes; lane++) {
+      get(a, lane, n, 0);
+      Limbs.normalise(n);
+      masks |= Limbs.zeroBit(n[0] | n[1] | n[2] | n[3] | n[4]) << lane;
+      masks |= (int) (n[0] & 1) << (lanes + lane);
+    }
+    return masks;
+  }
+
   /** Sets one slot of an array of digits for {@link #weigh}. */
   abstract void setDigit(E digits, int slot, int digit);
 

@@ -47,7 +47,8 @@ final class Pippenger<E> {
   /** Per lane, how many addends have at least each digit. */
   private final int[][] atLeast;
 
-  private final int[] digits;
+  /** Per lane, each term's digit. */
+  private final short[][] digits;
 
   private Pippenger(Backend<E> backend, List<ScaledPoint> unsorted) {
     field = backend.field;
@@ -67,7 +68,7 @@ final class Pippenger<E> {
     snapshots = field.createTable(4 * maxDigit);
     order = new int[field.lanes][terms.length];
     atLeast = new int[field.lanes][maxDigit + 2];
-    digits = new int[terms.length];
+    digits = new short[field.lanes][terms.length];
   }
 
   static <E> Point evaluate(Backend<E> backend, List<ScaledPoint> terms) {
@@ -106,9 +107,10 @@ final class Pippenger<E> {
     fillRows();
     List<long[]> windows = new ArrayList<>();
     for (int position = 0; termsFrom(position) > 0; position += width * field.lanes) {
+      readDigits(position);
       int steps = 0;
       for (int lane = 0; lane < field.lanes; lane++) {
-        sort(lane, position + lane * width, termsFrom(position));
+        sort(lane, termsFrom(position));
         steps = Math.max(steps, atLeast[lane][1]);
       }
       takeSnapshots(steps);
@@ -144,13 +146,23 @@ final class Pippenger<E> {
     }
   }
 
-  /** Counting-sorts the first {@code count} terms by their digit at {@code position}. */
-  private void sort(int lane, int position, int count) {
+  /** The lanes take the windows from {@code position} on. Each scalar is visited once. */
+  private void readDigits(int position) {
+    for (int i = termsFrom(position) - 1; i >= 0; i--) {
+      Digits scalar = terms[i].scalar();
+      for (int lane = 0; lane < digits.length; lane++) {
+        digits[lane][i] = (short) scalar.at(position + lane * width, width);
+      }
+    }
+  }
+
+  /** Counting-sorts the first {@code count} terms by one lane's digit. */
+  private void sort(int lane, int count) {
+    short[] own = digits[lane];
     int[] next = atLeast[lane];
     Arrays.fill(next, 0);
     for (int i = 0; i < count; i++) {
-      digits[i] = terms[i].scalar().at(position, width);
-      next[Math.abs(digits[i])]++;
+      next[Math.abs(own[i])]++;
     }
     int larger = 0;
     for (int digit = maxDigit; digit >= 0; digit--) {
@@ -160,7 +172,7 @@ final class Pippenger<E> {
     }
     int[] sorted = order[lane];
     for (int i = 0; i < count; i++) {
-      sorted[next[Math.abs(digits[i])]++] = ROW * i + (digits[i] >>> 31);
+      sorted[next[Math.abs(own[i])]++] = ROW * i + (own[i] >>> 31);
     }
   }
 

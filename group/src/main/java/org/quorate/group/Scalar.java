@@ -51,7 +51,15 @@ public final class Scalar {
   private final long x3;
   private final long x4;
 
+  /** The limbs of x itself, if it was decoded. Most such scalars are encoded again for a hash. */
+  private final @Nullable Scalar decoded;
+
   private Scalar(long x0, long x1, long x2, long x3, long x4) {
+    this(x0, x1, x2, x3, x4, null);
+  }
+
+  private Scalar(long x0, long x1, long x2, long x3, long x4, @Nullable Scalar decoded) {
+    this.decoded = decoded;
     this.x0 = x0;
     this.x1 = x1;
     this.x2 = x2;
@@ -106,7 +114,11 @@ public final class Scalar {
 
   static @Nullable Scalar decodeOrNull(byte[] bytes, int offset) {
     Scalar x = limbsOf(bytes, offset);
-    return signOf(x.x0 - L0, x.x1 - L1, x.x2 - L2, x.x3, x.x4 - L4) == 0 ? null : x.multiply(ENTER);
+    if (signOf(x.x0 - L0, x.x1 - L1, x.x2 - L2, x.x3, x.x4 - L4) == 0) {
+      return null;
+    }
+    Scalar entered = x.multiply(ENTER);
+    return new Scalar(entered.x0, entered.x1, entered.x2, entered.x3, entered.x4, x);
   }
 
   /** Reduces exactly 64 little-endian bytes modulo l. Uniform bytes give a uniform scalar. */
@@ -226,7 +238,7 @@ public final class Scalar {
 
   /** Writes the 32 little-endian bytes at {@code offset}. */
   public void encode(byte[] out, int offset) {
-    Scalar x = multiply(LEAVE);
+    Scalar x = decoded != null ? decoded : multiply(LEAVE);
     for (int i = 0; i < 4; i++) {
       Limbs.putWord(out, offset + Long.BYTES * i, x.word(i));
     }

@@ -18,20 +18,11 @@ final class Signs<E> {
   }
 
   int negatives(E a) {
-    int mask = 0;
-    for (int lane = 0; lane < used; lane++) {
-      mask |= (int) (normalised(a, lane)[0] & 1) << lane;
-    }
-    return mask;
+    return (field.zerosAndOdds(a) >>> field.lanes) & ((1 << used) - 1);
   }
 
   int zeros(E a) {
-    int mask = 0;
-    for (int lane = 0; lane < used; lane++) {
-      long[] n = normalised(a, lane);
-      mask |= Limbs.zeroBit(n[0] | n[1] | n[2] | n[3] | n[4]) << lane;
-    }
-    return mask;
+    return field.zerosAndOdds(a) & ((1 << used) - 1);
   }
 
   void negateWhere(int mask, E a) {
@@ -40,12 +31,8 @@ final class Signs<E> {
   }
 
   byte[] encode(E a, int lane) {
-    return Limbs.encode(normalised(a, lane));
-  }
-
-  private long[] normalised(E a, int lane) {
     field.get(a, lane, limbs, 0);
     Limbs.normalise(limbs);
-    return limbs;
+    return Limbs.encode(limbs);
   }
 }

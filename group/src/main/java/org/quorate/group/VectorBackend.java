@@ -88,6 +88,8 @@ final class VectorBackend {
         () -> field.square(out, a),
         () -> field.combine(out, 1, a, -1, a),
         () -> field.butterfly(out, other, 1, a, a),
+        () -> field.select(out, 1, a, a),
+        () -> field.zerosAndOdds(a),
         () -> field.weigh(even, odd, backend.one, 0),
         () -> field.lookUp(out, table, 0, even),
         () -> field.weighShared(even, odd, backend.one, 0),

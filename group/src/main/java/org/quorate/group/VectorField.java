@@ -1,5 +1,7 @@
 package org.quorate.group;
 
+import java.util.stream.LongStream;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorMask;
@@ -22,6 +24,20 @@ final class VectorField extends Field<double[]> {
   static final int LIMBS = 6;
 
   static final int SLOTS = LIMBS * LANES;
+
+  /** 2^255 is 19 modulo p. */
+  static final double WRAP = 19 * 0x1p-255;
+
+  private static final VectorSpecies<Long> LONGS = SPECIES.withLanes(long.class);
+  private static final long[] LANE_BITS = LongStream.range(0, LANES).map(j -> 1L << j).toArray();
+
+  /** Adding item i and subtracting it again rounds to a multiple of 2^e(i+1). */
+  private static final double[] CARRY_PIVOTS = {
+    0x1.8p95, 0x1.8p137, 0x1.8p180, 0x1.8p222, 0x1.8p265, 0x1.8p307
+  };
+
+  /** The same, to a multiple of two. */
+  private static final double EVEN_PIVOT = 0x1.8p53;
 
   private static final int SHARED_WINDOW = 5;
   private static final int SHARED_CHOICES = 1 << (SHARED_WINDOW - 1);
@@ -129,12 +145,44 @@ final class VectorField extends Field<double[]> {
 
   @Override
   void select(double[] out, int mask, double[] ifZero, double[] ifOne) {
-    for (int lane = 0; lane < LANES; lane++) {
-      double bit = mask >>> lane & 1;
-      for (int at = lane; at < SLOTS; at += LANES) {
-        out[at] = ifZero[at] + bit * (ifOne[at] - ifZero[at]);
-      }
+    VectorMask<Double> chosen =
+        LongVector.fromArray(LONGS, LANE_BITS, 0)
+            .and(LongVector.broadcast(LONGS, mask))
+            .compare(VectorOperators.NE, LongVector.zero(LONGS))
+            .cast(SPECIES);
+    for (int at = 0; at < SLOTS; at += LANES) {
+      DoubleVector.fromArray(SPECIES, ifZero, at)
+          .blend(DoubleVector.fromArray(SPECIES, ifOne, at), chosen)
+          .intoArray(out, at);
     }
+  }
+
+  /**
+   * One carry leaves each limb at about half the next one's unit or less. The value is then between
+   * -p and p, and the rounded sum of the limbs has its sign. Adding p to a negative value flips its
+   * lowest bit.
+   */
+  @Override
+  int zerosAndOdds(double[] a) {
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    DoubleVector pivot = DoubleVector.broadcast(SPECIES, CARRY_PIVOTS[LIMBS - 1]);
+    DoubleVector top = DoubleVector.fromArray(SPECIES, a, SLOTS - LANES);
+    DoubleVector wrapped = top.add(pivot).sub(pivot).mul(DoubleVector.broadcast(SPECIES, WRAP));
+    pivot = DoubleVector.broadcast(SPECIES, CARRY_PIVOTS[0]);
+    DoubleVector lowest = DoubleVector.fromArray(SPECIES, a, 0).add(wrapped);
+    DoubleVector carry = lowest.add(pivot).sub(pivot);
+    DoubleVector sum = lowest.sub(carry);
+    for (int i = 1; i < LIMBS; i++) {
+      pivot = DoubleVector.broadcast(SPECIES, CARRY_PIVOTS[i]);
+      DoubleVector limb = DoubleVector.fromArray(SPECIES, a, i * LANES);
+      DoubleVector excess = limb.add(pivot).sub(pivot);
+      sum = sum.add(limb.sub(excess).add(carry));
+      carry = excess;
+    }
+    pivot = DoubleVector.broadcast(SPECIES, EVEN_PIVOT);
+    long odd = lowest.add(pivot).sub(pivot).compare(VectorOperators.NE, lowest).toLong();
+    long negative = sum.compare(VectorOperators.LT, zero).toLong();
+    return (int) (sum.compare(VectorOperators.EQ, zero).toLong() | ((odd ^ negative) << LANES));
   }
 
   @Override

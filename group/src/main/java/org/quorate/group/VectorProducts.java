@@ -1,5 +1,6 @@
 package org.quorate.group;
 
+import static org.quorate.group.VectorField.WRAP;
 import static org.quorate.group.VectorField.LANES;
 import static org.quorate.group.VectorField.SLOTS;
 import static org.quorate.group.VectorField.SPECIES;
@@ -35,8 +36,6 @@ import jdk.incubator.vector.DoubleVector;
  * not inline becomes an object, and the code runs a hundred times slower.
  */
 final class VectorProducts {
-  private static final double WRAP = 19 * 0x1p-255;
-
   /** Each column's pivot, then half of each, in every lane. */
   private static final double[] PIVOTS = new double[2 * SLOTS];
 

@@ -65,6 +65,40 @@ class FieldTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("org.quorate.group.Oracle#backends")
+  <E> void zerosAndOddsAreThoseOfTheRepresentative(Backend<E> backend) {
+    Field<E> field = backend.field;
+    E half = field.broadcast(Limbs.of(P.shiftRight(1)));
+    for (int i = 0; i < 2000; i++) {
+      checkZerosAndOdds(field, extreme(field, _ -> random.nextInt(3) - 1));
+      // These lie at or beside a multiple of p, or of half of it, with limbs that are not carried.
+      E near = field.create();
+      E other = field.create();
+      for (int lane = 0; lane < field.lanes; lane++) {
+        BigInteger x = i % 2 == 0 ? P.shiftRight(1) : new BigInteger(random.nextInt(255), random);
+        BigInteger offset = BigInteger.valueOf(random.nextInt(5) - 2);
+        field.put(near, lane, Limbs.of(x), 0);
+        field.put(other, lane, Limbs.of(offset.subtract(x.shiftLeft(1)).mod(P)), 0);
+      }
+      int sign = random.nextBoolean() ? 1 : -1;
+      field.combine(near, 2 * sign, near, sign, other);
+      checkZerosAndOdds(field, near);
+      field.add(near, near, half);
+      checkZerosAndOdds(field, near);
+    }
+  }
+
+  private static <E> void checkZerosAndOdds(Field<E> field, E element) {
+    int expected = 0;
+    for (int lane = 0; lane < field.lanes; lane++) {
+      BigInteger representative = value(field, element, lane).mod(P);
+      expected |= (representative.signum() == 0 ? 1 : 0) << lane;
+      expected |= (representative.testBit(0) ? 1 : 0) << (field.lanes + lane);
+    }
+    assertEquals(expected, field.zerosAndOdds(element));
+  }
+
   @Test
   void normalisesAroundEveryMultipleOfTheModulus() {
     for (int sign : new int[] {1, -1}) {

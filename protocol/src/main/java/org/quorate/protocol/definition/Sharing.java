@@ -57,7 +57,11 @@ public final class Sharing {
 
   /** Returns the term-by-term difference of two lists of one length. */
   public static List<Scalar> minus(List<Scalar> left, List<Scalar> right) {
-    return plus(left, right.stream().map(Scalar::negate).toList());
+    List<Scalar> difference = new ArrayList<>(left.size());
+    for (int i = 0; i < left.size(); i++) {
+      difference.add(left.get(i).subtract(right.get(i)));
+    }
+    return difference;
   }
 
   /**

@@ -76,7 +76,7 @@ record EscrowStatement(
     Generators bases = shape.generators();
     EscrowProof proof = ballot().proof();
     SlotRoles roles = summed.roles();
-    List<Scalar> posted = Lanes.times(Scalar.ONE.negate(), summed.offset().values());
+    List<Scalar> posted = Sharing.minus(Lanes.zeros(shape.lanes()), summed.offset().values());
     for (int j : roles.written()) {
       posted = Lanes.multiplyAdd(weights.w(j), ballot().shares().masked(roles, j), posted);
     }
