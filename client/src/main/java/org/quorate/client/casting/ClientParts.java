@@ -59,6 +59,10 @@ record ClientParts(
         common, network.over(sockets), policy, home, roundTrip, silent, deadline);
   }
 
+  ClientParts with(Policy other) {
+    return new ClientParts(common, network, other, home, roundTrip, silent, deadline);
+  }
+
   ClientParts atHome(Network sockets, Standing standing, int knownRoundTrip) {
     return knowingNothing(common, network.apart(sockets), policy.apart(), standing, knownRoundTrip);
   }

@@ -110,9 +110,9 @@ final class VoterArithmetic implements AutoCloseable {
   final Operation<In<byte[]>, Step<byte[]>> respond;
   final Operation<In<byte[]>, Step<byte[]>> finish;
 
-  VoterArithmetic(Manifest manifest, int threads, RandomGenerator choices) {
+  VoterArithmetic(Manifest manifest, int threads, RandomGenerator choices, Voter voter) {
     this.choices = choices;
-    voter = BallotScheme.of(manifest).voter();
+    this.voter = voter;
     // A batch runs them in this order, so that no cheap step waits for a dear one.
     derive = new Operation<>(codes -> MemberKey.derive(manifest, codes));
     open = new Operation<>(voter::open);

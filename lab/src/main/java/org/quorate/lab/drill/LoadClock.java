@@ -22,9 +22,14 @@ public final class LoadClock {
     return millis() / 1000.0;
   }
 
+  /** The time left until this microsecond, which is negative once it has passed. */
+  public Duration until(long micros) {
+    return Duration.ofNanos(startNanos + micros * 1000 - System.nanoTime());
+  }
+
   /** Completes at this microsecond, or at once if it has passed. What follows it must be brief. */
   public CompletableFuture<Boolean> at(long micros) {
-    long left = startNanos + micros * 1000 - System.nanoTime();
+    long left = until(micros).toNanos();
     return left <= 0
         ? CompletableFuture.completedFuture(true)
         : new CompletableFuture<Boolean>().completeOnTimeout(true, left, TimeUnit.NANOSECONDS);

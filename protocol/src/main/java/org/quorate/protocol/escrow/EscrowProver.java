@@ -99,10 +99,19 @@ public final class EscrowProver implements Prover {
               addOwnChecks(signed.checkable, sum);
             },
             _ -> Refusal.INVALID.because("the sealed ballot or the proof of her masks is wrong"))
-        .each(signed -> signed.checkable.done)
-        .each(
-            done ->
-                new MemberMessage.Draft(done.session.key(), done.statement.ballot().unsigned()));
+        .each(signed -> draft(signed.checkable.done));
+  }
+
+  /**
+   * For load generators: {@link #finish} without its checks. No member may use it, since a sealer
+   * could then change her answers unnoticed.
+   */
+  public StagedBatch<MemberMessage.Draft> finishUnchecked(List<Voter.In<byte[]>> replies) {
+    return StagedBatch.of(replies).each(this::assemble).each(EscrowProver::draft);
+  }
+
+  private static MemberMessage.Draft draft(Sealed done) {
+    return new MemberMessage.Draft(done.session.key(), done.statement.ballot().unsigned());
   }
 
   /** X~, Y~ and Z~; Residue; and her ciphertexts. */

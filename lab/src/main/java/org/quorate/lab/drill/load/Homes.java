@@ -21,7 +21,11 @@ import org.quorate.net.Wire;
 
 /** The devices of a generator's voters at home, and a count of their connections. */
 final class Homes {
+  /** From this many voters a second, a loop that rests finds several things to do at each turn. */
+  private static final double RESTING_PER_S = 100;
+
   private final HttpNetwork network;
+  private final Wire resting;
   private final VotingClient shared;
   private final Workload workload;
   private final StepTimes steps;
@@ -37,7 +41,9 @@ final class Homes {
       VotingClient shared,
       Workload workload,
       StepTimes steps,
-      Duration realRoundTrip) {
+      Duration realRoundTrip,
+      double peakPerS) {
+    resting = peakPerS < RESTING_PER_S ? Wire.DIRECT : RestingLoop.wire();
     this.network = network;
     this.shared = shared;
     this.workload = workload;
@@ -67,6 +73,7 @@ final class Homes {
     /** What a page keeps across a reload, besides her ballot. */
     private final Standing standing;
 
+    private final boolean checksAll;
     private final Wire wire;
     private final Duration roundTrip;
     private ClientScope own;
@@ -75,11 +82,17 @@ final class Homes {
 
     Home(int member) {
       Duration added = Schedule.roundTrip(workload, member);
-      wire = Distance.fromHome(added);
+      Wire far = Distance.fromHome(added);
+      wire =
+          (socket, to) -> {
+            far.lay(socket, to);
+            resting.lay(socket, to);
+          };
+      checksAll = Schedule.checksAll(workload, member);
       roundTrip = realRoundTrip.plus(added);
       standing = new Standing(Schedule.firstSealer(workload, member));
       own = network.withOwnConnections(wire);
-      client = shared.atHome(steps.timing(own), roundTrip, standing);
+      client = openPage(own);
     }
 
     @Override
@@ -101,7 +114,7 @@ final class Homes {
     public synchronized void reload() {
       hangUp();
       own = network.withOwnConnections(wire);
-      client = shared.atHome(steps.timing(own), roundTrip, standing);
+      client = openPage(own);
     }
 
     synchronized void leave() {
@@ -111,6 +124,11 @@ final class Homes {
           connections.accept(made);
         }
       }
+    }
+
+    private VotingClient openPage(Network sockets) {
+      VotingClient page = shared.atHome(steps.timing(sockets), roundTrip, standing);
+      return checksAll ? page : page.checkingHeadsWith(shared);
     }
 
     private void hangUp() {

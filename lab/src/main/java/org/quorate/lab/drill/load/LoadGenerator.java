@@ -40,10 +40,14 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Voters at home keep a loop about a quarter busy at this rate. More loops only wake more. */
+  private static final double PER_S_PER_LOOP = 125;
+
   private final Workload workload;
   private final Manifest manifest;
   private final IntFunction<Credential> credentials;
   private final int share;
+  private final int shares;
   private final List<Arrival> arrivals;
   private final HttpNetwork network;
   private final VotingClient client;
@@ -63,12 +67,13 @@ public final class LoadGenerator implements AutoCloseable {
     this.manifest = manifest;
     this.credentials = credentials;
     this.share = share;
+    this.shares = shares;
     int cores = Runtime.getRuntime().availableProcessors();
     arrivals = Schedule.draw(workload, share, shares);
     network =
         HttpNetwork.client(
-            atHome() ? Math.min(cores, 16) : Math.clamp(cores / 4, Math.min(2, cores), 8));
-    client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
+            atHome() ? Math.clamp((long) Math.ceil(workload.peakPerS() / shares / PER_S_PER_LOOP), 1, Math.min(cores, 16)) : Math.clamp(cores / 4, Math.min(2, cores), 8));
+    client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2), new SampledVoter(manifest, member -> Schedule.checksAll(workload, member)));
     booths =
         IntStream.range(0, atHome() ? 0 : Schedule.booths(workload))
             .<Network>mapToObj(
@@ -135,7 +140,7 @@ public final class LoadGenerator implements AutoCloseable {
     StepTimes steps = new StepTimes();
     List<Device.Booth> boothDevices =
         booths.stream().map(own -> new Device.Booth(client.over(steps.timing(own)), own)).toList();
-    Homes homes = new Homes(network, client, workload, steps, roundTrip);
+    Homes homes = new Homes(network, client, workload, steps, roundTrip, workload.peakPerS() / shares);
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
     meter.add(sample());

@@ -134,6 +134,10 @@ public record Workload(
     return faults.stream().anyMatch(fault -> fault.kind().isOfDisk());
   }
 
+  boolean hasLies() {
+    return faults.stream().anyMatch(fault -> fault.kind() == Fault.Kind.LIE);
+  }
+
   public double expectedVoters() {
     return phases.stream().mapToDouble(Phase::expectedVoters).sum();
   }
