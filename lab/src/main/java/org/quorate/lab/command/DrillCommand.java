@@ -168,12 +168,16 @@ final class DrillCommand implements Callable<Integer> {
               paramLabel = "DIR",
               description = "The folder to write, and then to copy to every machine.")
           Path folder,
-      @Option(names = "--connection-per-voter", description = CONNECTION_PER_VOTER) boolean own)
+      @Option(names = "--connection-per-voter", description = CONNECTION_PER_VOTER) boolean own,
+      // Compiles the code of the peak and of faults beforehand. Off, since it holds the machines
+      // for about 45 s more, which a --start-at must allow for. Give it when the waits of the first
+      // minutes matter. See journal/sites-fail-on-many-machines.md.
+      @Option(names = "--warm-up", description = "First play a throwaway election on the same JVMs.") boolean warmUp)
       throws IOException {
     Workload workload = read(workloadFile, own);
     Plan plan =
         PlanFolder.write(
-            folder, workload, HostList.parse(Files.readString(hosts), workload.replicas()));
+            folder, workload, HostList.parse(Files.readString(hosts), workload.replicas()), warmUp);
     System.out.printf(
         "%d processes on %d hosts, and %d load generators. Copy %s to each, and run there:%n"
             + "  sh %s PATH_TO_QUORATE DATA_FOLDER%n",

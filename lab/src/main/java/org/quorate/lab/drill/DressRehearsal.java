@@ -1,5 +1,10 @@
 package org.quorate.lab.drill;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Target;
+import org.quorate.lab.drill.cluster.FaultPlayer;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
@@ -16,7 +21,7 @@ import org.quorate.lab.drill.workload.WorkloadFile;
  * have run for days, where a drill's would meet the interpreter. The two elections share no key,
  * credential, connection or file, so only compiled code carries over.
  */
-final class DressRehearsal {
+public final class DressRehearsal {
   /** Below this many voters a second, cold JVMs keep up. */
   private static final double WORTHWHILE_PER_S = 500;
 
@@ -30,6 +35,15 @@ final class DressRehearsal {
 
   /** What is left to compile would take the few cores that confined servers have. */
   private static final double CONFINED_SECONDS = 45;
+
+  /** The part of their peak that cold servers carry. */
+  private static final double COLD_PART = 0.25;
+
+  /** The part of the time that passes before any node is cut off. */
+  private static final double FIRST_CUT = 0.4;
+
+  private static final double CUT_S = 4;
+  private static final double OVERLAP_S = 1;
 
   private static final double LONGEST_READING_S = 0.5;
 
@@ -59,7 +73,15 @@ final class DressRehearsal {
     }
     double wanted = confined ? WORTHWHILE_PER_S : real.peakPerS();
     double rate = Math.min(wanted, PER_S_PER_CORE * Runtime.getRuntime().availableProcessors());
-    double seconds = confined ? CONFINED_SECONDS : SECONDS;
+    return Optional.of(shapedLike(real, rate, confined ? CONFINED_SECONDS : SECONDS));
+  }
+
+  /** The throwaway election's workload on separate machines, which are sized for the real one. */
+  public static Workload onSeparateMachines(Workload real) {
+    return shapedLike(real, Math.max(1, real.peakPerS() * COLD_PART), SECONDS);
+  }
+
+  private static Workload shapedLike(Workload real, double rate, double seconds) {
     Map<String, Object> fields = new HashMap<>(SHARES);
     fields.put("members", (int) (rate * seconds));
     fields.put("phases", List.of(new Phase(seconds, rate / 10, rate)));
@@ -72,12 +94,36 @@ final class DressRehearsal {
     fields.put("server_cores", real.serverCores());
     fields.put("direct", real.direct());
     fields.put("reading_s", Math.min(real.readingS(), LONGEST_READING_S));
-    return Optional.of(WorkloadFile.of(fields));
+    if (!real.faults().isEmpty()) {
+      double firstS = seconds * FIRST_CUT;
+      fields.put(
+          "faults",
+          Stream.concat(cutOff(real, 0, firstS), cutOff(real, 1, firstS + CUT_S - OVERLAP_S)).toList());
+    }
+    return WorkloadFile.of(fields);
+  }
+
+  /**
+   * Cuts off as many nodes as may fail. Two such sets take turns, so that every node sees others
+   * fail. While they overlap nobody can vote, and a line forms.
+   */
+  private static Stream<Fault> cutOff(Workload real, int turn, double atS) {
+    int authorities = Workload.AUTHORITIES - Workload.THRESHOLD;
+    int replicas = real.tolerated();
+    return Stream.concat(
+            IntStream.rangeClosed(1, authorities).mapToObj(j -> Target.authority(turn * authorities + j)),
+            IntStream.rangeClosed(1, replicas).mapToObj(r -> Target.replica(turn * replicas + r)))
+        .map(node -> Fault.of(Fault.Kind.ISOLATE, node).happened(node, atS, CUT_S));
   }
 
   static void play(Workload workload, LocalRig rig, GeneratorPool generators)
       throws IOException, InterruptedException {
     rig.awaitReady(generators, workload);
-    var _ = generators.play(Instant.now(), _ -> {});
+    Instant start = Instant.now();
+    try (FaultPlayer faults =
+        new FaultPlayer(workload.faults(), rig.cluster(), new LoadClock(start), rig.probe()::leader, _ -> {})) {
+      var _ = generators.play(start, _ -> {});
+      faults.await();
+    }
   }
 }

@@ -59,8 +59,18 @@ public final class LoadHost {
     if (host.loadShare() == 0) {
       throw new IllegalArgumentException("the plan gives " + name + " no share of the load");
     }
+    Path own = data.resolve("load");
+    if (Files.exists(own.resolve(historyFile(folder.plan(), host)))) {
+      throw new IOException("this share has been played; run `quorate drill plan` for a new run");
+    }
+    if (folder.plan().warmUp()) {
+      PlanFolder rehearsal = folder.rehearsal();
+      try (FileSharing exchange = new FileSharing(rehearsal)) {
+        new LoadHost(rehearsal.plan(), host, own, exchange, out).rehearse();
+      }
+    }
     try (FileSharing exchange = new FileSharing(folder)) {
-      new LoadHost(folder.plan(), host, data.resolve("load"), exchange, out).run(startAt);
+      new LoadHost(folder.plan(), host, own, exchange, out).run(startAt);
     }
   }
 
@@ -72,25 +82,39 @@ public final class LoadHost {
     return Path.of(plan.run(), "summary-" + host.loadShare() + ".json");
   }
 
+  /** Plays a throwaway election until its time is up, whoever still waits. */
+  private void rehearse() throws IOException, InterruptedException {
+    Manifest manifest = joinSetUp();
+    try (Background<LoadSummary.WithHistory> voters = new Background<>("rehearsal", () -> play(manifest, null))) {
+      Long began;
+      while ((began = startMs) == null) {
+        if (voters.isDone()) {
+          var _ = voters.join();
+        }
+        Thread.sleep(FileSharing.POLL);
+      }
+      new LoadClock(Instant.ofEpochMilli(began)).sleepUntil(plan.leftAtS());
+    }
+  }
+
   private void run(@Nullable Instant startAt) throws IOException, InterruptedException {
     Path run = data.resolve(plan.run());
-    if (Files.exists(data.resolve(historyFile(plan, host)))) {
-      throw new IOException("this share has been played; run `quorate drill plan` for a new run");
-    }
-    SharedSetUp setUp = new SharedSetUp(plan, data, exchange);
-    List<Path> shown = new ArrayList<>(setUp.files());
-    shown.addAll(List.of(historyFile(plan, host), summaryFile(plan, host)));
-    exchange.show(host.loadAddress(), this::notice, data, shown);
-    Manifest manifest;
-    try (Background<Boolean> _ = host.nodes().isEmpty() ? setUp.help(host, out) : null) {
-      manifest = exchange.fetchManifest(data);
-    }
-    LoadSummary.WithHistory result = play(manifest, startAt);
+    LoadSummary.WithHistory result = play(joinSetUp(), startAt);
     Files.createDirectories(run);
     result.write(data.resolve(summaryFile(plan, host)), data.resolve(historyFile(plan, host)));
     finished = true;
     out.println("Finished; the history is in " + run + ". Stop this after `quorate drill check`.");
     Thread.sleep(Duration.ofDays(365));
+  }
+
+  private Manifest joinSetUp() throws IOException, InterruptedException {
+    SharedSetUp setUp = new SharedSetUp(plan, data, exchange);
+    List<Path> shown = new ArrayList<>(setUp.files());
+    shown.addAll(List.of(historyFile(plan, host), summaryFile(plan, host)));
+    exchange.show(host.loadAddress(), this::notice, data, shown);
+    try (Background<Boolean> _ = host.nodes().isEmpty() ? setUp.help(host, out) : null) {
+      return exchange.fetchManifest(data);
+    }
   }
 
   private LoadSummary.WithHistory play(Manifest manifest, @Nullable Instant startAt)

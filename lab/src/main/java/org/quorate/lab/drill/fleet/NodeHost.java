@@ -25,6 +25,9 @@ import org.quorate.protocol.definition.Definition;
 
 /** Runs one machine's nodes, and plays on them the faults that the plan gives them. */
 public final class NodeHost {
+  private static final double YEAR_S = 365 * 86_400;
+  private static final String NODES_DATA = "data";
+
   private final Plan plan;
   private final Host host;
   private final Path data;
@@ -48,12 +51,49 @@ public final class NodeHost {
     if (host.nodes().isEmpty()) {
       throw new IllegalArgumentException("the plan gives " + name + " no node to run");
     }
-    try (FileSharing exchange = new FileSharing(folder)) {
-      new NodeHost(folder.plan(), host, data, exchange, out).run();
+    Path run = data.resolve(folder.plan().run());
+    try (NodeJvms jvms = new NodeJvms(host.nodes(), run.resolve("logs"))) {
+      if (folder.plan().warmUp() && !Files.exists(run.resolve(NODES_DATA))) {
+        PlanFolder rehearsal = folder.rehearsal();
+        try (FileSharing exchange = new FileSharing(rehearsal)) {
+          new NodeHost(rehearsal.plan(), host, data, exchange, out).run(jvms, rehearsal.plan().leftAtS());
+        }
+      }
+      try (FileSharing exchange = new FileSharing(folder)) {
+        new NodeHost(folder.plan(), host, data, exchange, out).run(jvms, YEAR_S);
+      }
     }
   }
 
-  private void run() throws IOException, InterruptedException {
+  /** The nodes' JVMs, which the first election starts and the next takes over. */
+  private static final class NodeJvms implements AutoCloseable {
+    private final List<NodeSpec> nodes;
+    private final Path logs;
+    private @Nullable Cluster cluster;
+
+    NodeJvms(List<NodeSpec> nodes, Path logs) {
+      this.nodes = nodes;
+      this.logs = logs;
+    }
+
+    Cluster serve(Workload workload, Path election, Path data) throws IOException {
+      if (cluster == null) {
+        cluster = Cluster.start(nodes, workload, election, data, logs, Cores.ANY);
+      } else {
+        cluster.moveTo(workload, election, data);
+      }
+      return cluster;
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (cluster != null) {
+        cluster.close();
+      }
+    }
+  }
+
+  private void run(NodeJvms jvms, double untilS) throws IOException, InterruptedException {
     List<Path> shown = new ArrayList<>(publicFiles());
     plan.layout().nodes().stream().map(this::keyFile).distinct().forEach(shown::add);
     shown.add(exchange.election().credentialSeedFile());
@@ -65,22 +105,13 @@ public final class NodeHost {
     obtainElection(election, setUp);
     // Once here, or every node would index the roll and the tables at the same time.
     out.println("Election " + LocalElection.open(election).folder().manifest().idHex());
-    Path run = data.resolve(plan.run());
-    try (Cluster cluster =
-        Cluster.start(
-            host.nodes(),
-            plan.workload(),
-            election,
-            run.resolve("data"),
-            run.resolve("logs"),
-            Cores.ANY)) {
-      running = cluster;
-      out.println("Started " + host.nodes().stream().map(NodeSpec::name).toList());
-      play(cluster, new LoadClock(exchange.awaitStart()));
-    }
+    Cluster cluster = jvms.serve(plan.workload(), election, data.resolve(plan.run()).resolve(NODES_DATA));
+    running = cluster;
+    out.println("Started " + host.nodes().stream().map(NodeSpec::name).toList());
+    play(cluster, new LoadClock(exchange.awaitStart()), untilS);
   }
 
-  private void play(Cluster cluster, LoadClock clock) throws InterruptedException {
+  private void play(Cluster cluster, LoadClock clock, double untilS) throws InterruptedException {
     double joinedS = clock.seconds();
     List<Fault> ahead = plan.workload().faults().stream().filter(f -> f.atS() >= joinedS).toList();
     Narrator say = new Narrator(clock, out::println);
@@ -91,7 +122,7 @@ public final class NodeHost {
         meter.loadBegins();
         meter.markWarmed(clock, plan.workload(), cluster::samples);
       }
-      Thread.sleep(Duration.ofDays(365));
+      clock.sleepUntil(untilS);
     }
   }
 

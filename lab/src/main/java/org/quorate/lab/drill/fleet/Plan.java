@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.fleet;
 
+import org.quorate.lab.drill.DressRehearsal;
 import java.util.List;
 import org.quorate.lab.drill.cluster.Layout;
 import org.quorate.lab.drill.workload.Workload;
@@ -10,15 +11,29 @@ import org.quorate.lab.drill.workload.Workload;
  * @param run names this run's data, so that a new plan starts with an empty board
  * @param election names the set-up's files, which a later plan for the same hosts, members and
  *     questions uses again
+ * @param warmUp whether the same JVMs first play a throwaway election
  */
-public record Plan(int version, String run, String election, Workload workload, List<Host> hosts) {
+public record Plan(int version, String run, String election, Workload workload, List<Host> hosts, boolean warmUp) {
 
-  static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** A throwaway election's voters have this long to finish. */
+  private static final double DRAIN_S = 4;
 
   public Plan {
     if (version != VERSION) {
       throw new IllegalArgumentException("the plan is from another version; make it again");
     }
+  }
+
+  /** The plan of the throwaway election. */
+  Plan rehearsal() {
+    return new Plan(version, run + "-warm-up", run + "-throwaway", DressRehearsal.onSeparateMachines(workload), hosts, false);
+  }
+
+  /** When every host leaves a throwaway election, so that none need tell the others. */
+  double leftAtS() {
+    return workload.lastEventS() + DRAIN_S;
   }
 
   Host host(String name) {

@@ -32,7 +32,7 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
   }
 
   /** Writes a plan for a new run. It keeps the folder's key, if there is one. */
-  public static Plan write(Path folder, Workload workload, List<Host> hosts) throws IOException {
+  public static Plan write(Path folder, Workload workload, List<Host> hosts, boolean warmUp) throws IOException {
     if (workload.deadline() != null) {
       throw new IllegalArgumentException("a workload with a deadline runs on one machine only");
     }
@@ -63,12 +63,16 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
             "run-" + UUID.randomUUID().toString().substring(0, NAME_DIGITS),
             "election-" + Merkle.leaf(setUp).hex().substring(0, NAME_DIGITS),
             withNamedLeaders(workload),
-            hosts);
+            hosts, warmUp);
     Files.writeString(folder.resolve(PLAN), DrillJson.pretty(plan));
     for (Host host : hosts) {
       Files.writeString(folder.resolve("start").resolve(host.name() + ".sh"), script(host));
     }
     return plan;
+  }
+
+  PlanFolder rehearsal() {
+    return new PlanFolder(plan.rehearsal(), key);
   }
 
   private static TlsIdentity readKey(Path folder) throws IOException {
