@@ -27,7 +27,6 @@ import org.quorate.protocol.masking.Voter.In;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
-import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.StandbyVoter;
 
 /** The voters' curve arithmetic, batched across all who are at the same step. */

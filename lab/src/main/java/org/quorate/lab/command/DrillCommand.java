@@ -172,7 +172,10 @@ final class DrillCommand implements Callable<Integer> {
       // Compiles the code of the peak and of faults beforehand. Off, since it holds the machines
       // for about 45 s more, which a --start-at must allow for. Give it when the waits of the first
       // minutes matter. See journal/sites-fail-on-many-machines.md.
-      @Option(names = "--warm-up", description = "First play a throwaway election on the same JVMs.") boolean warmUp)
+      @Option(
+              names = "--warm-up",
+              description = "First play a throwaway election on the same JVMs.")
+          boolean warmUp)
       throws IOException {
     Workload workload = read(workloadFile, own);
     Plan plan =

@@ -1,17 +1,17 @@
 package org.quorate.lab.drill;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import org.quorate.lab.drill.workload.Fault;
-import org.quorate.lab.drill.workload.Target;
-import org.quorate.lab.drill.cluster.FaultPlayer;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quorate.lab.drill.cluster.FaultPlayer;
 import org.quorate.lab.drill.load.GeneratorPool;
+import org.quorate.lab.drill.workload.Fault;
+import org.quorate.lab.drill.workload.Target;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.drill.workload.Workload.Phase;
 import org.quorate.lab.drill.workload.WorkloadFile;
@@ -98,7 +98,8 @@ public final class DressRehearsal {
       double firstS = seconds * FIRST_CUT;
       fields.put(
           "faults",
-          Stream.concat(cutOff(real, 0, firstS), cutOff(real, 1, firstS + CUT_S - OVERLAP_S)).toList());
+          Stream.concat(cutOff(real, 0, firstS), cutOff(real, 1, firstS + CUT_S - OVERLAP_S))
+              .toList());
     }
     return WorkloadFile.of(fields);
   }
@@ -111,7 +112,8 @@ public final class DressRehearsal {
     int authorities = Workload.AUTHORITIES - Workload.THRESHOLD;
     int replicas = real.tolerated();
     return Stream.concat(
-            IntStream.rangeClosed(1, authorities).mapToObj(j -> Target.authority(turn * authorities + j)),
+            IntStream.rangeClosed(1, authorities)
+                .mapToObj(j -> Target.authority(turn * authorities + j)),
             IntStream.rangeClosed(1, replicas).mapToObj(r -> Target.replica(turn * replicas + r)))
         .map(node -> Fault.of(Fault.Kind.ISOLATE, node).happened(node, atS, CUT_S));
   }
@@ -121,7 +123,8 @@ public final class DressRehearsal {
     rig.awaitReady(generators, workload);
     Instant start = Instant.now();
     try (FaultPlayer faults =
-        new FaultPlayer(workload.faults(), rig.cluster(), new LoadClock(start), rig.probe()::leader, _ -> {})) {
+        new FaultPlayer(
+            workload.faults(), rig.cluster(), new LoadClock(start), rig.probe()::leader, _ -> {})) {
       var _ = generators.play(start, _ -> {});
       faults.await();
     }

@@ -85,7 +85,8 @@ public final class LoadHost {
   /** Plays a throwaway election until its time is up, whoever still waits. */
   private void rehearse() throws IOException, InterruptedException {
     Manifest manifest = joinSetUp();
-    try (Background<LoadSummary.WithHistory> voters = new Background<>("rehearsal", () -> play(manifest, null))) {
+    try (Background<LoadSummary.WithHistory> voters =
+        new Background<>("rehearsal", () -> play(manifest, null))) {
       Long began;
       while ((began = startMs) == null) {
         if (voters.isDone()) {

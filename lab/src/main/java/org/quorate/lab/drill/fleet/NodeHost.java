@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,8 @@ public final class NodeHost {
       if (folder.plan().warmUp() && !Files.exists(run.resolve(NODES_DATA))) {
         PlanFolder rehearsal = folder.rehearsal();
         try (FileSharing exchange = new FileSharing(rehearsal)) {
-          new NodeHost(rehearsal.plan(), host, data, exchange, out).run(jvms, rehearsal.plan().leftAtS());
+          new NodeHost(rehearsal.plan(), host, data, exchange, out)
+              .run(jvms, rehearsal.plan().leftAtS());
         }
       }
       try (FileSharing exchange = new FileSharing(folder)) {
@@ -105,7 +105,8 @@ public final class NodeHost {
     obtainElection(election, setUp);
     // Once here, or every node would index the roll and the tables at the same time.
     out.println("Election " + LocalElection.open(election).folder().manifest().idHex());
-    Cluster cluster = jvms.serve(plan.workload(), election, data.resolve(plan.run()).resolve(NODES_DATA));
+    Cluster cluster =
+        jvms.serve(plan.workload(), election, data.resolve(plan.run()).resolve(NODES_DATA));
     running = cluster;
     out.println("Started " + host.nodes().stream().map(NodeSpec::name).toList());
     play(cluster, new LoadClock(exchange.awaitStart()), untilS);

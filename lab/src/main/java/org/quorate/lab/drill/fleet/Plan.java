@@ -1,7 +1,7 @@
 package org.quorate.lab.drill.fleet;
 
-import org.quorate.lab.drill.DressRehearsal;
 import java.util.List;
+import org.quorate.lab.drill.DressRehearsal;
 import org.quorate.lab.drill.cluster.Layout;
 import org.quorate.lab.drill.workload.Workload;
 
@@ -13,7 +13,8 @@ import org.quorate.lab.drill.workload.Workload;
  *     questions uses again
  * @param warmUp whether the same JVMs first play a throwaway election
  */
-public record Plan(int version, String run, String election, Workload workload, List<Host> hosts, boolean warmUp) {
+public record Plan(
+    int version, String run, String election, Workload workload, List<Host> hosts, boolean warmUp) {
 
   static final int VERSION = 4;
 
@@ -28,7 +29,13 @@ public record Plan(int version, String run, String election, Workload workload, 
 
   /** The plan of the throwaway election. */
   Plan rehearsal() {
-    return new Plan(version, run + "-warm-up", run + "-throwaway", DressRehearsal.onSeparateMachines(workload), hosts, false);
+    return new Plan(
+        version,
+        run + "-warm-up",
+        run + "-throwaway",
+        DressRehearsal.onSeparateMachines(workload),
+        hosts,
+        false);
   }
 
   /** When every host leaves a throwaway election, so that none need tell the others. */

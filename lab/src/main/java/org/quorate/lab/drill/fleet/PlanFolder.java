@@ -32,7 +32,8 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
   }
 
   /** Writes a plan for a new run. It keeps the folder's key, if there is one. */
-  public static Plan write(Path folder, Workload workload, List<Host> hosts, boolean warmUp) throws IOException {
+  public static Plan write(Path folder, Workload workload, List<Host> hosts, boolean warmUp)
+      throws IOException {
     if (workload.deadline() != null) {
       throw new IllegalArgumentException("a workload with a deadline runs on one machine only");
     }
@@ -63,7 +64,8 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
             "run-" + UUID.randomUUID().toString().substring(0, NAME_DIGITS),
             "election-" + Merkle.leaf(setUp).hex().substring(0, NAME_DIGITS),
             withNamedLeaders(workload),
-            hosts, warmUp);
+            hosts,
+            warmUp);
     Files.writeString(folder.resolve(PLAN), DrillJson.pretty(plan));
     for (Host host : hosts) {
       Files.writeString(folder.resolve("start").resolve(host.name() + ".sh"), script(host));

@@ -72,8 +72,18 @@ public final class LoadGenerator implements AutoCloseable {
     arrivals = Schedule.draw(workload, share, shares);
     network =
         HttpNetwork.client(
-            atHome() ? Math.clamp((long) Math.ceil(workload.peakPerS() / shares / PER_S_PER_LOOP), 1, Math.min(cores, 16)) : Math.clamp(cores / 4, Math.min(2, cores), 8));
-    client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2), new SampledVoter(manifest, member -> Schedule.checksAll(workload, member)));
+            atHome()
+                ? Math.clamp(
+                    (long) Math.ceil(workload.peakPerS() / shares / PER_S_PER_LOOP),
+                    1,
+                    Math.min(cores, 16))
+                : Math.clamp(cores / 4, Math.min(2, cores), 8));
+    client =
+        new VotingClient(
+            manifest,
+            network,
+            Math.max(Math.min(cores, 8), cores / 2),
+            new SampledVoter(manifest, member -> Schedule.checksAll(workload, member)));
     booths =
         IntStream.range(0, atHome() ? 0 : Schedule.booths(workload))
             .<Network>mapToObj(
@@ -140,7 +150,8 @@ public final class LoadGenerator implements AutoCloseable {
     StepTimes steps = new StepTimes();
     List<Device.Booth> boothDevices =
         booths.stream().map(own -> new Device.Booth(client.over(steps.timing(own)), own)).toList();
-    Homes homes = new Homes(network, client, workload, steps, roundTrip, workload.peakPerS() / shares);
+    Homes homes =
+        new Homes(network, client, workload, steps, roundTrip, workload.peakPerS() / shares);
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
     meter.add(sample());
@@ -227,6 +238,10 @@ public final class LoadGenerator implements AutoCloseable {
 
   @Override
   public void close() {
+    HistoryRecorder recorder = recording;
+    if (recorder != null) {
+      var _ = recorder.finish(); // Or each voter who is cancelled below would log a failure.
+    }
     client.close();
     network.close();
   }

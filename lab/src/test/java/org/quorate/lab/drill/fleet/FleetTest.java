@@ -52,7 +52,8 @@ class FleetTest {
       PlanFolder.write(
           folder.resolve("plan"),
           workload.with("voters", "home"),
-          HostList.parse(hosts.toString(), 4), false);
+          HostList.parse(hosts.toString(), 4),
+          false);
       PlanFolder plan = PlanFolder.read(folder.resolve("plan"));
       for (Host host : plan.plan().nodeHosts()) {
         running.add(new Background<>("nodes", () -> runNodes(plan, host, folder)));
