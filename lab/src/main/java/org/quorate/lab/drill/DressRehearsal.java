@@ -22,6 +22,9 @@ import org.quorate.lab.drill.workload.WorkloadFile;
  * credential, connection or file, so only compiled code carries over.
  */
 public final class DressRehearsal {
+  /** For the report. */
+  public static final String NOTE = "The JVMs had first played a throwaway election.";
+
   /** Below this many voters a second, cold JVMs keep up. */
   private static final double WORTHWHILE_PER_S = 500;
 

@@ -74,7 +74,7 @@ public final class LocalDrill {
           progress.println("Warming up the JVMs on a throwaway election");
           DressRehearsal.play(warmUp.get(), rig, generators);
           rig.moveOn(workload, questions, work, Progress.to(progress));
-          notes.add("The JVMs had first played a throwaway election.");
+          notes.add(DressRehearsal.NOTE);
         }
         if (workload.serverCores() > 0) {
           notes.add("The servers shared " + workload.serverCores() + " cores.");

@@ -12,10 +12,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.lab.drill.Background;
+import org.quorate.lab.drill.DressRehearsal;
 import org.quorate.lab.drill.Folders;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
@@ -35,6 +39,7 @@ public final class FleetCheck implements Stage {
   /** A load generator that is silent for this long has taken its history with it. */
   private static final int SILENCE_LIMIT_MS = 120_000;
 
+  private static final int HISTORIES_AT_ONCE = 8;
   private static final int PROGRESS_EVERY_MS = 10_000;
   private static final Duration HOST_POLL = Duration.ofSeconds(3);
 
@@ -89,7 +94,7 @@ public final class FleetCheck implements Stage {
       try (Background<Boolean> _ = new Background<>("hosts", stage::followHosts)) {
         Report report =
             new Judge(plan.workload(), manifest, officer.signing(), exchange.network(), clock, say)
-                .run(stage, out, List.of());
+                .run(stage, out, plan.warmUp() ? List.of(DressRehearsal.NOTE) : List.of());
         Folders.delete(scratch);
         return report;
       }
@@ -147,13 +152,20 @@ public final class FleetCheck implements Stage {
 
   @Override
   public List<LoadSummary.WithHistory> histories() throws IOException, InterruptedException {
-    List<LoadSummary.WithHistory> histories = new ArrayList<>();
-    for (Host host : plan.loadHosts()) {
-      Path summary = exchange.fetch(host.loadAddress(), scratch, LoadHost.summaryFile(plan, host));
-      Path history = exchange.fetch(host.loadAddress(), scratch, LoadHost.historyFile(plan, host));
-      histories.add(LoadSummary.WithHistory.read(summary, history));
+    try (ExecutorService pool = Executors.newFixedThreadPool(HISTORIES_AT_ONCE)) {
+      List<LoadSummary.WithHistory> histories = new ArrayList<>();
+      for (var fetched :
+          plan.loadHosts().stream().map(host -> pool.submit(() -> history(host))).toList()) {
+        histories.add(Futures.await(fetched));
+      }
+      return histories;
     }
-    return histories;
+  }
+
+  private LoadSummary.WithHistory history(Host host) throws IOException, InterruptedException {
+    return LoadSummary.WithHistory.read(
+        exchange.fetch(host.loadAddress(), scratch, LoadHost.summaryFile(plan, host)),
+        exchange.fetch(host.loadAddress(), scratch, LoadHost.historyFile(plan, host)));
   }
 
   @Override

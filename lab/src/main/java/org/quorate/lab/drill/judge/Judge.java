@@ -79,7 +79,17 @@ public record Judge(
     List<LoadSummary> loads = new ArrayList<>();
     List<AttemptRecord> history = new ArrayList<>();
     Set<SeenHead> heads = new HashSet<>(watcher.heads());
-    for (LoadSummary.WithHistory load : stage.histories()) {
+    Path board = out.resolve("board");
+    List<LoadSummary.WithHistory> histories;
+    Optional<RecordFacts> uncopied;
+    try (Background<Optional<RecordFacts>> copy =
+        new Background<>("record", () -> copyRecord(board))) {
+      histories = stage.histories();
+      uncopied = copy.join();
+    }
+    stage.release();
+    say.accept("the nodes and load generators are no longer needed");
+    for (LoadSummary.WithHistory load : histories) {
       loads.add(load.summary());
       history.addAll(load.history());
       heads.addAll(load.summary().heads());
@@ -89,7 +99,7 @@ public record Judge(
     history.sort(Comparator.comparingInt(AttemptRecord::arrivedMs));
     HistoryFile.write(out.resolve("history.jsonl"), history);
     writeReceipts(loads, out.resolve("receipts"));
-    RecordFacts record = takeRecord(stage, out.resolve("board"), heads);
+    RecordFacts record = uncopied.orElseGet(() -> audit(board, heads));
     Observations seen =
         new Observations(
             history,
@@ -172,21 +182,30 @@ public record Judge(
     return tallies;
   }
 
-  private RecordFacts takeRecord(Stage stage, Path board, Set<SeenHead> heads) {
+  /** Empty if it succeeds. */
+  private Optional<RecordFacts> copyRecord(Path board) {
+    say.accept("copying the public record");
+    try (PublicRecord replicas = PublicRecord.replicas(manifest.definition(), network)) {
+      Mirror.copy(replicas, board, Optional.of(manifest.idHex()), Progress.NONE);
+      return Optional.empty();
+    } catch (IOException | IllegalArgumentException e) {
+      return Optional.of(unreadable(e));
+    }
+  }
+
+  private static RecordFacts unreadable(Exception cause) {
+    return RecordFacts.missing("the record could not be read: " + cause.getMessage());
+  }
+
+  private RecordFacts audit(Path board, Set<SeenHead> heads) {
     try {
-      say.accept("copying the public record");
-      try (PublicRecord replicas = PublicRecord.replicas(manifest.definition(), network)) {
-        Mirror.copy(replicas, board, Optional.of(manifest.idHex()), Progress.NONE);
-      } finally {
-        stage.release();
-      }
       say.accept("auditing it");
       Set<Long> sizes = heads.stream().map(SeenHead::size).collect(Collectors.toSet());
       RecordFacts facts = RecordReader.read(board, manifest, sizes);
       say.accept("audited");
       return facts;
     } catch (IOException | IllegalArgumentException e) {
-      return RecordFacts.missing("the record could not be read: " + e.getMessage());
+      return unreadable(e);
     }
   }
 
@@ -214,7 +233,7 @@ public record Judge(
     notes.add(
         switch (workload.voters()) {
           case BOOTH -> "Voters shared their booth's open connections.";
-          case HOME -> "Each voter was at home, with her own TLS connections and nothing shared.";
+          case HOME -> "Each voter was at home, with her own TLS connections.";
         });
     notes.addAll(given);
     var lost =
