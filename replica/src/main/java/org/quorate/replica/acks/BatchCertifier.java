@@ -33,9 +33,6 @@ import org.quorate.replica.sequencer.Item;
  * @param <B> a batch with its entries
  */
 public final class BatchCertifier<B> {
-  /** From this round trip on, asking again costs more than a spare verifier does. */
-  public static final long FAR_MS = 40;
-
   /** A worker that failed or refused is asked again after this. */
   private static final long RETRY_MS = 100;
 
@@ -253,12 +250,6 @@ public final class BatchCertifier<B> {
     return actions;
   }
 
-  /** A spare hides one verifier's hiccup. Once work queues for half a round trip, it only adds. */
-  private int spares() {
-    double roundTrip = patience.roundTripMs();
-    return roundTrip >= FAR_MS && patience.usualMs() < 1.5 * roundTrip ? 1 : 0;
-  }
-
   /** Asks whoever is needed beside those who have answered, or may still answer in time. */
   private void ask(Flight<B> flight, long now) {
     flight.asks.removeIf(ask -> now >= ask.failedAt + RETRY_MS);
@@ -269,7 +260,7 @@ public final class BatchCertifier<B> {
         blame(ask, now);
       }
     }
-    int verifiers = -spares();
+    int verifiers = 0;
     List<Integer> others = new ArrayList<>();
     for (int replica : flight.replicas) {
       if (counts(flight, replica, true)) {

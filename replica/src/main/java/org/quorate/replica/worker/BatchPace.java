@@ -1,7 +1,6 @@
 package org.quorate.replica.worker;
 
 import java.time.Instant;
-import org.quorate.replica.acks.BatchCertifier;
 
 /**
  * When a worker sends its next batch. Under load all workers of the board do so at the same
@@ -28,6 +27,9 @@ final class BatchPace {
 
   /** From this rate on, each of seven sites that are far apart has 16 ballots in one step. */
   private static final double SHORT_RATE = 7000;
+
+  /** Replicas are far apart if a certificate takes this long at best. */
+  private static final int FAR_MS = 40;
 
   /** The period lengthens by this much at a time. */
   private static final int STEP_MS = 16;
@@ -69,7 +71,7 @@ final class BatchPace {
       return Math.min(CROWDED_MS, ((int) queueingMs / STEP_MS - 1) * STEP_MS);
     }
     // Where replicas are close, the wait is short enough, and not worth twice the batches.
-    if (rate >= SHORT_RATE && bestMs >= BatchCertifier.FAR_MS && queueingMs < STEP_MS) {
+    if (rate >= SHORT_RATE && bestMs >= FAR_MS && queueingMs < STEP_MS) {
       return STEP_MS;
     }
     return rate < BUSY_RATE ? BUSY_MS / 2 : rate < PEAK_RATE ? BUSY_MS : PEAK_MS;

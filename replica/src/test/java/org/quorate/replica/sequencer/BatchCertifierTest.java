@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.replica.acks.BatchCertifier;
 import org.quorate.replica.acks.BatchCertifier.Actions;
@@ -77,15 +76,15 @@ class BatchCertifierTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 65", "3, 170"})
-  void farApartOneSilentVerifierCostsNothingAndThreeLittleOverARoundTrip(int silent, long most) {
+  @ValueSource(ints = {1, 3})
+  void farApartSilentVerifiersCostLittleOverARoundTrip(int silent) {
     var certifier =
         new BatchCertifier<BatchHeader>(10, Collections.nCopies(10, 1), FakeKeys::checkAcks);
     for (int batch = 0; batch < 20; batch++) {
       assertEquals(65, certifyFarApart(certifier, batch, 0));
     }
     long waited = certifyFarApart(certifier, 20, silent);
-    assertTrue(waited <= most, waited + " ms");
+    assertTrue(waited <= 170, waited + " ms");
   }
 
   @Test
