@@ -104,6 +104,7 @@ final class BoardLinks {
   private int cell;
 
   private int onDutyInCell = 1;
+  private long usualDistanceMs;
   private long receipts;
   private long nextForgivenAt;
   private int posts;
@@ -185,9 +186,16 @@ final class BoardLinks {
       int most =
           links.stream().mapToInt(link -> workers.apply(link.replica).size()).max().orElse(1);
       int cells = Math.min(most, onDuty);
+      usualDistanceMs =
+          measured.stream().mapToLong(Pulse::distanceMs).sorted().toArray()[measured.size() / 2];
       cell = (int) (seat * cells);
       onDutyInCell = Math.ceilDiv(onDuty, cells);
     }
+  }
+
+  /** The median round trip to a replica, or 0 until most are known. */
+  long usualDistanceMs() {
+    return usualDistanceMs;
   }
 
   /** If more than f replicas seem to fail, the trouble is the board's or this sealer's. */

@@ -219,8 +219,14 @@ final class OpenPosts {
     waiting.add(copy.post());
   }
 
+  /** Half the usual wait, or down to a quarter where it is mostly distance, which does not vary. */
   private long marginMs() {
-    return Math.max(LEAST_MARGIN_MS, (long) usualMs.value() / 4);
+    long half = (long) usualMs.value() / 2;
+    return Math.max(LEAST_MARGIN_MS, Math.max(half / 2, half - links.usualDistanceMs()));
+  }
+
+  private boolean isSlow(Copy copy, long now) {
+    return now - copy.sentAt() > usualMs.value() + marginMs();
   }
 
   private long lateMs() {
@@ -273,13 +279,12 @@ final class OpenPosts {
   private void look(long now) {
     for (Copy copy : List.copyOf(watched)) {
       long waited = now - copy.sentAt();
-      boolean overtaken =
-          copy.sentAt() < scoutedBefore || (copy.sentAt() < overtakenBefore && waited > lateMs());
-      if (overtaken) {
+      boolean overtaken = copy.sentAt() < overtakenBefore && waited > lateMs();
+      if (overtaken || copy.sentAt() < scoutedBefore) {
         links.bench(copy.link(), copy.sentAt(), now);
       }
       // So that trying a doubtful link costs its member no more than one usual wait or two.
-      if (overtaken || (copy.trial() && waited > usualMs.value() + marginMs())) {
+      if (overtaken || (copy.trial() && isSlow(copy, now))) {
         giveUpOn(copy);
       }
     }
@@ -343,6 +348,9 @@ final class OpenPosts {
 
   private void served(Copy copy, Response reply, BoardAnswer answer, long now) {
     Post post = copy.post();
+    if (copy.trial() && copy.sentAt() < newestServed && isSlow(copy, now)) {
+      links.bench(copy.link(), copy.sentAt(), now);
+    }
     links.served(copy.link(), copy.sentAt(), answer.position());
     // The proof of an old entry comes at once even from a stalled board, and shows nothing.
     if (answer.position() >= copy.knownSize()) {

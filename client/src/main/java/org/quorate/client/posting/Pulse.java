@@ -26,6 +26,14 @@ public final class Pulse {
   /** A worker is silent once a ping has taken this much more than twice its slowest recent one. */
   private static final long SLACK_MS = 50;
 
+  /**
+   * A ping that is late by up to this is a hiccup, which copies would not have beaten. A busy
+   * worker has many, so they are remembered for some seconds, or load would be taken for failure.
+   */
+  private static final long MOST_HICCUP_MS = 400;
+
+  private static final double HICCUP_HALF_LIFE_MS = 10_000;
+
   /** One that returns may be catching up. It is left out for as long again, up to this. */
   private static final long MOST_RECOVERY_MS = 2000;
 
@@ -36,7 +44,8 @@ public final class Pulse {
   private final long[] roundTrips = new long[8];
   private long answers;
   private long least = UNKNOWN;
-  private long most = UNKNOWN;
+  private double hiccupMs;
+  private long hiccupAt;
   private int cores = Byte.MAX_VALUE;
 
   private long pingedAt = LONG_AGO;
@@ -101,7 +110,7 @@ public final class Pulse {
   }
 
   void tick(long now) {
-    if (awaited && ++ticksAwaited * TICK_MS >= 2 * most + SLACK_MS) {
+    if (awaited && ++ticksAwaited * TICK_MS >= 2 * (least + hiccupMs) + SLACK_MS) {
       fail(now);
     }
   }
@@ -128,7 +137,10 @@ public final class Pulse {
     }
     roundTrips[Math.floorMod(answers, roundTrips.length)] = now - pingedAt;
     least = Arrays.stream(roundTrips).min().orElseThrow();
-    most = Arrays.stream(roundTrips).max().orElseThrow();
+    long late = now - pingedAt - least;
+    hiccupMs *= Math.pow(0.5, Math.max(0, now - hiccupAt) / HICCUP_HALF_LIFE_MS);
+    hiccupMs = Math.max(hiccupMs, late <= MOST_HICCUP_MS ? (double) late : 0);
+    hiccupAt = now;
   }
 
   private void fail(long now) {

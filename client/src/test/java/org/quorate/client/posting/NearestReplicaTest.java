@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,6 +92,16 @@ class NearestReplicaTest {
     board.requests = 0;
     int posts = board.play(RATE, 10).size();
     assertTrue(board.requests < 1.1 * posts, board.requests + " requests for " + posts);
+  }
+
+  @Test
+  void aBusyWorkersHiccupsAreNotTakenForFailures() {
+    SimulatedBoard board = farBoard(1);
+    Random random = new Random(1);
+    board.hiccupMs = () -> random.nextInt(30) == 0 ? random.nextInt(200) : 0;
+    board.requests = 0;
+    int posts = board.play(RATE, 20).size();
+    assertTrue(board.requests < 1.04 * posts, board.requests + " requests for " + posts);
   }
 
   @Test

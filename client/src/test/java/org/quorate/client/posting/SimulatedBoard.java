@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
 import org.quorate.client.posting.BoardAnswer.Kind;
@@ -64,6 +65,7 @@ final class SimulatedBoard implements Network {
   IntUnaryOperator roundTripMs = _ -> 1;
   final Set<Endpoint> workersPinged = new HashSet<>();
   final int[] postsAt = new int[11];
+  LongSupplier hiccupMs = () -> 0;
   int pings;
 
   long slowMs = 150;
@@ -192,7 +194,7 @@ final class SimulatedBoard implements Network {
           at(timeout.toMillis(), () -> reply.completeExceptionally(new Unreachable("late", false)));
       case BUSY -> at(roundTrip, () -> reply.complete(BUSY));
       case SLOW -> at(roundTrip + slowMs, () -> reply.complete(Pulse.answer(4)));
-      default -> at(roundTrip, () -> reply.complete(Pulse.answer(4)));
+      default -> at(roundTrip + hiccupMs.getAsLong(), () -> reply.complete(Pulse.answer(4)));
     }
     return reply;
   }

@@ -23,10 +23,9 @@ import org.quorate.replica.sequencer.Item;
  * Carries one worker's own batches to certificates, and repeats each step until the log has decided
  * them. It is deterministic, with no clock, thread or socket, so the simulator runs this very code.
  *
- * <p>Every replica is asked to store a batch. This one and f others are asked to verify it too, and
- * a spare one if the replicas are far apart and not short of CPU. Nobody is waited for: once an
- * answer is late, another replica is asked to verify, or another worker of that replica to store,
- * and later batches are planned without the late one.
+ * <p>Every replica is asked to store a batch. This one and f others are asked to verify it too.
+ * Nobody is waited for: once an answer is late, another replica is asked to verify, or another
+ * worker of that replica to store, and later batches are planned without the late one.
  *
  * <p>A crash forgets everything. Nobody holds a receipt for these batches, and voters post again.
  *

@@ -40,7 +40,7 @@ final class Bundler {
   private static final int TOLERATED = 4;
 
   /** The files whose lengths {@link #checkFiles} looks at in one call. */
-  private static final int FILES_PER_CHECK = 256;
+  private static final int FILES_PER_CHECK = 32;
 
   private final LogIndex log;
 

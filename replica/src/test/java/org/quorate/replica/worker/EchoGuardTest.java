@@ -21,7 +21,9 @@ class EchoGuardTest {
   private final Echoes source = new Echoes();
 
   private long notHeld(@Nullable Pin caller) {
-    return IntStream.range(0, 5000).filter(_ -> guard.hold(BALLOT, source, caller, 70).isZero()).count();
+    return IntStream.range(0, 5000)
+        .filter(_ -> guard.hold(BALLOT, source, caller, 70).isZero())
+        .count();
   }
 
   @Test
