@@ -49,12 +49,7 @@ final class BlockTree {
     long ended = floor;
     for (Message message : journal) {
       if (message instanceof Block block && block.round() > floor) {
-        Round round = at(block.round());
-        if (round.proposal == null) {
-          round.proposal = block;
-        } else {
-          round.fetched = block;
-        }
+        at(block.round()).proposals.add(Proposal.restored(block));
       } else if (message instanceof Vote vote && vote.subject().round() > floor) {
         at(vote.subject().round()).add(self, vote);
       } else if (message instanceof QuorumCertificate certificate && certificate.round() > floor) {
@@ -70,8 +65,8 @@ final class BlockTree {
     List<Message> journal = new ArrayList<>();
     for (Round round : rounds.values()) {
       journal.addAll(round.certificates());
+      round.proposals.forEach(proposal -> journal.add(proposal.block()));
       Stream.of(
-              round.proposal,
               round.fetched,
               round.vote(Kind.NOTARIZE, self),
               round.vote(Kind.NULLIFY, self),

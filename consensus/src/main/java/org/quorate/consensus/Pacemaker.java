@@ -5,9 +5,10 @@ import org.quorate.base.RecentMedian;
 import org.quorate.consensus.Vote.Kind;
 
 /**
- * Decides when to give up on a round. Simplex is safe whenever a replica gives up, so nothing here
- * bears on safety. The clock of a round runs only while there is work, and the time-out grows only
- * when rounds end, so neither an idle day nor an outage leaves anything to undo.
+ * Decides who leads a round, when it may propose, and when to give up on it. Simplex is safe
+ * whoever proposes and whenever a replica gives up, so nothing here bears on safety. The clock of a
+ * round runs only while there is work, and the time-out grows only when rounds end, so neither an
+ * idle day nor an outage leaves anything to undo.
  *
  * <p>A leader gets only a short <em>patience</em> to send a block that can be voted for. The full
  * time-out is for the votes on such a block, which are not the leader's doing.
@@ -21,8 +22,11 @@ final class Pacemaker {
    */
   private static final int SLOWNESS_FACTOR = 6;
 
-  /** The patience is this many times the usual wait for a proposal, or for its notarization. */
+  /** The patience is this many times the usual wait for a proposal. */
   private static final int PATIENCE_FACTOR = 4;
+
+  /** It also lets work reach the leader, and a block come back, with one delay to spare. */
+  private static final int DELAYS_OF_PATIENCE = 3;
 
   private static final int TARDY_FACTOR = 3;
 
@@ -46,12 +50,16 @@ final class Pacemaker {
   private final Timing timing;
   private final PeerStatuses peers;
   private final Leaders leaders;
+  private final LeaderRing ring;
+  private final Abstentions abstentions;
   private final DiskPace disks;
   private final RecentMedian proposalWait;
   private final RecentMedian voteWait;
   private long lastNotarizedAt = -Timing.NEVER;
   private long committedAt = -Timing.NEVER;
   private long nextProposalAt = -Timing.NEVER;
+  private long pacedRound;
+  private long slowLeaders;
   private int timeoutsSinceCommit;
   private int skipsSinceWait;
   private long workSince = Timing.NEVER;
@@ -62,6 +70,8 @@ final class Pacemaker {
     this.timing = timing;
     this.peers = peers;
     leaders = new Leaders(members, timing, peers);
+    ring = new LeaderRing(members);
+    abstentions = new Abstentions(members, peers);
     disks = new DiskPace(self, members, peers, MAX_SILENCE_FACTOR * timing.timeoutMs());
     // With a sample for each leader, f slow ones cannot move a median.
     int samples = Math.max(LEAST_SAMPLES, members.size());
@@ -71,6 +81,15 @@ final class Pacemaker {
 
   DiskPace disks() {
     return disks;
+  }
+
+  LeaderRing ring() {
+    return ring;
+  }
+
+  /** Tells whether messages take longer than the pace, so that they set the length of a round. */
+  boolean isFar() {
+    return voteWait.value() > timing.paceMs();
   }
 
   /** Doubles after every f + 1 time-outs without a commit, since f may be the leaders' fault. */
@@ -84,7 +103,7 @@ final class Pacemaker {
   private long patience() {
     long usual =
         Math.max(
-            PATIENCE_FACTOR * Math.max(proposalWait.value(), voteWait.value()),
+            Math.max(PATIENCE_FACTOR * proposalWait.value(), DELAYS_OF_PATIENCE * voteWait.value()),
             SYNCS_OF_PATIENCE * disks.syncMs());
     return timeoutsSinceCommit > members.faults()
         ? timeout()
@@ -92,8 +111,13 @@ final class Pacemaker {
   }
 
   /** A wait beyond this is worth passing a replica over for, though not giving a round up. */
-  private long tardy(RecentMedian usual) {
-    return Math.max(timing.paceMs(), TARDY_FACTOR * Math.max(usual.value(), disks.syncMs()));
+  private long tardyVote() {
+    long usual = Math.max(voteWait.value() * 3 / 2, TARDY_FACTOR * disks.syncMs());
+    return Math.max(timing.paceMs(), usual);
+  }
+
+  private long tardyProposal() {
+    return Math.min(Math.max(tardyVote(), TARDY_FACTOR * proposalWait.value()), patience());
   }
 
   /** Returns the time from which a peer counts as silent. */
@@ -112,8 +136,19 @@ final class Pacemaker {
     return workSince != Timing.NEVER;
   }
 
-  void proposed(Block block, long now) {
-    nextProposalAt = now + timing.paceAfter(block);
+  /**
+   * Sets the pace by a round's proposal. Far apart it is the longest, since rounds overlap there,
+   * and it counts from when the block was sent.
+   */
+  void pace(Proposal proposal) {
+    if (proposal.block().round() > pacedRound) {
+      pacedRound = proposal.block().round();
+      long sentAt = proposal.at() - (proposal.from() == self ? 0 : voteWait.value());
+      nextProposalAt =
+          isFar()
+              ? sentAt + timing.longestPaceMs()
+              : proposal.at() + timing.paceAfter(proposal.block());
+    }
   }
 
   long nextProposalAt() {
@@ -132,66 +167,91 @@ final class Pacemaker {
 
   /** Returns the time at which to nullify the round, as things stand. */
   long deadline(Round round, long now) {
-    int leader = members.leader(round.number);
-    boolean passedOver = isPassedOver(leader, now);
-    if (round.proposal == null) {
+    int leader = ring.leader(round.number);
+    boolean voted = round.vote(Kind.NOTARIZE, self) != null;
+    if (round.chosen == null) {
       // With no work this is never, so the pause between two bursts is not held against a leader.
       round.awaitedSince = Math.max(leaderOwesSince(), committedAt);
     }
+    if (round.awaited == 0 || !isWorking()) {
+      round.awaited = leader;
+    }
     if (!isWorking() && round.givenUpCount() == 0) {
-      // Between two bursts of work there is time to get such a leader out of the way.
-      boolean betweenBursts = now - lastNotarizedAt < timing.beatMs();
-      return passedOver && betweenBursts && skipsSinceWait < members.size() ? now : Timing.NEVER;
+      return Timing.NEVER;
     }
     long full = workSince + timeout();
     boolean cannotBeFinalized = round.givenUpCount() > members.faults();
     if (skipsSinceWait >= members.size()) {
       // Every leader in turn was skipped, so the guesses are at fault: act on facts alone.
-      if (cannotBeFinalized) {
+      if (cannotBeFinalized || (isWorking() && isDoomedByAbstentions(round, leader, now))) {
         return workSince + timing.paceMs();
       }
       // While a quorum is heard, the full wait is kept for the turn of one of them.
-      boolean awaited = isWorking() && round.proposal == null && leader != self;
+      boolean awaited = isWorking() && round.chosen == null && leader != self;
       return awaited && hearsQuorum(now) ? Math.min(full, silentAt(leader)) : full;
     }
     if (cannotBeFinalized || round.refused || cannotReachQuorum(round, now)) {
       return now;
     }
-    if (leader == self || round.vote(Kind.NOTARIZE, self) != null) {
+    Proposal chosen = round.chosen;
+    if (voted && chosen != null && round.givenUpCount() > 0) {
+      // A leader that shows its block to too few gets no more time than one that shows none.
+      return Math.min(full, Math.max(workSince, chosen.at()) + patience());
+    }
+    if (leader == self || voted) {
       return full;
     }
-    if (passedOver || (isWorking() && hasLeft(leader, round))) {
+    if (isWorking() && hasLeft(leader, round)) {
       return now;
     }
-    long since = round.proposal == null ? leaderOwesSince() : workSince;
-    return isWorking() ? Math.min(since + patience(), silentAt(leader)) : full;
+    return isWorking() ? Math.min(leaderOwesSince() + patience(), silentAt(leader)) : full;
   }
 
   /** The replicas that this one would pass over, as {@link Status#slowLeaders}. */
-  long slowLeaders(long now) {
-    long slow = 0;
-    for (int leader = 1; leader <= members.size(); leader++) {
-      slow |= findsSlow(leader, now) ? 1L << (leader - 1) : 0;
-    }
-    return slow;
-  }
-
-  private boolean findsSlow(int leader, long now) {
-    return leader != self
-        && (leaders.lags(leader, now - tardy(voteWait)) || leaders.isBenched(leader, now));
+  long slowLeaders() {
+    return slowLeaders;
   }
 
   /**
-   * It takes more than f opinions, and then all act on them. A replica that gave up by its own
-   * opinion alone would keep a good block from being finalized while f others are down.
+   * Forms this replica's opinion of its peers, and its view of who leads.
+   *
+   * @param openRounds the rounds since the last finalized one. After n of them everyone leads in
+   *     turn, so progress never rests on opinions
    */
-  private boolean isPassedOver(int leader, long now) {
-    int opinions = 0;
-    for (int replica = 1; replica <= members.size(); replica++) {
-      opinions +=
-          (replica == self ? findsSlow(leader, now) : peers.findsSlow(replica, leader)) ? 1 : 0;
+  void judge(long openRounds, long now, Effects effects) {
+    slowLeaders = 0;
+    for (int peer = 1; peer <= members.size(); peer++) {
+      if (peer != self) {
+        boolean slow = leaders.lags(peer, tardyVote(), now) || leaders.isBenched(peer, now);
+        slowLeaders |= slow ? 1L << (peer - 1) : 0;
+        effects.due(leaders.absentSince(peer) + tardyVote() + 1, now);
+      }
     }
-    return leader != self && opinions > members.faults();
+    ring.update(replica -> openRounds > members.size() ? 0 : opinionOf(replica, now));
+  }
+
+  private long opinionOf(int replica, long now) {
+    if (replica == self) {
+      return slowLeaders;
+    }
+    return now < silentAt(replica) ? peers.slowLeaders(replica) : 0;
+  }
+
+  /** True if the leader abstains, or a replica without which too few are heard. */
+  private boolean isDoomedByAbstentions(Round round, int leader, long now) {
+    int abstaining = 0;
+    int silent = 0;
+    for (int peer : members.others(self)) {
+      if (now >= silentAt(peer)) {
+        silent++;
+      } else if (abstentions.believe(peer, round.number)) {
+        if (peer == leader) {
+          return true;
+        }
+        abstaining++;
+      }
+    }
+    return abstaining > 0 && abstaining + silent > members.faults();
   }
 
   private boolean hearsQuorum(long now) {
@@ -211,7 +271,7 @@ final class Pacemaker {
           replica == self
               || (!hasLeft(replica, round)
                   && now < silentAt(replica)
-                  && !leaders.isAbsent(replica, now - patience()));
+                  && leaders.absentSince(replica) >= now - patience());
       if (present && round.vote(Kind.NOTARIZE, replica) == null) {
         undecided++;
       }
@@ -221,7 +281,7 @@ final class Pacemaker {
 
   /** Notes that this replica nullifies its round, either at once or after waiting for it. */
   void gaveUp(Round round, long now) {
-    int leader = members.leader(round.number);
+    int leader = round.chosen == null ? round.awaited : round.chosen.from();
     if (round.refused) {
       leaders.wastedTurn(leader, now);
     }
@@ -241,25 +301,26 @@ final class Pacemaker {
   }
 
   /** Notes that a round's block is notarized, and judges how soon its leader sent it. */
-  void notarized(Round round, long now) {
+  void notarized(Round round, BlockId block, long now) {
     leaders.notarized(round.number, now);
     long previousAt = lastNotarizedAt;
     lastNotarizedAt = now;
-    Block proposal = round.proposal;
-    if (proposal == null || round.proposedAt > now) {
+    Proposal proposal = round.proposal(block);
+    if (proposal == null || proposal.at() > now) {
       return;
     }
-    voteWait.add(Math.min(now - round.proposedAt, timeout()));
+    pace(proposal);
+    voteWait.add(Math.min(now - Math.max(proposal.at(), round.enteredAt), timeout()));
     // An honest leader with nothing new waits before it proposes an empty block.
     // One whose last block is not final yet may have had nothing new for much of the wait.
-    boolean waitedForLeader = committedAt >= previousAt && committedAt <= round.proposedAt;
-    if (proposal.payload().length > 0) {
+    boolean waitedForLeader = committedAt >= previousAt && committedAt <= proposal.at();
+    if (proposal.block().payload().length > 0) {
       long waited =
-          waitedForLeader ? Math.clamp(round.proposedAt - round.awaitedSince, 0, timeout()) : 0;
-      if (waited > Math.min(tardy(proposalWait), patience())) {
-        leaders.wastedTurn(members.leader(round.number), now);
+          waitedForLeader ? Math.clamp(proposal.at() - round.awaitedSince, 0, timeout()) : 0;
+      if (waited > tardyProposal()) {
+        leaders.wastedTurn(proposal.from(), now);
       } else {
-        leaders.usedTurn(members.leader(round.number));
+        leaders.usedTurn(proposal.from());
       }
       proposalWait.add(waited);
     }
@@ -267,12 +328,13 @@ final class Pacemaker {
 
   void heard(int peer, Vote vote, long now) {
     if (vote.kind() == Kind.NOTARIZE) {
-      leaders.voted(peer, vote.subject().round(), now - tardy(voteWait));
+      leaders.voted(peer, vote.subject().round(), now - tardyVote());
     }
   }
 
   void committed(long now) {
     committedAt = now;
+    abstentions.committed();
     timeoutsSinceCommit = 0;
     skipsSinceWait = 0;
   }

@@ -61,9 +61,9 @@ final class PeerStatuses {
     return status == null ? 0 : status.committed();
   }
 
-  boolean findsSlow(int peer, int leader) {
+  long slowLeaders(int peer) {
     Status status = statuses[peer];
-    return status != null && (status.slowLeaders() >> (leader - 1) & 1) != 0;
+    return status == null ? 0 : status.slowLeaders();
   }
 
   boolean abstains(int peer, long round) {

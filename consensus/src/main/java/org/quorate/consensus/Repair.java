@@ -79,7 +79,7 @@ final class Repair {
 
   void run(long round, long missing, boolean idle, long slowLeaders, long now, Effects effects) {
     saidIdle &= idle;
-    if ((slowLeaders & ~saidSlow) != 0 && effects.due(lastBeatAt + 2 * timing.paceMs(), now)) {
+    if (slowLeaders != saidSlow && effects.due(lastBeatAt + timing.paceMs(), now)) {
       roundAtLastBeat = 0;
       beatAtOnce();
     }
@@ -135,15 +135,14 @@ final class Repair {
 
   /** Repeats what this replica said in a round that drags, and of the block that awaits commit. */
   private void repeat(Round round, long now, Effects effects) {
-    Block proposal = round.proposal;
-    long lastSentAt = Math.max(round.proposedAt, proposalRepeatedAt);
+    Proposal proposal = round.chosen;
     if (proposal != null
-        && members.leader(round.number) == self
-        && now - lastSentAt >= timing.timeoutMs() / 2) {
+        && proposal.from() == self
+        && now - Math.max(proposal.at(), proposalRepeatedAt) >= timing.timeoutMs() / 2) {
       proposalRepeatedAt = now;
       for (int peer : others) {
         if (round.vote(Kind.NOTARIZE, peer) == null) {
-          effects.send(peer, proposal);
+          effects.send(peer, proposal.block());
         }
       }
     }

@@ -5,17 +5,23 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Vote.Kind;
 
-/** All that is known of one round: at most two blocks, and one vote of each kind per replica. */
+/** All that is known of one round: a few blocks, and one vote of each kind per replica. */
 final class Round {
   private static final int KINDS = 3;
 
   final long number;
 
-  /** The leader's first proposal. */
-  @Nullable Block proposal;
+  /** What those who may lead it have sent, oldest first: at most two blocks from each. */
+  final List<Proposal> proposals = new ArrayList<>();
 
-  /** When the proposal came, if it came since this replica started. */
-  long proposedAt = Timing.NEVER;
+  /** The proposal that this replica has voted for, or else the one that it hopes to. */
+  @Nullable Proposal chosen;
+
+  /** When this replica entered the round, if it did since it started. */
+  long enteredAt = -Timing.NEVER;
+
+  /** The leader that this replica first waited for, or 0. */
+  int awaited;
 
   /** Since when this replica had been waiting for the proposal, if it was. */
   long awaitedSince = Timing.NEVER;
@@ -23,7 +29,7 @@ final class Round {
   /** A block that a certificate or a certified child vouches for. */
   @Nullable Block fetched;
 
-  /** Whether the application refused the proposal. */
+  /** Whether the application refused the chosen proposal. */
   boolean refused;
 
   private final Membership members;
@@ -31,11 +37,37 @@ final class Round {
   private final long[] forged = new long[KINDS];
   private final @Nullable QuorumCertificate[] certificates = new QuorumCertificate[KINDS];
   private long givenUp;
+  private long leaders;
 
   Round(long number, Membership members) {
     this.number = number;
     this.members = members;
     votes = new Vote[KINDS][members.size() + 1];
+  }
+
+  /** Keeps a sender's first block, and one more on another parent, since the first may be early. */
+  void add(Proposal proposal) {
+    List<Proposal> earlier = proposalsFrom(proposal.from());
+    if (earlier.isEmpty()
+        || (earlier.size() == 1
+            && !earlier.getFirst().block().parent().equals(proposal.block().parent()))) {
+      proposals.add(proposal);
+    }
+  }
+
+  List<Proposal> proposalsFrom(int replica) {
+    return proposals.stream().filter(proposal -> proposal.from() == replica).toList();
+  }
+
+  /**
+   * Notes who leads in this replica's view. An earlier leader may have proposed, and still counts.
+   */
+  void addLeader(int replica) {
+    leaders |= 1L << replica;
+  }
+
+  boolean isLedBy(int replica) {
+    return (leaders & (1L << replica)) != 0;
   }
 
   /** Keeps a replica's first vote of a kind, unchecked. Returns false for any later one. */
@@ -146,6 +178,16 @@ final class Round {
     if (fetched != null && fetched.id().equals(id)) {
       return fetched;
     }
-    return proposal != null && proposal.id().equals(id) ? proposal : null;
+    Proposal proposal = proposal(id);
+    return proposal == null ? null : proposal.block();
+  }
+
+  @Nullable Proposal proposal(BlockId id) {
+    for (Proposal proposal : proposals) {
+      if (proposal.block().id().equals(id)) {
+        return proposal;
+      }
+    }
+    return null;
   }
 }

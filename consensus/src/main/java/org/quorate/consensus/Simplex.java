@@ -83,6 +83,25 @@ public final class Simplex {
     return current;
   }
 
+  /** Returns who leads a round as things stand, which may be a stand-in. */
+  public int leader(long round) {
+    return pacemaker.ring().leader(round);
+  }
+
+  /**
+   * Tells whether a peer is likely to be the first to propose after what is sent now arrives. Once
+   * this replica has voted, the next round's block has been sent, and the one after is about to be.
+   */
+  public boolean proposesSoon(int peer) {
+    boolean voted = tree.at(current).vote(Kind.NOTARIZE, self) != null;
+    return peer == leader(current + 2) || peer == leader(voted ? current + 3 : current);
+  }
+
+  /** Tells whether the replicas are so far apart that saving one message's delay is worth work. */
+  public boolean isFar() {
+    return pacemaker.isFar();
+  }
+
   /** Tells whether this replica has caught up with a quorum since it started. It then stays so. */
   public boolean isReady() {
     return recovery.isReady();
@@ -175,10 +194,14 @@ public final class Simplex {
           && recovery.tryToFinish(current, tree.committed().round(), now, effects)) {
         repair.beatAtOnce();
       }
+      pacemaker.judge(current - tree.highestFinalized(), now, effects);
       if (isReady()) {
         play(tree.at(current), now);
       }
     } while (round != current);
+    if (!abstains()) {
+      proposeEarly(tree.at(current), tree.at(current + 1), now);
+    }
 
     Footing footing = footing(tree.at(current));
     BlockId absent = firstAbsent(footing);
@@ -195,7 +218,7 @@ public final class Simplex {
         current,
         footing.missing(),
         isReady() && !pacemaker.isWorking(),
-        pacemaker.slowLeaders(now),
+        pacemaker.slowLeaders(),
         now,
         effects);
     Effects done = effects;
@@ -210,18 +233,9 @@ public final class Simplex {
   private void receiveProposal(int from, Block block, long now) {
     // A proposal may arrive after its own finalization.
     boolean useful = isOpen(block.round()) || tree.find(block.round()) != null;
-    if (from == members.leader(block.round()) && useful) {
-      Round round = tree.at(block.round());
-      if (round.proposal == null) {
-        takeProposal(round, block, now);
-      }
+    if (useful && pacemaker.ring().mayLead(from, block.round())) {
+      tree.at(block.round()).add(new Proposal(from, block, now));
     }
-  }
-
-  private void takeProposal(Round round, Block block, long now) {
-    round.proposal = block;
-    round.proposedAt = now;
-    pacemaker.proposed(block, now);
   }
 
   private void count(int from, Vote vote, long now) {
@@ -279,11 +293,12 @@ public final class Simplex {
     }
     tree.put(certificate);
     if (certificate.kind() == Kind.NOTARIZE) {
-      pacemaker.notarized(tree.at(number), now);
+      pacemaker.notarized(tree.at(number), certificate.subject(), now);
     }
     if (number >= current) {
       pacemaker.setWorking(false, now);
       current = number + 1;
+      tree.at(current).enteredAt = now;
       effects.broadcast(certificate);
       if (isReady() && current <= recovery.abstainsThrough()) {
         repair.beatAtOnce();
@@ -314,10 +329,12 @@ public final class Simplex {
   /** Does whatever this replica can in its current round. */
   private void play(Round round, long now) {
     BlockId tip = tree.footing(round.number).block();
+    round.addLeader(leader(round.number));
+    choose(round);
     pacemaker.setWorking(
         !tree.committed().equals(tip)
             || application.hasWork()
-            || round.proposal != null
+            || round.chosen != null
             || round.givenUpCount() > members.faults(),
         now);
     boolean nullified = round.vote(Kind.NULLIFY, self) != null;
@@ -327,7 +344,7 @@ public final class Simplex {
       }
       return;
     }
-    boolean leading = members.leader(round.number) == self && round.proposal == null;
+    boolean leading = owesProposal(round);
     if (leading && !nullified && tip != null) {
       propose(round, tip, now);
     }
@@ -346,33 +363,93 @@ public final class Simplex {
     }
   }
 
-  private void propose(Round round, BlockId parent, long now) {
-    if (!pacemaker.isWorking() || !effects.due(pacemaker.nextProposalAt(), now)) {
+  /**
+   * Until it votes, takes the latest proposal of a leader that has a footing, or else the latest.
+   */
+  private void choose(Round round) {
+    if (round.refused || round.vote(Kind.NOTARIZE, self) != null) {
       return;
     }
-    Chain chain = tree.chainTo(parent);
-    if (chain.absent() != null) {
-      return;
-    }
-    byte[] payload = application.propose(chain.blocks());
-    // An empty block serves only to commit its ancestors, if their own finalization fails.
-    if (payload.length > 0 || effects.due(pacemaker.emptyBlockAt(), now)) {
-      Block block = new Block(round.number, parent, payload);
-      takeProposal(round, block, now);
-      effects.broadcast(block);
+    round.chosen = null;
+    for (Proposal proposal : round.proposals) {
+      if (round.isLedBy(proposal.from()) && (hasFooting(proposal) || !hasFooting(round.chosen))) {
+        round.chosen = proposal;
+      }
     }
   }
 
-  private void notarize(Round round, long now) {
-    Block block = round.proposal;
-    if (block == null || round.refused || round.vote(Kind.NOTARIZE, self) != null) {
+  private boolean hasFooting(@Nullable Proposal proposal) {
+    return proposal != null && tree.footing(proposal.block()).block() != null;
+  }
+
+  /** A leader proposes a second time only if the round before did not end as it had expected. */
+  private boolean owesProposal(Round round) {
+    return leader(round.number) == self
+        && round.vote(Kind.NOTARIZE, self) == null
+        && !hasFooting(round.chosen)
+        && round.proposalsFrom(self).size() < 2;
+  }
+
+  private void propose(Round round, BlockId parent, long now) {
+    Block block = pacemaker.isWorking() ? build(round, parent, now) : null;
+    // An empty block serves only to commit its ancestors, if their own finalization fails.
+    if (block != null
+        && (block.payload().length > 0 || effects.due(pacemaker.emptyBlockAt(), now))) {
+      send(round, block, now);
+      choose(round);
+    }
+  }
+
+  /**
+   * Proposes for the next round as if this one will end the way that this replica has voted. The
+   * block then travels together with the votes, and nobody votes for it before they have come.
+   */
+  private void proposeEarly(Round round, Round next, long now) {
+    next.addLeader(leader(next.number));
+    if (leader(next.number) != self
+        || next.proposals.stream().anyMatch(proposal -> next.isLedBy(proposal.from()))) {
       return;
     }
-    round.refused = tree.isRuledOut(block.parent());
-    if (tree.footing(block).block() == null || tree.chainTo(block.parent()).absent() != null) {
+    Vote backed = round.vote(Kind.NOTARIZE, self);
+    BlockId parent = backed == null ? null : backed.subject();
+    if (round.vote(Kind.NULLIFY, self) != null) {
+      parent = tree.footing(round.number).block();
+    }
+    Block block = parent == null ? null : build(next, parent, now);
+    if (block != null && block.payload().length > 0) {
+      send(next, block, now);
+    }
+  }
+
+  /** Returns null until the pace allows a block, and all of its ancestors are here. */
+  private @Nullable Block build(Round round, BlockId parent, long now) {
+    if (!effects.due(pacemaker.nextProposalAt(), now)) {
+      return null;
+    }
+    Chain chain = tree.chainTo(parent);
+    return chain.absent() != null
+        ? null
+        : new Block(round.number, parent, application.propose(chain.blocks()));
+  }
+
+  private void send(Round round, Block block, long now) {
+    Proposal own = new Proposal(self, block, now);
+    round.add(own);
+    pacemaker.pace(own);
+    effects.broadcast(block);
+  }
+
+  private void notarize(Round round, long now) {
+    Proposal chosen = round.chosen;
+    if (chosen == null || round.refused || round.vote(Kind.NOTARIZE, self) != null) {
+      return;
+    }
+    Block block = chosen.block();
+    if (!hasFooting(chosen) || tree.chainTo(block.parent()).absent() != null) {
       return;
     }
     if (application.accepts(block)) {
+      pacemaker.pace(chosen);
       effects.record(block);
       cast(Kind.NOTARIZE, block.id(), now);
     } else {
@@ -393,10 +470,10 @@ public final class Simplex {
    */
   private Footing footing(Round round) {
     Footing own = tree.footing(round.number);
-    if (own.block() == null || round.proposal == null) {
+    if (own.block() == null || round.chosen == null) {
       return own;
     }
-    Footing leaders = tree.footing(round.proposal);
+    Footing leaders = tree.footing(round.chosen.block());
     return leaders.block() != null ? leaders : new Footing(own.block(), leaders.missing());
   }
 

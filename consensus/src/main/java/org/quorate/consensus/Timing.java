@@ -37,6 +37,10 @@ public record Timing(long paceMs, long timeoutMs, long beatMs, long idleBeatMs, 
     return Math.clamp(block.payload().length / BYTES_PER_MS_OF_PACE, paceMs, longestPace(paceMs));
   }
 
+  long longestPaceMs() {
+    return longestPace(paceMs);
+  }
+
   /** It stays below the workers' beat, or each burst would wait for the round before it. */
   private static long longestPace(long paceMs) {
     return paceMs * 5 / 2;

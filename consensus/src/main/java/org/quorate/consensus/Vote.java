@@ -9,7 +9,7 @@ import org.quorate.base.Require;
 public record Vote(Kind kind, BlockId subject, byte[] signature) implements Message {
   /** What a vote says. */
   public enum Kind {
-    /** This is the leader's first valid proposal. */
+    /** This is a leader's valid proposal, and the voter backs no other in its round. */
     NOTARIZE(0),
     /** Skip this round: Simplex's vote for the dummy block. */
     NULLIFY(1),

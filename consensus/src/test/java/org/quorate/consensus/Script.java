@@ -25,6 +25,7 @@ import java.util.stream.Stream;
  * 1,2 notarize A             or finalize A, or nullify 5; add "forged" for false signatures
  * 1 shows finalize A         a certificate from replicas 1, 2 and 3
  * 2 suspects 1               its status says that it would pass over replica 1
+ * 3 abstains through 7       its status says that it may have voted up to that round
  * wait 50                    milliseconds pass, in which the peers' heartbeats go on
  * </pre>
  */
@@ -84,6 +85,7 @@ final class Script implements Application, Signatures {
               0);
       case "suspects" ->
           new Status(1, 0, 0, 0, 0, -1, false, 1L << (Integer.parseInt(last) - 1), 0);
+      case "abstains" -> new Status(1, 0, 0, 0, 0, Long.parseLong(last), false, 0, 0);
       case "proposes" -> {
         BlockId parent =
             blocks.getOrDefault(

@@ -33,6 +33,7 @@ import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.replica.node.Tail;
 import org.quorate.replica.sequencer.Ack;
+import org.quorate.replica.sequencer.BatchAck;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Envelope;
@@ -174,7 +175,11 @@ final class BoardDecoders extends Samples {
     add("payload", Payload.encode(List.of(certificate)), Payload::decode);
     add(
         "envelope",
-        new Envelope(List.of(certificate), messages, List.of(new HeadVote(4, noise(139), true)))
+        new Envelope(
+                List.of(certificate),
+                messages,
+                List.of(new HeadVote(4, noise(139), true)),
+                List.of(new BatchAck(certificate.digest(), certificate.acks().getFirst())))
             .encode(),
         Envelope::decode);
     add("look-ups", LookUps.encode(List.of(7, 4_200_000)), LookUps::decode);

@@ -234,7 +234,8 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   private Response answer(Feed feed) {
     return Response.ok(feed.encode())
-        .withHeader(SequencerPaths.RESTORED, Long.toString(sequencer.restoredRound()));
+        .withHeader(SequencerPaths.RESTORED, Long.toString(sequencer.restoredRound()))
+        .withHeader(SequencerPaths.WANTS_ACKS, Boolean.toString(sequencer.wantsAcks()));
   }
 
   private Handler own(Handler handler) {
@@ -300,7 +301,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   @Override
   public void acked(BatchHeader header, Ack ack) {
-    // The sequencer makes no use of acks yet.
+    sequencer.acked(header, ack);
   }
 
   @Override

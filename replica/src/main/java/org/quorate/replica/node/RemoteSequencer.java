@@ -38,6 +38,7 @@ final class RemoteSequencer implements Ordering {
   private final Endpoint sequencer;
   private final SequencerPaths paths;
   private final Committee committee;
+  private volatile boolean wantsAcks;
 
   RemoteSequencer(Replica replica) {
     this.peers = replica.peers();
@@ -53,8 +54,10 @@ final class RemoteSequencer implements Ordering {
 
   @Override
   public void acked(BatchHeader header, Ack ack) {
-    byte[] body = new Certificate(header, List.of(ack)).encode();
-    peers.tell(sequencer, Request.post(paths.of(SequencerPaths.ACKED), body));
+    if (wantsAcks) {
+      byte[] body = new Certificate(header, List.of(ack)).encode();
+      peers.tell(sequencer, Request.post(paths.of(SequencerPaths.ACKED), body));
+    }
   }
 
   @Override
@@ -76,6 +79,7 @@ final class RemoteSequencer implements Ordering {
               Feed feed = Feed.decode(body(response));
               committee.restoredTo(
                   Long.parseLong(response.headers().getOrDefault(SequencerPaths.RESTORED, "0")));
+              wantsAcks = Boolean.parseBoolean(response.headers().get(SequencerPaths.WANTS_ACKS));
               return feed;
             });
   }

@@ -133,6 +133,13 @@ final class CertificateChecker {
     }
   }
 
+  /** Checks what is queued, though its burst may not have ended. */
+  void checkNow(long now) {
+    if (firstArrival != Timing.NEVER) {
+      check(List.of(), now);
+    }
+  }
+
   private void dropLapsed() {
     orders.removeIf(order -> !pool.holds(order));
     for (Certificate order : orders) {

@@ -29,6 +29,10 @@ final class EnvelopeBuilder {
     addIfRoom(envelope(peer).heads(), vote);
   }
 
+  void add(int peer, BatchAck ack) {
+    addIfRoom(envelope(peer).acks(), ack);
+  }
+
   boolean hasMailFor(int peer) {
     return envelopes.containsKey(peer);
   }
@@ -42,7 +46,10 @@ final class EnvelopeBuilder {
 
   private Envelope envelope(int peer) {
     return envelopes.computeIfAbsent(
-        peer, _ -> new Envelope(new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
+        peer,
+        _ ->
+            new Envelope(
+                new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
   }
 
   private static <T> void addIfRoom(List<T> part, T element) {

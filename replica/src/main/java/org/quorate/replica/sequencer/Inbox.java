@@ -23,6 +23,8 @@ final class Inbox {
 
   record FromWorker(Certificate certificate) implements Letter {}
 
+  record Acked(BatchHeader header, Ack ack) implements Letter {}
+
   /** An order to retire, and who waits for it. */
   record FromOperator(CompletableFuture<Void> retired) implements Letter {}
 

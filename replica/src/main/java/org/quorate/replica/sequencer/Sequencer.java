@@ -76,6 +76,7 @@ public final class Sequencer implements AutoCloseable {
           permit,
           witnesses,
           committee::verifiesAll,
+          committee::checkAcks,
           committee::restoredTo,
           heads,
           JOURNAL_BYTES,
@@ -200,6 +201,18 @@ public final class Sequencer implements AutoCloseable {
   /** Asks for a certificate to be ordered. It may be dropped; asking again does no harm. */
   public void submit(Certificate certificate) {
     inbox.offer(self, certificate.encodedBytes(), new Inbox.FromWorker(certificate));
+  }
+
+  /** Takes an ack that a worker of this replica has given, for the leaders. It may be dropped. */
+  public void acked(BatchHeader header, Ack ack) {
+    if (wantsAcks()) {
+      inbox.offer(self, header.encodedBytes(), new Inbox.Acked(header, ack));
+    }
+  }
+
+  /** Tells whether the replicas are so far apart that {@link #acked} saves time. */
+  public boolean wantsAcks() {
+    return core.isFar();
   }
 
   /**
@@ -333,6 +346,7 @@ public final class Sequencer implements AutoCloseable {
     for (Inbox.Letter letter : letters) {
       switch (letter) {
         case Inbox.FromWorker(Certificate certificate) -> core.submit(certificate, now);
+        case Inbox.Acked(BatchHeader header, Ack ack) -> core.acked(header, ack, now);
         case Inbox.FromPeer(int replica, byte[] message) -> open(replica, message, now);
         case Inbox.FromOperator(CompletableFuture<Void> retired) -> retirements.add(retired);
       }

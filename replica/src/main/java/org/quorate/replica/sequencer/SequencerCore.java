@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -38,6 +39,7 @@ final class SequencerCore implements AutoCloseable {
    *
    * @param clock tells whether an officer's order has lapsed, and nothing else
    * @param checker tells whether certificates are all valid
+   * @param ackChecker tells for each ack on a batch whether it is valid
    * @param onRestore told the round of each restore that the log has been through
    * @param journalBytes how far the journal or the chain grows before it is compacted
    */
@@ -49,6 +51,7 @@ final class SequencerCore implements AutoCloseable {
       StartPermit permit,
       Witnesses witnesses,
       Predicate<List<Certificate>> checker,
+      BiFunction<Digest, List<Ack>, boolean[]> ackChecker,
       LongConsumer onRestore,
       Heads heads,
       long journalBytes,
@@ -92,6 +95,8 @@ final class SequencerCore implements AutoCloseable {
   private final HighWaterMark mark;
   private final Pool pool;
   private final CertificateChecker gossip;
+  private final AckTable acks;
+  private final AckMail ackMail;
   private final HeadCertifier heads;
   private final Simplex simplex;
   private final long onceCommitted;
@@ -111,6 +116,7 @@ final class SequencerCore implements AutoCloseable {
   private volatile long restoredRound;
 
   private volatile boolean peerIsAhead;
+  private volatile boolean far;
   private volatile long heardPeers;
 
   /** The log's size when this run first voted for new entries. */
@@ -141,6 +147,8 @@ final class SequencerCore implements AutoCloseable {
     }
     pool = new Pool(config.members().size());
     gossip = new CertificateChecker(setup, ledger, pool);
+    acks = new AckTable(config.members(), setup.checker(), setup.ackChecker());
+    ackMail = new AckMail(config.members().others(self));
     heads = new HeadCertifier(self, config.members(), setup.heads(), config.timing());
     committed = ledger.head();
     heads.committed(committed);
@@ -176,6 +184,22 @@ final class SequencerCore implements AutoCloseable {
     }
   }
 
+  /** Entries other than ballots are rare, and an order needs its origin's certificate. */
+  void acked(BatchHeader header, Ack ack, long time) {
+    if (far
+        && !isRetired()
+        && header.items().stream().allMatch(item -> item.kind() == Item.Kind.BALLOT)) {
+      BatchAck own = new BatchAck(header.digest(), ack);
+      acks.add(self, own, header, time);
+      ackMail.add(own, time);
+    }
+  }
+
+  /** As {@link Simplex#isFar}, at the last turn. Any thread may ask. */
+  boolean isFar() {
+    return far;
+  }
+
   void receive(int from, Envelope envelope, long time) {
     if (isRetired()) {
       return;
@@ -183,6 +207,7 @@ final class SequencerCore implements AutoCloseable {
     envelope.certificates().forEach(certificate -> gossip.receive(from, certificate, time));
     envelope.consensus().forEach(message -> simplex.receive(from, message, time));
     envelope.heads().forEach(vote -> heads.receive(from, vote));
+    envelope.acks().forEach(ack -> acks.add(from, ack, null, time));
   }
 
   /**
@@ -207,6 +232,7 @@ final class SequencerCore implements AutoCloseable {
       committed = ledger.head();
     }
 
+    far = simplex.isFar();
     heardPeers = simplex.heardPeers(now);
     peerIsAhead = simplex.hearsOfLaterCommit();
     updateJoining();
@@ -229,11 +255,12 @@ final class SequencerCore implements AutoCloseable {
     dropCommitted();
     long gossipAt = gossip.spread(now, mail);
     long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
+    long acksAt = ackMail.run(simplex::proposesSoon, now, mail);
     mail.sendAll(outbox);
 
     journal.compactIfLarge(simplex::snapshot);
     chain.compactIfDue(sealer.sealed());
-    return Math.min(wakeAt, Math.min(headsAt, gossipAt));
+    return Math.min(Math.min(wakeAt, acksAt), Math.min(headsAt, gossipAt));
   }
 
   /**
@@ -443,7 +470,9 @@ final class SequencerCore implements AutoCloseable {
     @Override
     public boolean hasWork() {
       dropCommitted();
-      return !pool.isEmpty() || (!simplex.hasCommitted() && permit.isDue() && lacking == null);
+      return !pool.isEmpty()
+          || (acks.hasCertificates() && simplex.leader(simplex.round()) == self)
+          || (!simplex.hasCommitted() && permit.isDue() && lacking == null);
     }
 
     @Override
@@ -469,6 +498,12 @@ final class SequencerCore implements AutoCloseable {
     @Override
     public byte[] propose(List<Block> uncommitted) {
       dropCommitted();
+      if (far) {
+        // The next block is a whole delay away, so nothing is left for it that is here now.
+        gossip.checkNow(now);
+      }
+      acks.take(one -> pool.wants(one) && ledger.wants(one.header()), now)
+          .forEach(one -> pool.add(one, now));
       Set<Digest> ordered = new HashSet<>();
       for (Block block : uncommitted) {
         Payload.decode(block.payload()).forEach(certificate -> ordered.add(certificate.digest()));

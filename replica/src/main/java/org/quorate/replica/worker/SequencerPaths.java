@@ -35,6 +35,9 @@ public final class SequencerPaths {
   /** A header of a feed: the round of the latest restore, or 0. */
   public static final String RESTORED = "restored-round";
 
+  /** A header of a feed: whether the sequencer has a use for {@link #ACKED}. */
+  public static final String WANTS_ACKS = "wants-acks";
+
   private static final int DIGITS = 16;
 
   private final String suffix;

@@ -63,7 +63,8 @@ class CodecTest {
                 new Status(1, 2, 3, 4, 5, 6, true, 0, 0),
                 new Fetch(1, block.id(), 4096),
                 new History(List.of(block), proof)),
-            List.of(new HeadVote(7, new byte[9], true)));
+            List.of(new HeadVote(7, new byte[9], true)),
+            List.of(new BatchAck(CERTIFICATE.digest(), CERTIFICATE.acks().getFirst())));
     assertStrict(envelope.encode(), bytes -> Envelope.decode(bytes).encode());
   }
 

@@ -20,6 +20,7 @@ import org.quorate.base.Disk;
 import org.quorate.base.FolderDisk;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Digest;
 import org.quorate.consensus.Fetch;
 import org.quorate.consensus.History;
 import org.quorate.consensus.Message;
@@ -101,7 +102,11 @@ class FrozenSequencerTest {
   @Test
   void envelopesCertificatesAndFeeds() {
     Envelope envelope =
-        new Envelope(List.of(CERTIFICATE), MESSAGES, List.of(new HeadVote(7, filled(9, 12), true)));
+        new Envelope(
+            List.of(CERTIFICATE),
+            MESSAGES,
+            List.of(new HeadVote(7, filled(9, 12), true)),
+            List.of(new BatchAck(Digest.of(filled(32, 14)), new Ack(2, false, filled(64, 15)))));
     Frozen.same("envelope", Envelope.decode(Frozen.same("envelope", envelope.encode())).encode());
     assertEquals(CERTIFICATE, Certificate.decode(Frozen.same("certificate", CERTIFICATE.encode())));
     byte[] payload = Frozen.same("payload-3", Payload.encode(List.of(CERTIFICATE)));

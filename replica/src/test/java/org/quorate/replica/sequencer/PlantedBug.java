@@ -17,6 +17,8 @@ enum PlantedBug {
   SMALL_QUORUM("consensus", "Membership", "return size - faults();", "return size - faults() - 1;"),
   FINALIZES_AFTER_NULLIFYING(
       "consensus", "Simplex", "&& tree.at(number).vote(Kind.NULLIFY, self) == null", ""),
+  VOTES_BEFORE_THE_PARENT_IS_NOTARIZED(
+      "consensus", "BlockTree", "return isNotarized(parent) ?", "return true ?"),
   SKIPS_ROUNDS_NOT_NULLIFIED("consensus", "BlockTree", "if (!isNullified(skipped))", "if (false)"),
   COUNTS_A_SIGNER_TWICE(
       "consensus",
@@ -63,6 +65,8 @@ enum PlantedBug {
       "boolean verify = flight.asks.isEmpty()"),
   ACCEPTS_FORGED_CERTIFICATES(
       "replica/sequencer", "CertificateChecker", "if (!check(unknown, now))", "if (false)"),
+  PROPOSES_FORGED_ACKS(
+      "replica/sequencer", "AckTable", "!taken.isEmpty() && !checker.test(taken)", "taken == null"),
   LOGS_A_MEMBER_TWICE("protocol/entries", "LogRule", "if (voted.get(member))", "if (false)"),
   IGNORES_CHECKSUMS("base", "RecordLog", "frame.getInt() != Checksum.of(record)", "false");
 

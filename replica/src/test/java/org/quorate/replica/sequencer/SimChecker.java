@@ -12,6 +12,7 @@ import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Message;
+import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Signatures;
 import org.quorate.consensus.Vote;
 import org.quorate.consensus.Vote.Kind;
@@ -27,7 +28,8 @@ final class SimChecker {
 
   /** What one replica has signed in one round. */
   private static final class Signing {
-    BlockId proposed;
+    final Map<BlockId, BlockId> proposedOn = new HashMap<>();
+    int proposedInRun;
     BlockId notarized;
     boolean nullified;
     int finalizedOnDisk = -1;
@@ -37,6 +39,7 @@ final class SimChecker {
   private final int liars;
   private final Set<Item> certified = new HashSet<>();
   private final Map<Digest, Set<Integer>> holders = new HashMap<>();
+  private final Map<Digest, Map<Integer, Boolean>> honestAcks = new HashMap<>();
   private final List<Item> log = new ArrayList<>();
   private final Set<Item> logged = new HashSet<>();
   private final Set<Integer> voted = new HashSet<>();
@@ -80,6 +83,23 @@ final class SimChecker {
         holders.getOrDefault(certificate.digest(), Set.of()).size() >= members.quorum() - liars,
         "a batch is certified before enough honest replicas have stored it");
     certified(certificate);
+  }
+
+  /**
+   * Notes an honest ack. Any leader may have the batch's certificate once the liars' acks would
+   * complete a quorum, and an honest replica has verified it.
+   */
+  void acked(BatchHeader batch, Ack ack) {
+    check(
+        holders.getOrDefault(batch.digest(), Set.of()).contains(ack.replica()),
+        "an ack is given before its batch is stored");
+    Map<Integer, Boolean> given = honestAcks.computeIfAbsent(batch.digest(), _ -> new HashMap<>());
+    given.merge(ack.replica(), ack.verified(), Boolean::logicalOr);
+    if (given.size() >= members.quorum() - liars
+        && given.containsValue(true)
+        && batch.items().stream().allMatch(item -> item.key() < SimWorkers.FIRST_INVALID)) {
+      certified.addAll(batch.items());
+    }
   }
 
   void certified(Certificate certificate) {
@@ -170,15 +190,30 @@ final class SimChecker {
    * Judges a message from an honest replica.
    *
    * @param disk counts the times that this replica has lost durable data
+   * @param run counts its starts. An early proposal is not synced, so a crash may forget it
    */
-  void said(int replica, int disk, Message message) {
+  void said(int replica, int disk, int run, Message message) {
     if (message instanceof Block block) {
       Signing signing = signing(replica, block.round());
-      check(signing.proposed == null || signing.proposed.equals(block.id()), "proposed twice");
-      signing.proposed = block.id();
+      if (signing.proposedOn.containsValue(block.id())) {
+        return;
+      }
+      if (signing.proposedInRun != run) {
+        check(signing.notarized == null, "proposed in a round that it voted in before it started");
+        signing.proposedInRun = run;
+        signing.proposedOn.clear();
+      }
+      check(
+          Payload.decode(block.payload()).stream().allMatch(one -> FakeKeys.isValid(members, one)),
+          "proposed a false certificate");
+      signing.proposedOn.putIfAbsent(block.parent(), block.id());
+      check(signing.proposedOn.containsValue(block.id()), "proposed twice on one parent");
+      check(signing.proposedOn.size() <= 2, "proposed three times");
     } else if (message instanceof Vote vote) {
       voted(replica, disk, vote);
       count(replica, new Ballot(vote.kind(), vote.subject()));
+    } else if (message instanceof QuorumCertificate certificate) {
+      check(certificate.verifies(members, new FakeKeys(replica)), "passed on a false certificate");
     }
   }
 
@@ -212,6 +247,13 @@ final class SimChecker {
 
   private void checkAncestry(BlockId block) {
     if (parents.containsKey(block)) {
+      BlockId parent = parentOf(block);
+      check(
+          parent.equals(BlockId.GENESIS)
+              || possibleQuorums
+                  .getOrDefault(parent.round(), Set.of())
+                  .contains(new Ballot(Kind.NOTARIZE, parent)),
+          "notarized a block whose parent is not notarized");
       for (long round = parentOf(block).round() + 1; round < block.round(); round++) {
         check(
             ofKind(possibleQuorums.getOrDefault(round, Set.of()), Kind.FINALIZE) == 0,

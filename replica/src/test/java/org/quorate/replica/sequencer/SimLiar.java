@@ -37,7 +37,19 @@ enum SimLiar {
   /** Tells starting replicas that nothing has happened, or that far too much has. */
   MISREPORT,
   /** Proposes payloads of the first version, to which no limit on revocations applies. */
-  OLD_PAYLOAD;
+  OLD_PAYLOAD,
+  /** With each vote, sends blocks on two parents for every round that it might stand in for. */
+  USURP,
+  /** Tells half of its peers that everyone is slow, and the others that nobody is. */
+  TWO_OPINIONS,
+  /**
+   * Sends its acks to a third of its peers, false ones to a third, and others' names to the rest.
+   */
+  PARTIAL_ACKS,
+  /** Shows its blocks to all but f honest peers, and votes for no liar's. */
+  PARTIAL_BLOCKS,
+  /** Always says that it has just started, and abstains from this round and the next. */
+  ABSTAIN;
 
   private static final int SLOW_LEADER_MS = 35;
 
@@ -47,7 +59,17 @@ enum SimLiar {
     List<Message> out = new ArrayList<>();
     for (Message message : honest.consensus()) {
       switch (this) {
-        case TWIN -> out.add(message);
+        case TWIN, PARTIAL_ACKS -> out.add(message);
+        case USURP -> usurp(message, keys, to, world, out);
+        case TWO_OPINIONS ->
+            out.add(
+                message instanceof Status s
+                    ? with(s, s.abstainsThrough(), to % 2 == 0 ? Long.MAX_VALUE : 0)
+                    : message);
+        case ABSTAIN ->
+            out.add(
+                message instanceof Status s ? with(s, s.round() + 1, s.slowLeaders()) : message);
+        case PARTIAL_BLOCKS -> showToTooFew(message, to, world, out);
         case OLD_PAYLOAD ->
             out.add(
                 message instanceof Block block
@@ -76,7 +98,11 @@ enum SimLiar {
       }
     }
     if (this != FORGE || random.nextBoolean()) {
-      return new Envelope(honest.certificates(), out, honest.heads());
+      return new Envelope(
+          honest.certificates(),
+          out,
+          honest.heads(),
+          this == PARTIAL_ACKS ? partialAcks(honest.acks(), to) : honest.acks());
     }
     return new Envelope(
         List.of(forgedCertificate(self)),
@@ -84,6 +110,66 @@ enum SimLiar {
         honest.heads().stream()
             .map(vote -> new HeadVote(vote.size(), keys.sign(new byte[1]), true))
             .toList());
+  }
+
+  private static Status with(Status s, long abstainsThrough, long slowLeaders) {
+    return new Status(
+        s.incarnation(),
+        s.echo(),
+        s.round(),
+        s.committed(),
+        s.missing(),
+        abstainsThrough,
+        s.idle(),
+        slowLeaders,
+        s.syncMs());
+  }
+
+  private static List<BatchAck> partialAcks(List<BatchAck> honest, int to) {
+    return to % 3 == 0
+        ? honest
+        : honest.stream()
+            .map(
+                one ->
+                    new BatchAck(
+                        one.batch(),
+                        new Ack(
+                            to % 3 == 1 ? one.ack().replica() : to - 1,
+                            true,
+                            new byte[Signatures.BYTES])))
+            .toList();
+  }
+
+  private static void usurp(
+      Message message, FakeKeys keys, int to, Simulation world, List<Message> out) {
+    if (message instanceof Vote vote && vote.kind() == Kind.NOTARIZE) {
+      List<BlockId> parents = List.of(vote.subject(), world.checker.parentOf(vote.subject()));
+      for (BlockId parent : to % 2 == 0 ? parents : parents.reversed()) {
+        long round = vote.subject().round() + 1;
+        int turnsAgo =
+            Math.floorMod(world.members.leader(round) - keys.self(), world.members.size());
+        if (turnsAgo <= world.members.faults()) {
+          propose(new Block(round, parent, new byte[0]), keys, out);
+        }
+      }
+    }
+    out.add(message);
+  }
+
+  private static void showToTooFew(Message message, int to, Simulation world, List<Message> out) {
+    boolean withheld =
+        switch (message) {
+          case Block _ ->
+              world.nodes.stream()
+                  .filter(SimNode::isHonest)
+                  .limit(world.members.faults())
+                  .anyMatch(node -> node.replica == to);
+          case Vote vote -> !world.replica(world.members.leader(vote.subject().round())).isHonest();
+          default -> false;
+        };
+    if (!withheld) {
+      out.add(message);
+    }
   }
 
   private static void propose(Block block, FakeKeys keys, List<Message> out) {

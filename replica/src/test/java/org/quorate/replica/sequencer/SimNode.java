@@ -58,6 +58,7 @@ final class SimNode {
 
   private final List<Letter> letters = new ArrayList<>();
   private final List<Certificate> submitted = new ArrayList<>();
+  private final List<Inbox.Acked> acked = new ArrayList<>();
   private final List<Letter> earliestLetters = new ArrayList<>();
   private SequencerCore core;
   private StretchExchange stretches;
@@ -72,6 +73,7 @@ final class SimNode {
   private long lastRoundVoted;
   private long lastRoundVotedBeforeStart;
   private int disksLost;
+  private int runs;
   private long forgottenThrough = -1;
 
   SimNode(Simulation world, int replica, SimLiar lie) {
@@ -103,6 +105,7 @@ final class SimNode {
       return;
     }
     world.note(this, () -> "starts");
+    runs++;
     FakeKeys keys = new FakeKeys(replica);
     long incarnation = world.random.nextLong(1, Long.MAX_VALUE / 2);
     SequencerCore.Setup setup =
@@ -114,6 +117,7 @@ final class SimNode {
             LocalBoard.beforeOpening(),
             LocalBoard.noWitnesses(),
             all -> all.stream().allMatch(one -> FakeKeys.isValid(world.members, one)),
+            FakeKeys::checkAcks,
             _ -> {},
             keys,
             JOURNAL_BYTES,
@@ -150,6 +154,7 @@ final class SimNode {
     gathering = false;
     letters.clear();
     submitted.clear();
+    acked.clear();
     disk.failAfter(-1);
     if (losePower) {
       disk.losePower(world.random);
@@ -232,6 +237,13 @@ final class SimNode {
     }
   }
 
+  void acked(BatchHeader header, Ack ack) {
+    if (isUp() && core.isFar()) {
+      acked.add(new Inbox.Acked(header, ack));
+      turnAt(world.now);
+    }
+  }
+
   private void turnAt(long time) {
     if (time < nextTurnAt) {
       nextTurnAt = time;
@@ -268,6 +280,8 @@ final class SimNode {
     try {
       submitted.forEach(certificate -> core.submit(certificate, now));
       letters.forEach(letter -> core.receive(letter.from(), letter.envelope(), now));
+      acked.forEach(one -> core.acked(one.header(), one.ack(), now));
+      acked.clear();
       submitted.clear();
       letters.clear();
       core.setSyncMs(syncMs);
@@ -337,7 +351,7 @@ final class SimNode {
     Envelope envelope = Envelope.decode(sent.bytes());
     if (isHonest()) {
       judge(envelope, sent);
-    } else {
+    } else if (world.liarsLie) {
       envelope = lie.rewrite(replica, sent.to(), envelope, world);
     }
     Envelope leaving = envelope;
@@ -350,7 +364,7 @@ final class SimNode {
 
   private void judge(Envelope envelope, Sent sent) {
     for (Message message : envelope.consensus()) {
-      world.checker.said(replica, disksLost, message);
+      world.checker.said(replica, disksLost, runs, message);
       if (message instanceof Vote vote) {
         byte[] statement = Vote.statement(vote.kind(), vote.subject());
         byte[] encoded = new ByteWriter().raw(statement).raw(vote.signature()).bytes();

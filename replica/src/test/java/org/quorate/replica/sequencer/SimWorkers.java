@@ -136,7 +136,9 @@ final class SimWorkers implements BatchAcker<BatchHeader> {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     world.after(ACK_TIMEOUT_MS, () -> once(reply, null, end));
     if (replica == node.replica) {
-      whenDone(storeAndSign(batch, true), signature -> once(reply, signature, end));
+      whenDone(
+          storeAndSign(batch, true),
+          alsoToSequencer(batch, true, signature -> once(reply, signature, end)));
       return;
     }
     SimNode to = world.replica(replica);
@@ -156,7 +158,22 @@ final class SimWorkers implements BatchAcker<BatchHeader> {
     var _ = future.thenAccept(value -> world.after(0, () -> action.accept(value)));
   }
 
-  private void receive(int worker, BatchHeader batch, boolean verify, Consumer<byte[]> back) {
+  private Consumer<byte[]> alsoToSequencer(
+      BatchHeader batch, boolean verified, Consumer<byte[]> toOrigin) {
+    return signature -> {
+      if (signature != null) {
+        Ack ack = new Ack(node.replica, verified, signature);
+        if (node.isHonest()) {
+          world.checker.acked(batch, ack);
+        }
+        node.acked(batch, ack);
+      }
+      toOrigin.accept(signature);
+    };
+  }
+
+  private void receive(int worker, BatchHeader batch, boolean verify, Consumer<byte[]> toOrigin) {
+    Consumer<byte[]> back = alsoToSequencer(batch, verify, toOrigin);
     if (!node.isUp()) {
       back.accept(null);
     } else if (worker == silentWorker || (node.lie == SimLiar.STALL && verify)) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Message;
@@ -34,6 +35,10 @@ final class Simulation {
   Stretch.Length stretches = Stretch.Length.USUAL;
   int delayMs = 1;
   int jitterMs = 1;
+
+  /** What the link between two replicas adds to the delay. */
+  IntBinaryOperator distanceMs = (_, _) -> 0;
+
   double loss;
 
   /** The share of messages that also arrive a second time, up to three seconds late. */
@@ -43,6 +48,9 @@ final class Simulation {
   boolean oneWay;
 
   Filter filter;
+
+  /** While this is off, liars' sequencers send what honest ones would. */
+  boolean liarsLie = true;
 
   /** Whether stretches themselves are lost, as if they were still on their way. */
   boolean withholdsStretches;
@@ -128,8 +136,13 @@ final class Simulation {
   void carry(SimNode from, SimNode to, Runnable arrival) {
     boolean open = to.side == from.side || (oneWay && to.side < from.side);
     if (open && random.nextDouble() >= loss) {
-      after((long) delayMs + from.lateMs + random.nextInt(jitterMs + 1), arrival);
+      after(drawDelay(from, to), arrival);
     }
+  }
+
+  private long drawDelay(SimNode from, SimNode to) {
+    long distance = distanceMs.applyAsInt(from.replica, to.replica);
+    return distance + delayMs + from.lateMs + random.nextInt(jitterMs + 1);
   }
 
   /** Skips the workers: submits a certificate, and again every second until the log settles it. */
@@ -187,7 +200,7 @@ final class Simulation {
               trace = trace * 31 + now * to + envelope.consensus().size();
               node.deliver(from.replica, envelope);
             };
-        after((long) delayMs + from.lateMs + random.nextInt(jitterMs + 1), delivery);
+        after(drawDelay(from, node), delivery);
         if (random.nextDouble() < stragglers) {
           after(1L + random.nextInt(3000), delivery);
         }
@@ -223,6 +236,6 @@ final class Simulation {
     }
     List<Message> kept =
         envelope.consensus().stream().filter(message -> !filter.drops(from, to, message)).toList();
-    return new Envelope(envelope.certificates(), kept, envelope.heads());
+    return new Envelope(envelope.certificates(), kept, envelope.heads(), envelope.acks());
   }
 }

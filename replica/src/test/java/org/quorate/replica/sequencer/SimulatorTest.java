@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 
 /** The quick fixed set of seeds, and the proof that the simulator can fail. */
 class SimulatorTest {
@@ -50,7 +49,6 @@ class SimulatorTest {
 
   /** In this run one replica is down, and another has restarted and abstains from a round. */
   @Test
-  @KnownBug(id = "B408", failsWith = "not everything was certified in time")
   void aLongTimeoutIsNotWaitedOutForARoundThatCannotEndWell() {
     assertTrue(Chaos.run(10_014_791).healedMs() < 3000);
   }
