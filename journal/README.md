@@ -21,6 +21,9 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [standby-pads](standby-pads.md) | Why a standby slot has three pads, and what they cost at set-up |
 | [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
 | [question-kinds](question-kinds.md) | Abstentions and options as bits, and how each is decided |
+| [sections-from-end-to-end](sections-from-end-to-end.md) | Sections and weights from the member list to the result, and the registrar's limits in each |
+| [scores-and-rankings](scores-and-rankings.md) | Their bits, abstention, ties, and the control on the page |
+| [paper-and-device-check](paper-and-device-check.md) | What two unbuilt features need from version 3's format |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
 | [lost-amendments](lost-amendments.md) | Putting back the amendments that a restore would lose |
 | [limits-on-revocation](limits-on-revocation.md) | Why revocations have a limit, and when counters wait for their operators |

@@ -21,7 +21,7 @@ const votesOf = (candidate: number) => 1_000_000 + 1000 * ((7 * candidate) % 40)
 const motion = (number: number, decision: string) => ({
   number,
   ...translated("That the society:\n(a) sells the old warehouse;\n(b) buys a new one."),
-  ...{ yes: 1_999_999, no: 1_000_001, abstain: 12, may_abstain: true },
+  ...{ yes: 1_999_999, no: 1_000_001, abstain: 12, cast: 3_000_012, may_abstain: true },
   ...{ carried: decision === "carried", decision },
   majority: {
     numerator: decision === "carried" ? 3 : 2,
@@ -33,7 +33,7 @@ const motion = (number: number, decision: string) => ({
 const board = {
   number: 3,
   ...translated("Directors"),
-  ...{ abstain: 12, may_abstain: true, choose: 5 },
+  ...{ abstain: 12, cast: 3_000_012, may_abstain: true, choose: 5 },
   majority: { numerator: 0, denominator: 1, inclusive: false },
   options: times(40, (o) => {
     const [text, votes] = [`Candidate Llewellyn ${o}`, votesOf(o)];

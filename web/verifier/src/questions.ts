@@ -1,6 +1,7 @@
 // Specification, sections 2, 3 and 7: kinds of question, their bits, and what their counts decide.
 import { nth, type Reader, times } from "./bytes.ts";
 import { demand } from "./fault.ts";
+import { decideGraded, type Grading, gradedAnswers, gradedImplied } from "./scores-and-rankings.ts";
 
 const MAX_BITS = 1024;
 const LANGUAGE = /^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$/;
@@ -13,11 +14,14 @@ export type Rule = {
   p: number;
   d: number;
   atLeast: boolean;
+  /** Absent where she marks boxes. */
+  grading?: Grading;
 };
 export const PLAIN: Rule = { abstain: false, m: 0, k: 1, p: 1, d: 2, atLeast: false };
 
 export function readRule(r: Reader): Rule {
-  const abstain = r.flag("a question's abstention flag");
+  const kind = r.number(1, "a question's kind", 0, 4);
+  const abstain = kind > 0;
   const m = readOptions(r);
   demand(m === 0 || (m >= 2 && abstain), "a question has one option, or options and no abstention");
   const k = r.number(1, "the number to choose", 1, Math.max(1, m));
@@ -27,7 +31,18 @@ export function readRule(r: Reader): Rule {
   ];
   const atLeast = r.flag("a majority's flag");
   demand(atLeast ? 0 < p && p <= d : p < d, "a majority is out of range");
-  return { abstain, m, k, p, d, atLeast };
+  const rule = { abstain, m, k, p, d, atLeast };
+  if (kind < 2) return rule;
+  demand(
+    m >= 2 && (kind === 2 || m <= 12),
+    "a scored or ranked question has too few or too many options",
+  );
+  demand(p === 0 && d === 1, "a scored or ranked question has a majority");
+  const grading: Grading =
+    kind === 2
+      ? { method: "score", top: r.number(1, "the highest score", 1, 10) }
+      : { method: kind === 3 ? "borda" : "schulze" };
+  return { ...rule, grading };
 }
 
 function readOptions(r: Reader): number {
@@ -59,9 +74,13 @@ function answerWeights({ abstain, m, k }: Rule): number[] {
   return [...times(m || (abstain ? 2 : 1), () => 1), ...(k > 1 ? [k] : [])];
 }
 
-export const answersOf = (rule: Rule) => answerWeights(rule).length;
+const isGraded = (rule: Rule): rule is Required<Rule> => rule.grading !== undefined;
 
-function slackWeights({ k }: Rule): number[] {
+export const answersOf = (rule: Rule) =>
+  isGraded(rule) ? gradedAnswers(rule) : answerWeights(rule).length;
+
+function slackWeights({ k, grading }: Rule): number[] {
+  if (grading) return [];
   const weights = [];
   for (let power = 2; power < k; power *= 2) weights.push(Math.min(power, k - power));
   return weights;
@@ -75,9 +94,12 @@ export class Questions {
   readonly V: number;
 
   constructor(readonly rules: Rule[]) {
-    this.N = rules.flatMap(answerWeights).length;
+    this.N = rules.reduce((sum, rule) => sum + answersOf(rule), 0);
     this.F = this.N + rules.flatMap(slackWeights).length;
-    this.V = this.F + rules.filter((rule) => rule.abstain).length;
+    this.V = this.complete(
+      times(this.F, () => 0n),
+      0n,
+    ).length;
     demand(this.V <= MAX_BITS, "the questions take too many bits");
   }
 
@@ -87,6 +109,7 @@ export class Questions {
     const take = (from: bigint[], weights: number[]) =>
       from.splice(0, weights.length).reduce((s, x, i) => s + x * BigInt(nth(weights, i)), 0n);
     const implied = this.rules.flatMap((rule) => {
+      if (isGraded(rule)) return gradedImplied(rule, answers.splice(0, answersOf(rule)), unit);
       const used = take(answers, answerWeights(rule)) + take(slack, slackWeights(rule));
       return rule.abstain ? [BigInt(rule.k) * unit - used] : [];
     });
@@ -100,6 +123,7 @@ export function decide(rules: Rule[], counts: number[], cast: number[], quorate:
   return rules.map((rule, question) => {
     const all = nth(cast, question);
     const votes = unread.splice(0, answersOf(rule));
+    if (isGraded(rule)) return decideGraded(rule, votes, all, quorate);
     if (!rule.abstain) votes.push(all - nth(votes, 0));
     const abstain = rule.k > 1 ? (votes.pop() ?? 0) : votes.reduce((a, b) => a - b, all);
     const decisions = times(rule.m || 1, (i) =>

@@ -46,6 +46,10 @@ export function readTerms(
     term(TermTag.rules, (f) =>
       times(f.number(2, "the number of rules", Q, Q), () => readRule(f)),
     ) ?? times(Q, () => PLAIN);
+  demand(
+    version >= 3 || rules.every((rule) => !rule.grading),
+    "scores and rankings need version 3",
+  );
   const quorum = term(TermTag.quorum, (f) => f.number(4, "the quorum", 1, members)) ?? 0;
   term(TermTag.languages, (f) => readLanguages(f, rules));
   const registrars = term(TermTag.registrars, (f) => f.number(1, "the registrars", 1, 2)) ?? 0;

@@ -189,7 +189,8 @@ export function isPossible(manifest: Manifest, result: Result): boolean {
   const { layout, authorities, threshold, sections } = manifest;
   const { total, cast } = result.weights ?? { total: ballots, cast: [] };
   const isAuthority = (j: number) => isCount(j) && 1 <= j && j <= authorities.length;
-  const addsUp = ({ votes, voting, abstain }: QuestionCount, q: number) => {
+  const addsUp = ({ votes, voting, abstain, table }: QuestionCount, q: number) => {
+    if (table) return table.flat().every((count) => 0 <= count && count <= voting);
     const marks = votes.reduce((a, b) => a + b);
     const inRange = abstain >= 0 && votes.every((count) => 0 <= count && count <= voting);
     return inRange && voting <= marks && marks <= voting * at(layout.rules, q).choose;

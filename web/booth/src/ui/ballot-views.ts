@@ -2,10 +2,11 @@
 // which keep their numbers in the election.
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { answersOf, type Choice, layoutOf, type Rule } from "../protocol/questions.ts";
+import { answersOf, type Choice, isGraded, layoutOf, type Rule } from "../protocol/questions.ts";
 import { type Band, isWeighted } from "../protocol/sections.ts";
 import { actions, button, type Child, form, h, hint, notice, setText, submit } from "./dom.ts";
 import { type Explanation, type Explanations, explained } from "./explanations.ts";
+import { gradeComplaint, gradeInputs, gradeInstruction, gradeReview } from "./grade-views.ts";
 import { commonRuleText, ruleText } from "./majority.ts";
 import type { View } from "./screen.ts";
 import { isolated, listOf, number, t } from "./texts.ts";
@@ -27,6 +28,9 @@ export function question(tag: "legend" | "span", manifest: Manifest, q: number):
 
 export const option = (manifest: Manifest, q: number, o: number) =>
   signedText(manifest, at(at(at(manifest.wordings, 0).options, q), o));
+
+export const optionNames = (manifest: Manifest, q: number) =>
+  at(manifest.layout.rules, q).options.map((_, o) => option(manifest, q, o));
 
 /** What she is told of her section and weight, if the election has any. */
 export function bandNotes({ sections }: Manifest, { section, weight, isPublic }: Band): Child[] {
@@ -50,9 +54,11 @@ export function answerBits({ layout }: Manifest, asked: number[], choices: Choic
 }
 
 /** What is wrong with her answer to a question, if anything. Abstaining is never a default. */
-function complaint({ abstain, options, choose }: Rule, choice: Choice | undefined) {
+function complaint(rule: Rule, choice: Choice | undefined, done: boolean) {
+  const { abstain, options, choose, method } = rule;
+  if (method !== "votes") return gradeComplaint(rule, choice, done);
   if (Array.isArray(choice) && choice.length > choose) return t("questions.many", { choose });
-  if (choice !== undefined) return "";
+  if (choice !== undefined || !done) return "";
   if (options.length > 0) return t("questions.missing.options");
   return t(abstain ? "questions.missing.abstain" : "questions.missing");
 }
@@ -65,8 +71,16 @@ function inputs(
   choices: Choices,
   changed: () => void,
 ) {
-  const { abstain, options, choose } = at(manifest.layout.rules, q);
-  const answers: (Exclude<Choice, number[]> | number)[] =
+  const rule = at(manifest.layout.rules, q);
+  const { abstain, options, choose } = rule;
+  if (rule.method !== "votes") {
+    const more = options.map((_, o) => explained(about[o], `about-${q}-${o}`));
+    return gradeInputs(rule, optionNames(manifest, q), more, choices[q], (choice) => {
+      choices[q] = choice;
+      changed();
+    });
+  }
+  const answers: (Extract<Choice, string> | number)[] =
     options.length > 0 ? [...options.keys()] : ["yes", "no"];
   if (abstain) answers.push("abstain");
   const chosen = () => [choices[q] ?? []].flat();
@@ -111,7 +125,9 @@ export function questionsView(
     const { choose, options } = rule;
     const error = h("p", { id: `error-${q}`, class: "error", "aria-live": "polite" });
     const terms = [
-      options.length > 0 && t(choose > 1 ? "questions.several" : "questions.one", { choose }),
+      rule.method === "votes"
+        ? options.length > 0 && t(choose > 1 ? "questions.several" : "questions.one", { choose })
+        : gradeInstruction(rule),
       common === undefined && ruleText(rule),
     ].filter(Boolean);
     const notes = [
@@ -119,7 +135,7 @@ export function questionsView(
       terms.length > 0 && h("p", { id: `limit-${q}`, class: "hint limit" }, terms.join(" ")),
     ].filter((note) => note !== false);
     const changed = () => {
-      error.textContent = choices[q] === undefined ? "" : complaint(rule, choices[q]);
+      error.textContent = complaint(rule, choices[q], false);
       summary.textContent = "";
     };
     const group = h(
@@ -130,7 +146,7 @@ export function questionsView(
       inputs(manifest, q, about?.options[q] ?? [], choices, changed),
       error,
     );
-    return { q, error, group, fault: () => complaint(rule, choices[q]) };
+    return { q, error, group, fault: () => complaint(rule, choices[q], true) };
   });
   const next = () => {
     const wrong = rows.filter(({ fault }) => fault());
@@ -138,7 +154,7 @@ export function questionsView(
     for (const { error, fault } of wrong) error.textContent = fault();
     const numbers = listOf(wrong.map(({ q }) => number(q + 1)));
     summary.textContent = t("questions.unanswered", { numbers });
-    wrong[0]?.group.querySelector("input")?.focus();
+    wrong[0]?.group.querySelector<HTMLElement>("input, select")?.focus();
   };
   const list = h("ol", { class: "rows" }, ...rows.map(({ group }) => h("li", {}, group)));
   return {
@@ -160,7 +176,8 @@ export function reviewView(
   back: () => void,
 ): View {
   const rows = asked.map((q) => {
-    const { choose } = at(manifest.layout.rules, q);
+    const rule = at(manifest.layout.rules, q);
+    const { choose } = rule;
     const choice = at(choices, q) as Choice;
     const wording = question("span", manifest, q);
     if (typeof choice === "string") {
@@ -170,6 +187,9 @@ export function reviewView(
         t(`questions.${choice}`),
       );
       return h("li", { class: "pair" }, wording, tag);
+    }
+    if (isGraded(choice)) {
+      return h("li", {}, wording, gradeReview(rule, optionNames(manifest, q), choice.grades));
     }
     const names = h(
       "ul",

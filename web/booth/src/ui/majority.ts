@@ -11,7 +11,8 @@ function inWords({ numerator, denominator, inclusive }: Majority): string {
 }
 
 /** `forAll` if it is said once, for every motion on the ballot. */
-export function ruleText({ options, majority, abstain }: Rule, forAll = false): string {
+export function ruleText({ options, majority, abstain, method }: Rule, forAll = false): string {
+  if (method !== "votes") return t(`rule.${method}`);
   if (majority.numerator === 0) return t("result.plurality");
   const motion = forAll ? "rule.motions" : "rule.motion";
   const needs = t(options.length > 0 ? "rule.option" : motion, { majority: inWords(majority) });

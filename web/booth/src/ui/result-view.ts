@@ -4,8 +4,9 @@ import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import type { Decision, QuestionCount } from "../protocol/questions.ts";
 import { isWeighted } from "../protocol/sections.ts";
-import { option, question } from "./ballot-views.ts";
+import { option, optionNames, question } from "./ballot-views.ts";
 import { type Child, h, hint } from "./dom.ts";
+import { gradeTable } from "./grade-views.ts";
 import { ruleText } from "./majority.ts";
 import { type Key, percent, t } from "./texts.ts";
 
@@ -88,6 +89,15 @@ function questionParts(
 ): Child[] {
   const rule = at(manifest.layout.rules, q);
   const { numerator, denominator } = rule.majority;
+  const others = rule.options.length - 1;
+  const [unit, most] = (
+    {
+      votes: ["result.votes", count.voting],
+      score: ["result.points", count.voting * rule.topScore],
+      borda: ["result.points", count.voting * others],
+      schulze: ["result.beats", others],
+    } as const
+  )[rule.method];
   const figures = (i: number) => {
     const votes = at(count.votes, i);
     return { count: votes, share: percent(votes, count.voting, [numerator, denominator]) };
@@ -100,18 +110,14 @@ function questionParts(
     return [
       h("div", { class: "pair" }, name, decides && h("span", { class: TAGS[decision] }, t(word))),
       h("div", { class: "pair hint" }, ...texts.map((text) => h("span", {}, text))),
-      bar(at(count.votes, i), count.voting),
+      bar(at(count.votes, i), most),
     ];
   };
   const asked = question("span", manifest, q);
   const options = [...rule.options.keys()]
     .sort((a, b) => at(count.votes, b) - at(count.votes, a))
     .map((o) =>
-      h(
-        "div",
-        { class: "option" },
-        ...row(o, option(manifest, q, o), t("result.votes", figures(o))),
-      ),
+      h("div", { class: "option" }, ...row(o, option(manifest, q, o), t(unit, figures(o)))),
     );
   const notes = [
     decides && options.length > 0 && t("result.places", { choose: rule.choose }),
@@ -122,6 +128,7 @@ function questionParts(
     ...(options.length > 0
       ? [asked, ...options]
       : row(0, asked, t("status.yes", figures(0)), t("status.no", figures(1)))),
+    count.table && gradeTable(rule, optionNames(manifest, q), count.table),
     hint(notes.filter(Boolean).join(" ")),
   ];
 }

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Languages;
 import org.quorate.protocol.definition.Majority;
@@ -23,7 +24,7 @@ import org.quorate.protocol.definition.Wording;
  * Arguments: folder, members, hours until it opens, a file with the title and the questions between form feeds, the
  * authorities' addresses, the replicas' public and peer addresses in turn, the version or 0 for
  * a new election's, whether its three questions are of mixed kinds, with a French translation, whether it is in
- * its grace period, with spare codes, and whether it has sections.
+ * its grace period, with spare codes, whether it has sections, and whether its questions are ranked and scored.
  */
 final class MakeElection {
   public static void main(String[] args) throws Exception {
@@ -69,6 +70,15 @@ final class MakeElection {
       List<Band> bands =
           List.of(new Band(0, 1, 4, 0, false), new Band(1, 1, 2, 0, false), new Band(1, 5, 2, 0, true));
       builder.sections(new Sections(1, List.of(1, 2, 1), sections, bands, 8));
+    }
+    if (Boolean.parseBoolean(args[10])) {
+      List<String> names = List.of("Ada", "Bo", "Cy Llewellyn-Jones", "Di");
+      builder.rules(
+          List.of(
+              QuestionRule.counted(CountingMethod.SCHULZE, names, 1, 0),
+              QuestionRule.counted(CountingMethod.BORDA, names.subList(0, 3), 2, 0),
+              QuestionRule.counted(CountingMethod.SCORE, names.subList(0, 2), 1, 10),
+              QuestionRule.among(names, 3, Majority.PLURALITY)));
     }
     LocalElection election = builder.create(Path.of(args[0]));
     System.out.println(election.folder().manifest().idHex());

@@ -34,6 +34,8 @@ export interface Plan {
   readonly version?: 1 | 2 | 3;
   /** Gives four questions and eight members the sections that MakeElection.java lists. */
   readonly sections?: boolean;
+  /** Gives four questions the rankings and scores that MakeElection.java lists. */
+  readonly graded?: boolean;
   /** Gives three questions the kinds and the French that MakeElection.java lists. */
   readonly mixed?: boolean;
   /** Its deadline has just passed, and its grace period has not. It has spare codes. */
@@ -82,6 +84,7 @@ export class Cluster {
         plan.mixed ?? false,
         plan.overdue ?? false,
         plan.sections ?? false,
+        plan.graded ?? false,
       ].map(String),
     );
     if (plan.twoRegistrars) {

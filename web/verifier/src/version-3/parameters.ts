@@ -43,6 +43,10 @@ export class Parameters {
     this.h = Math.min(t - 1, n - t);
     this.b = totalWeight(bands).toString(2).length;
     demand(A * this.b <= MAX_LANE_BITS, "a lane holds too many answers");
+    demand(
+      this.b <= 48 || rules.every((rule) => !rule.grading),
+      "the weights are too large for points",
+    );
 
     const unplaced = [...rules];
     const rulesOf = papers.map((count) => unplaced.splice(0, count));

@@ -151,6 +151,9 @@ public record AuditReport(
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("votes", count.votes());
     fields.put("abstain", count.abstain());
+    if (!count.table().isEmpty()) {
+      fields.put("table", count.table());
+    }
     fields.put("decisions", count.decisions().stream().map(Object::toString).toList());
     return fields;
   }

@@ -30,14 +30,15 @@ public record Breakdown(
       List<String> sections, long members, long ballots, long weight, List<Figures> questions) {}
 
   /** One group's votes on a question that it answered. The number counts from 1. */
-  public record Figures(int number, List<Long> votes, long voting, long abstain) {
+  public record Figures(
+      int number, List<Long> votes, long voting, long abstain, List<List<Long>> table) {
     /** With no decisions. */
     public QuestionCount count(QuestionRule rule) {
-      return new QuestionCount(rule, votes, voting, abstain, List.of());
+      return new QuestionCount(rule, votes, voting, abstain, List.of(), table);
     }
 
     static Figures of(int number, QuestionCount count) {
-      return new Figures(number, count.votes(), count.voting(), count.abstain());
+      return new Figures(number, count.votes(), count.voting(), count.abstain(), count.table());
     }
   }
 

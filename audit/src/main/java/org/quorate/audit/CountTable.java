@@ -1,15 +1,23 @@
 package org.quorate.audit;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quorate.election.SafeText;
+import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionRule;
 
 /** The votes and decisions, for a terminal. An option's votes stand in the column for yes. */
 public final class CountTable {
+  private static final String INDENT = " ".repeat(10);
+
   private final List<String> lines = new ArrayList<>();
   private final boolean decides;
 
@@ -59,6 +67,45 @@ public final class CountTable {
           "",
           decides ? count.decisionWord(o) : "",
           "   " + SafeText.blanked(rule.options().get(o)));
+    }
+    if (!count.table().isEmpty()) {
+      addTable(count);
+    }
+  }
+
+  /** The pairwise table, or how often each score was given. */
+  private void addTable(QuestionCount count) {
+    CountingMethod method = count.rule().method();
+    lines.add(
+        INDENT
+            + (method == CountingMethod.SCHULZE
+                ? "Above: how many others each beats."
+                : "Above: points.")
+            + (method.isRanked()
+                ? " Below: the votes that prefer the row to the column."
+                : " Below: the votes for each score."));
+    int width = Math.max(4, number(count.voting()).length()) + 2;
+    Function<Stream<String>, String> cells =
+        all ->
+            all.map(cell -> " ".repeat(width - cell.length()) + cell)
+                .collect(joining("", INDENT, ""));
+    List<Integer> columns = IntStream.range(0, count.table().getFirst().size()).boxed().toList();
+    lines.add(
+        cells.apply(columns.stream().map(c -> method.isRanked() ? (c + 1) + ")" : c.toString())));
+    for (int row = 0; row < count.table().size(); row++) {
+      int o = row;
+      lines.add(
+          cells.apply(
+                  columns.stream()
+                      .map(
+                          c ->
+                              method.isRanked() && c == o
+                                  ? "-"
+                                  : number(count.table().get(o).get(c))))
+              + "  "
+              + (o + 1)
+              + ") "
+              + SafeText.blanked(count.rule().options().get(o)));
     }
   }
 

@@ -82,12 +82,13 @@ class WalkThroughTest {
   }
 
   @Test
-  void theFederationsGuideGivesTheTotalsThatItStates() throws Exception { String script = replaceOnce(blocks("sections.md"), "+ 180 ))", WAIT); script = replaceOnce(script, AWAIT_OPENING, "skip_to $opens\n" + AWAIT_OPENING);
+  void theFederationsGuideGivesTheTotalsThatItStates() throws Exception {
+    String script = replaceOnce(blocks("sections.md"), "+ 180 ))", WAIT);
+    script = replaceOnce(script, AWAIT_OPENING, "skip_to $opens\n" + AWAIT_OPENING);
     Path work = Files.createDirectory(dir.resolve("work"));
     String output;
     try (PortBlock ports = PortBlock.reserve()) {
-      output =
-          run(ADDRESS.matcher(script).replaceAll(_ -> ports.nextAddress()), work);
+      output = run(ADDRESS.matcher(script).replaceAll(_ -> ports.nextAddress()), work);
     }
 
     assertTrue(

@@ -99,16 +99,26 @@ public final class Dialogue {
             "%3d. %-3s  %s"
                 .formatted(place + 1, word, SafeText.blanked(wording.questions().get(place))));
         List<String> options = wording.options().get(place);
-        if (!options.isEmpty()) {
-          boxes
-              .get(q)
-              .forEach(o -> say("%8d) %s".formatted(o + 1, SafeText.blanked(options.get(o)))));
-        }
+        review(rules.get(q), options, boxes.get(q));
       }
     } while (askAnswer(
             "%nCast this ballot? It cannot be changed afterwards.".formatted(), QuestionRule.PLAIN)
         .isEmpty());
     return layout.mark(boxes);
+  }
+
+  /** Her choice among options, by their names. */
+  private void review(QuestionRule rule, List<String> options, List<Integer> choice) {
+    for (int i = 0; i < choice.size() && rule.hasOptions(); i++) {
+      int item = choice.get(i);
+      String line =
+          switch (rule.method()) {
+            case VOTES -> "%8d) %s".formatted(item + 1, options.get(item));
+            case SCORE -> "       score %d: %s".formatted(item, options.get(i));
+            case BORDA, SCHULZE -> "       rank %d: %s".formatted(i + 1, options.get(item));
+          };
+      say(SafeText.blanked(line));
+    }
   }
 
   /** Returns the boxes that she marks. A plain yes marks one, and a plain no none. */

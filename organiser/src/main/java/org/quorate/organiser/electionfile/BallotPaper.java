@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.quorate.client.site.Explanations;
 import org.quorate.protocol.definition.BallotLayout;
+import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.Languages;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionRule;
@@ -25,7 +26,18 @@ import org.quorate.protocol.definition.Wording;
  */
 final class BallotPaper {
   private static final Set<String> QUESTION =
-      Set.of("text", "abstain", "majority", "options", "choose", "sections", "description", "link");
+      Set.of(
+          "text",
+          "abstain",
+          "majority",
+          "options",
+          "choose",
+          "sections",
+          "method",
+          "places",
+          "top_score",
+          "description",
+          "link");
 
   /** An option, or an item of the short form's list of questions. */
   private static final Set<String> ITEM = Set.of("text", "description", "link");
@@ -107,6 +119,7 @@ final class BallotPaper {
 
   private void read(TomlTable question) {
     questions.add(question.translated("text", languages));
+    CountingMethod method = MethodSettings.method(question);
     Majority majority = majority(question);
     if (!question.has("options")) {
       if (question.has("choose")) {
@@ -126,13 +139,18 @@ final class BallotPaper {
     optionTables.add(question.items("options", ITEM));
     List<List<String>> own =
         optionTables.getLast().stream().map(item -> item.translated("text", languages)).toList();
-    int choose = question.number("choose", 1);
+    String places = method == CountingMethod.VOTES ? "choose" : "places";
+    int choose = question.number(places, 1);
     if (choose < 1 || choose > own.size()) {
-      throw question.wrong("choose", "must be from 1 to " + own.size() + ".");
+      throw question.wrong(places, "must be from 1 to " + own.size() + ".");
     }
+    int topScore = MethodSettings.topScore(question, method);
     options.add(own);
     try {
-      rules.add(QuestionRule.among(allIn(0, own), choose, majority));
+      rules.add(
+          method == CountingMethod.VOTES
+              ? QuestionRule.among(allIn(0, own), choose, majority)
+              : QuestionRule.counted(method, allIn(0, own), choose, topScore));
     } catch (IllegalArgumentException e) {
       throw question.wrong("options", "are wrong: " + e.getMessage() + ".");
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionCount.Decision;
@@ -19,6 +20,8 @@ import org.quorate.protocol.definition.Wording;
  *
  * @param translations the text in each further language, if there are any
  * @param cast the weight of the ballots that hold it, abstentions included
+ * @param method null unless members score or rank the options
+ * @param table with a method, as in {@link QuestionCount}
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record QuestionResult(
@@ -34,7 +37,10 @@ public record QuestionResult(
     @Nullable Integer choose,
     boolean mayAbstain,
     Majority majority,
-    long cast) {
+    long cast,
+    @Nullable CountingMethod method,
+    @Nullable Integer topScore,
+    @Nullable List<List<Long>> table) {
 
   /** One of a question's options. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -71,7 +77,10 @@ public record QuestionResult(
         motion ? null : rule.choose(),
         rule.abstain(),
         rule.majority(),
-        count.voting() + count.abstain());
+        count.voting() + count.abstain(),
+        rule.method() == CountingMethod.VOTES ? null : rule.method(),
+        rule.topScore() == 0 ? null : rule.topScore(),
+        count.table().isEmpty() ? null : count.table());
   }
 
   /** The same figures, in one form for every kind of question. */
@@ -82,14 +91,19 @@ public record QuestionResult(
           List.of(Objects.requireNonNull(yes), Objects.requireNonNull(no)),
           cast - abstain,
           abstain,
-          List.of(Objects.requireNonNull(decision)));
+          List.of(Objects.requireNonNull(decision)),
+          List.of());
     }
+    List<String> texts = options.stream().map(Option::text).toList();
     return new QuestionCount(
-        QuestionRule.among(options.stream().map(Option::text).toList(), choose, majority),
+        method == null
+            ? QuestionRule.among(texts, choose, majority)
+            : QuestionRule.counted(method, texts, choose, Objects.requireNonNullElse(topScore, 0)),
         options.stream().map(Option::votes).toList(),
         cast - abstain,
         abstain,
-        options.stream().map(Option::decision).toList());
+        options.stream().map(Option::decision).toList(),
+        Objects.requireNonNullElse(table, List.of()));
   }
 
   static @Nullable Map<String, String> translations(

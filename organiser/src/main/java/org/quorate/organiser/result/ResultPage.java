@@ -195,7 +195,7 @@ final class ResultPage {
         <tbody>
         %s</tbody>
         </table>
-        <p class="note">%s</p>
+        <p class="note">%s</p>%s
         </section>
         """
         .formatted(
@@ -204,20 +204,58 @@ final class ResultPage {
             signed(inLanguage(q.text(), q.translations())),
             decides && options == null ? decision(count, 0) : "",
             rows,
-            html(String.join(" ", notes)));
+            html(String.join(" ", notes)),
+            options == null || count.table().isEmpty() ? "" : table(options, count));
+  }
+
+  /** The pairwise table, or how often each score was given. */
+  private String table(List<QuestionResult.Option> options, QuestionCount count) {
+    boolean ranked = count.rule().method().isRanked();
+    StringBuilder table =
+        new StringBuilder(
+            "\n<table class=\"grid whole\">\n<caption>%s</caption>\n<tr><td></td>"
+                .formatted(html(words.text(ranked ? "result.pairwise" : "result.scores"))));
+    int columns = count.table().getFirst().size();
+    for (int c = 0; c < columns; c++) {
+      table.append(
+          "<th scope=\"col\">%s</th>".formatted(ranked ? "(" + (c + 1) + ")" : words.number(c)));
+    }
+    for (int o = 0; o < options.size(); o++) {
+      String name = signed(inLanguage(options.get(o).text(), options.get(o).translations()));
+      table.append(
+          "</tr>\n<tr><th scope=\"row\">%s%s</th>"
+              .formatted(ranked ? "(" + (o + 1) + ") " : "", name));
+      for (int c = 0; c < columns; c++) {
+        table.append(
+            "<td>%s</td>"
+                .formatted(ranked && c == o ? "–" : words.number(count.table().get(o).get(c))));
+      }
+    }
+    return table + "</tr>\n</table>";
   }
 
   /** The bar is in SVG, which browsers print even with backgrounds off. */
   private String row(QuestionCount count, int index, String name, String decision) {
     long votes = count.votes().get(index);
     String share =
-        count.voting() == 0 ? "" : words.share(votes, count.voting(), count.rule().majority());
+        switch (count.rule().method()) {
+          case VOTES ->
+              count.voting() == 0
+                  ? ""
+                  : words.share(votes, count.voting(), count.rule().majority());
+          case SCORE, BORDA, SCHULZE -> "";
+        };
+    String figure =
+        switch (count.rule().method()) {
+          case VOTES -> words.number(votes);
+          case SCORE, BORDA -> html(words.text("result.points", Map.of("count", votes)));
+          case SCHULZE -> html(words.text("result.beats", Map.of("count", votes)));
+        };
     return """
         <tr><th scope="row">%s<svg aria-hidden="true"><rect width="100%%" height="100%%"/><rect class="votes" width="%s%%" height="100%%"/></svg></th>\
         <td class="figure"><span>%s</span> <span class="note">%s</span></td><td class="decision">%s</td></tr>
         """
-        .formatted(
-            name, DisplayText.percent(votes, count.voting()), words.number(votes), share, decision);
+        .formatted(name, DisplayText.percent(votes, count.mostPossible()), figure, share, decision);
   }
 
   private String decision(QuestionCount count, int index) {

@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 import org.quorate.client.site.Translation;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
+import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionRule;
 
@@ -90,6 +91,9 @@ final class ResultWords {
 
   /** What a motion or a candidate needs, in a sentence. */
   String rule(QuestionRule rule) {
+    if (rule.method() != CountingMethod.VOTES) {
+      return text("rule." + rule.method());
+    }
     if (rule.majority().equals(Majority.PLURALITY)) {
       return text("result.plurality");
     }

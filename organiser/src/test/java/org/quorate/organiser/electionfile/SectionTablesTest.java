@@ -19,8 +19,10 @@ import org.quorate.election.Progress;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Census;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.QuestionRule;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Sections.Band;
 
@@ -121,12 +123,26 @@ class SectionTablesTest {
           minimum_group = 2 | members = 6 | members is 6, but the sections have 5
           minimum_group = 2 | minimum_group = 2;quorum = 3 | quorum_by must say
           text = "For all?" | text = "?";sections = ["South"] | section "North": name is in no question's sections
+          text = "For all?" | text = "?";options = ["A", "B"];method = "STV" | question 1: method cannot be a transferable vote. Transfers need
+          text = "For all?" | text = "?";method = "borda" | method needs options
+          text = "For all?" | text = "?";options = ["A", "B"];method = "borda";choose = 2 | write places
+          text = "For all?" | text = "?";options = ["A", "B"];method = "score";top_score = 11 | top_score must be from 1 to 10
+          text = "For all?" | text = "?";options = ["A", "B"];places = 2 | places needs a method
           members = 2 | members = 2147483647 | more members than a roll can hold
           """)
   void aWrongFileIsRefusedByName(String right, String wrong, String complaint) {
     String text = SECTIONS.replace(right, wrong.replace(';', '\n'));
     String message = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
     assertTrue(message.contains(complaint), message);
+  }
+
+  @Test
+  void aSectionsOwnQuestionCanBeScored() throws IOException {
+    Definition definition =
+        read(SECTIONS + "options = ['A', 'B', 'C']\nmethod = 'Score'\nplaces = 2");
+    assertEquals(
+        QuestionRule.counted(CountingMethod.SCORE, List.of("A", "B", "C"), 2, 5),
+        definition.rules().get(1));
   }
 
   @Test

@@ -3,6 +3,8 @@ package org.quorate.protocol.definition;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -47,6 +49,9 @@ public final class AnswerText {
     if (rule.abstain() && word.equals("abstain")) {
       return List.of();
     }
+    if (rule.method() != CountingMethod.VOTES) {
+      return oneForEach(rule, word);
+    }
     if (rule.hasOptions()) {
       return options(rule, word);
     }
@@ -61,6 +66,14 @@ public final class AnswerText {
   public static String allowed(QuestionRule rule) {
     if (!rule.hasOptions()) {
       return rule.abstain() ? "yes, no or abstain" : "yes or no";
+    }
+    if (rule.method() == CountingMethod.SCORE) {
+      return "%d scores from 0 to %d joined by +, in the options' order, or abstain"
+          .formatted(rule.boxes(), rule.topScore());
+    }
+    if (rule.method().isRanked()) {
+      return "all the numbers from 1 to %d joined by +, your first choice first, or abstain"
+          .formatted(rule.boxes());
     }
     return rule.choose() == 1
         ? "a number from 1 to %d, or abstain".formatted(rule.boxes())
@@ -81,9 +94,29 @@ public final class AnswerText {
       return rule.abstain() ? "abstain" : "no";
     }
     if (rule.hasOptions()) {
-      return boxes.stream().map(box -> Integer.toString(box + 1)).collect(joining("+"));
+      return boxes.stream()
+          .map(box -> Integer.toString(box + firstNumber(rule)))
+          .collect(joining("+"));
     }
     return boxes.getFirst() == 0 ? "yes" : "no";
+  }
+
+  /** She numbers options from 1, and scores from 0. */
+  private static int firstNumber(QuestionRule rule) {
+    return rule.method() == CountingMethod.SCORE ? 0 : 1;
+  }
+
+  private static List<Integer> oneForEach(QuestionRule rule, String word) {
+    try {
+      List<Integer> choice =
+          Arrays.stream(word.split("\\+", -1))
+              .map(number -> Integer.parseInt(number.strip()) - firstNumber(rule))
+              .toList();
+      var _ = QuestionBits.of(rule).mark(choice);
+      return choice;
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("is not " + allowed(rule), e);
+    }
   }
 
   private static List<Integer> options(QuestionRule rule, String word) {
@@ -102,8 +135,14 @@ public final class AnswerText {
   }
 
   private static String example(List<QuestionRule> rules) {
-    return rules.stream()
-        .map(rule -> word(rule, IntStream.range(0, Math.min(2, rule.choose())).boxed().toList()))
-        .collect(joining(","));
+    return rules.stream().map(rule -> word(rule, example(rule))).collect(joining(","));
+  }
+
+  private static List<Integer> example(QuestionRule rule) {
+    return switch (rule.method()) {
+      case VOTES -> IntStream.range(0, Math.min(2, rule.choose())).boxed().toList();
+      case SCORE -> Collections.nCopies(rule.boxes(), rule.topScore());
+      case BORDA, SCHULZE -> IntStream.range(0, rule.boxes()).boxed().toList();
+    };
   }
 }

@@ -14,21 +14,22 @@ import org.quorate.protocol.batch.Refusal;
  * <ol>
  *   <li>the <i>answers</i>, which are packed, shared and counted;
  *   <li>slack bits, which say how many choices she left unused;
- *   <li>one <i>implied</i> bit for each question with a limit: the limit less the question's other
- *       bits, each times its weight.
+ *   <li><i>implied</i> bits, each a number less some of a question's other bits times their
+ *       factors.
  * </ol>
  *
  * <p>Nobody sends a value for an implied bit. Everyone derives it, so the proof that it is 0 or 1
- * is the proof that she kept to the limit.
+ * is the proof that she kept to the question's rule.
  */
 public final class BallotLayout {
   /** Each costs two fixed-base tables in every process. */
   public static final int MAX_BITS = 1024;
 
-  /** A question on which she may abstain, and where its bits begin. */
-  private record Limit(int question, QuestionRule rule, int firstAnswer, int firstSlack) {}
+  /** An implied bit of a question, over the ballot's own numbers for the sent bits. */
+  private record Limit(int question, int constant, int[] bits, int[] factors) {}
 
   private final List<QuestionRule> rules;
+  private final List<QuestionBits> questions;
   private final int[] firstAnswers;
   private final List<Limit> limits = new ArrayList<>();
   private final int answers;
@@ -43,23 +44,36 @@ public final class BallotLayout {
     Parameters.within(rules.size(), 1, Parameters.MAX_QUESTIONS, "the number of questions");
     this.rules = List.copyOf(rules);
     firstAnswers = new int[rules.size()];
-    answers = rules.stream().mapToInt(QuestionRule::answers).sum();
+    questions = rules.stream().map(QuestionBits::of).toList();
+    answers = questions.stream().mapToInt(QuestionBits::answers).sum();
     int answer = 0;
     int slack = answers;
     for (int q = 0; q < firstAnswers.length; q++) {
-      QuestionRule rule = rules.get(q);
       firstAnswers[q] = answer;
-      if (rule.abstain()) {
-        limits.add(new Limit(q, rule, answer, slack));
-        slack += slackWeights(rule.choose()).length;
-      }
-      answer += rule.answers();
+      addLimits(q, slack);
+      slack += questions.get(q).slackBits();
+      answer += questions.get(q).answers();
     }
     sent = slack;
     if (bits() > maxBits) {
       throw new IllegalArgumentException(
           "the questions and options take %d bits, and a ballot holds %d: leave some out"
               .formatted(bits(), maxBits));
+    }
+  }
+
+  private void addLimits(int question, int firstSlack) {
+    int own = questions.get(question).answers();
+    for (QuestionBits.Implied implied : questions.get(question).implied()) {
+      limits.add(
+          new Limit(
+              question,
+              implied.constant(),
+              implied.bits().stream()
+                  .mapToInt(
+                      bit -> bit < own ? firstAnswers[question] + bit : firstSlack + bit - own)
+                  .toArray(),
+              implied.factors().stream().mapToInt(factor -> factor).toArray()));
     }
   }
 
@@ -97,7 +111,8 @@ public final class BallotLayout {
   }
 
   /**
-   * Returns the answers of a member who marks these boxes, numbered from 0, in each question.
+   * Returns the answers of a member with these choices. Each is the boxes that she marks, the
+   * options from her first to her last, or each option's score. Boxes and options count from 0.
    *
    * @throws IllegalArgumentException if a question does not allow them
    */
@@ -105,13 +120,8 @@ public final class BallotLayout {
     Parameters.within(boxes.size(), rules.size(), rules.size(), "the number of answers");
     boolean[] marked = new boolean[answers];
     for (int q = 0; q < rules.size(); q++) {
-      QuestionRule rule = rules.get(q);
-      for (int box : boxes.get(q)) {
-        marked[firstAnswers[q] + Parameters.within(box, 0, rule.boxes() - 1, "a box")] = true;
-      }
-      if (rule.choose() > 1) {
-        marked[firstAnswers[q] + rule.boxes()] = boxes.get(q).isEmpty();
-      }
+      boolean[] own = questions.get(q).mark(boxes.get(q));
+      System.arraycopy(own, 0, marked, firstAnswers[q], own.length);
     }
     return check(marked);
   }
@@ -123,15 +133,14 @@ public final class BallotLayout {
     return mark(Collections.nCopies(rules.size(), List.of()));
   }
 
-  /** The boxes, numbered from 0, that some answers mark in a question. */
+  /** The choice that some answers hold for a question, as {@link #mark} takes it. */
   public List<Integer> marked(boolean[] given, int question) {
-    List<Integer> boxes = new ArrayList<>();
-    for (int box = 0; box < rules.get(question).boxes(); box++) {
-      if (given[firstAnswers[question] + box]) {
-        boxes.add(box);
-      }
-    }
-    return boxes;
+    return questions.get(question).choice(answersTo(question, given));
+  }
+
+  private boolean[] answersTo(int question, boolean[] given) {
+    int first = firstAnswers[question];
+    return Arrays.copyOfRange(given, first, first + questions.get(question).answers());
   }
 
   /**
@@ -150,24 +159,23 @@ public final class BallotLayout {
       throw Refusal.WRONG_STEP.because("there must be " + answers + " answers");
     }
     boolean[] all = Arrays.copyOf(given, bits());
-    int implied = sent;
-    for (Limit limit : limits) {
-      int left = limit.rule.choose();
-      for (int i = 0; i < limit.rule.answers(); i++) {
-        left -= weight(limit.rule, i) * (given[limit.firstAnswer + i] ? 1 : 0);
+    int next = answers;
+    for (int q = 0; next < sent; q++) {
+      for (boolean slack : questions.get(q).slack(answersTo(q, given))) {
+        all[next++] = slack;
       }
-      int[] weights = slackWeights(limit.rule.choose());
-      for (int i = weights.length - 1; i >= 0; i--) {
-        boolean used = left >= 2 << i;
-        all[limit.firstSlack + i] = used;
-        left -= weights[i] * (used ? 1 : 0);
+    }
+    for (Limit limit : limits) {
+      int left = limit.constant;
+      for (int i = 0; i < limit.bits.length; i++) {
+        left -= limit.factors[i] * (all[limit.bits[i]] ? 1 : 0);
       }
       if (left >>> 1 != 0) {
         throw Refusal.WRONG_STEP.because(
-            "question %d takes at most %d, or an abstention"
-                .formatted(limit.question + 1, limit.rule.choose()));
+            "question %d takes %s, or an abstention"
+                .formatted(limit.question + 1, questions.get(limit.question).limit()));
       }
-      all[implied++] = left == 1;
+      all[next++] = left == 1;
     }
     return all;
   }
@@ -183,13 +191,10 @@ public final class BallotLayout {
     }
     List<Scalar> all = new ArrayList<>(values.subList(0, sent));
     for (Limit limit : limits) {
-      Scalar left = times(limit.rule.choose(), unit);
-      for (int i = 0; i < limit.rule.answers(); i++) {
-        left = left.subtract(times(weight(limit.rule, i), values.get(limit.firstAnswer + i)));
-      }
-      int[] weights = slackWeights(limit.rule.choose());
-      for (int i = 0; i < weights.length; i++) {
-        left = left.subtract(times(weights[i], values.get(limit.firstSlack + i)));
+      Scalar left = times(limit.constant, unit);
+      for (int i = 0; i < limit.bits.length; i++) {
+        Scalar term = times(Math.abs(limit.factors[i]), values.get(limit.bits[i]));
+        left = limit.factors[i] < 0 ? left.add(term) : left.subtract(term);
       }
       all.add(left);
     }
@@ -204,22 +209,6 @@ public final class BallotLayout {
   @Override
   public int hashCode() {
     return rules.hashCode();
-  }
-
-  /** A box uses one of her choices, and an abstention uses all. */
-  private static int weight(QuestionRule rule, int answer) {
-    return answer < rule.boxes() ? 1 : rule.choose();
-  }
-
-  /**
-   * With the implied bit, whose weight is 1, these add up to every number below {@code choose} and
-   * to no other. So a member who does not abstain marks at least one box.
-   */
-  private static int[] slackWeights(int choose) {
-    int count = Math.max(0, Integer.SIZE - Integer.numberOfLeadingZeros(choose - 1) - 1);
-    int[] weights = new int[count];
-    Arrays.setAll(weights, i -> Math.min(2 << i, choose - (2 << i)));
-    return weights;
   }
 
   private static Scalar times(int weight, Scalar value) {

@@ -21,6 +21,9 @@ public final class Parameters {
   /** An opening has a scalar for each, and a point for each of at least one group's. */
   public static final int MAX_LANES = 1000;
 
+  /** An option's points then stay below 2^53, and so are exact in every reader of JSON. */
+  private static final int MAX_BITS_WITH_POINTS = 48;
+
   private final int authorities;
   private final int threshold;
   private final BallotLayout layout;
@@ -62,6 +65,17 @@ public final class Parameters {
     this.sections = sections;
     Scheme scheme = Scheme.of(version);
     digitBits = scheme.digitBits(members, sections);
+    if (layout.rules().stream().anyMatch(rule -> rule.method() != CountingMethod.VOTES)) {
+      if (scheme == Scheme.STANDBY) {
+        throw new IllegalArgumentException("scores and rankings need a definition of version 3");
+      }
+      if (digitBits > MAX_BITS_WITH_POINTS) {
+        throw new IllegalArgumentException(
+            "with scores or rankings, the weights must add up to less than 2^"
+                + MAX_BITS_WITH_POINTS
+                + ": scale them down");
+      }
+    }
     int widest = scheme.widestPacking(digitBits, layout.answers());
     this.answersPerLane = within(answersPerLane, 1, widest, "answers per lane");
     bandEnds = bandEnds(sections);

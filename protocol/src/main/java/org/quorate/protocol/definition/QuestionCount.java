@@ -5,17 +5,26 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 
 /**
  * One question's votes and what they decide, in whole numbers only.
  *
- * @param votes for yes and then no, or for each option
+ * @param votes for yes and then no, or for each option. Where she scores or ranks they are points,
+ *     and by Schulze's rule how many others the option beats
  * @param voting the weight of the ballots that do not abstain, of which a majority is needed
  * @param decisions the motion's, or each option's
+ * @param table a row for each option: the weight that prefers it to each option, or that gave it
+ *     each score from 0. Empty where she marks boxes
  */
 public record QuestionCount(
-    QuestionRule rule, List<Long> votes, long voting, long abstain, List<Decision> decisions) {
+    QuestionRule rule,
+    List<Long> votes,
+    long voting,
+    long abstain,
+    List<Decision> decisions,
+    List<List<Long>> table) {
 
   /** What became of a motion or an option. */
   public enum Decision {
@@ -38,6 +47,16 @@ public record QuestionCount(
         .boxed()
         .sorted(Comparator.comparing(votes::get, Comparator.reverseOrder()))
         .toList();
+  }
+
+  /** The most that one of {@link #votes} could be. */
+  public long mostPossible() {
+    return switch (rule.method()) {
+      case VOTES -> voting;
+      case SCORE -> voting * rule.topScore();
+      case BORDA -> voting * (votes.size() - 1);
+      case SCHULZE -> votes.size() - 1L;
+    };
   }
 
   /** A decision as people say it: a motion is carried, and a candidate is elected. */
@@ -82,6 +101,49 @@ public record QuestionCount(
   }
 
   static QuestionCount of(QuestionRule rule, long cast, List<Long> counts, boolean quorate) {
+    QuestionCount count =
+        rule.method() == CountingMethod.VOTES
+            ? ofVotes(rule, cast, counts)
+            : ofTable(rule, cast, counts);
+    if (quorate && count.voting > 0) {
+      return count;
+    }
+    List<Decision> none =
+        Collections.nCopies(
+            count.decisions.size(), quorate ? Decision.NO_VOTES : Decision.NOT_QUORATE);
+    return new QuestionCount(rule, count.votes, count.voting, count.abstain, none, count.table);
+  }
+
+  private static QuestionCount ofTable(QuestionRule rule, long cast, List<Long> counts) {
+    int options = rule.options().size();
+    long voting = cast - counts.getLast();
+    boolean ranked = rule.method().isRanked();
+    List<List<Long>> table =
+        ranked
+            ? new RankBits(options).table(counts, voting)
+            : new ScoreBits(options, rule.topScore()).table(counts, voting);
+    List<Long> points = ranked ? Pairwise.bordaPoints(table) : ScoreBits.points(table);
+    boolean byPaths = rule.method() == CountingMethod.SCHULZE;
+    BiPredicate<Integer, Integer> beats =
+        byPaths ? Pairwise.schulze(table) : (a, b) -> points.get(a) > points.get(b);
+    List<Long> wins = new ArrayList<>();
+    List<Decision> decisions = new ArrayList<>();
+    for (int option = 0; option < options; option++) {
+      int own = option;
+      long behind = IntStream.range(0, options).filter(other -> beats.test(own, other)).count();
+      long ahead = IntStream.range(0, options).filter(other -> beats.test(other, own)).count();
+      wins.add(behind);
+      if (options - behind <= rule.choose()) {
+        decisions.add(Decision.CARRIED);
+      } else {
+        decisions.add(ahead < rule.choose() ? Decision.TIED : Decision.LOST);
+      }
+    }
+    return new QuestionCount(
+        rule, byPaths ? wins : points, voting, counts.getLast(), decisions, table);
+  }
+
+  private static QuestionCount ofVotes(QuestionRule rule, long cast, List<Long> counts) {
     List<Long> votes =
         rule.abstain()
             ? List.copyOf(counts.subList(0, rule.boxes()))
@@ -94,11 +156,7 @@ public record QuestionCount(
         rule.hasOptions()
             ? votes.stream().map(own -> option(rule, own, votes, voting)).toList()
             : List.of(motion(rule.majority(), votes.getFirst(), voting));
-    if (!quorate || voting == 0) {
-      decisions =
-          Collections.nCopies(decisions.size(), quorate ? Decision.NO_VOTES : Decision.NOT_QUORATE);
-    }
-    return new QuestionCount(rule, votes, voting, cast - voting, decisions);
+    return new QuestionCount(rule, votes, voting, cast - voting, decisions, List.of());
   }
 
   private static Decision motion(Majority majority, long yes, long voting) {

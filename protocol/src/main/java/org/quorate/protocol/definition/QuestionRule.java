@@ -9,14 +9,37 @@ import org.quorate.base.ByteWriter;
  *
  * @param abstain whether she may abstain. Among options she always may, by choosing none
  * @param options empty for a question of yes or no
- * @param choose how many options she may choose, and how many are carried; 1 for yes or no
+ * @param choose how many options she may choose, and how many are carried; 1 for yes or no. Where
+ *     she scores or ranks, it is the number of places alone
+ * @param topScore the highest score; 0 unless she gives scores
  */
-public record QuestionRule(boolean abstain, List<String> options, int choose, Majority majority) {
+public record QuestionRule(
+    boolean abstain,
+    List<String> options,
+    int choose,
+    Majority majority,
+    CountingMethod method,
+    int topScore) {
   /** Yes or no, carried by more than half. Every question of version 1 is of this kind. */
   public static final QuestionRule PLAIN = yesOrNo(false, Majority.MORE_THAN_HALF);
 
+  /** The method of each kind, which is a rule's first byte. Kind 0 alone has no abstention. */
+  private static final List<CountingMethod> KINDS =
+      List.of(
+          CountingMethod.VOTES,
+          CountingMethod.VOTES,
+          CountingMethod.SCORE,
+          CountingMethod.BORDA,
+          CountingMethod.SCHULZE);
+
   /** Their count is one byte. */
   public static final int MAX_OPTIONS = 255;
+
+  /** A ranking's bits grow with the cube of its options. These take 298. */
+  public static final int MAX_RANKED = 12;
+
+  /** Each option takes a bit for each score. */
+  public static final int MAX_SCORE = 10;
 
   public QuestionRule {
     options = List.copyOf(options);
@@ -28,14 +51,29 @@ public record QuestionRule(boolean abstain, List<String> options, int choose, Ma
       }
     }
     Parameters.within(choose, 1, Math.max(1, options.size()), "the number to choose");
+    boolean scored = method == CountingMethod.SCORE;
+    Parameters.within(topScore, scored ? 1 : 0, scored ? MAX_SCORE : 0, "the highest score");
+    if (method != CountingMethod.VOTES) {
+      Parameters.within(
+          options.size(), 2, scored ? MAX_OPTIONS : MAX_RANKED, "the number of options");
+      if (!majority.equals(Majority.PLURALITY)) {
+        throw new IllegalArgumentException("a scored or ranked question has no majority");
+      }
+    }
   }
 
   public static QuestionRule yesOrNo(boolean abstain, Majority majority) {
-    return new QuestionRule(abstain, List.of(), 1, majority);
+    return new QuestionRule(abstain, List.of(), 1, majority, CountingMethod.VOTES, 0);
   }
 
   public static QuestionRule among(List<String> options, int choose, Majority majority) {
-    return new QuestionRule(true, options, choose, majority);
+    return new QuestionRule(true, options, choose, majority, CountingMethod.VOTES, 0);
+  }
+
+  /** A question with options, which need no majority. */
+  public static QuestionRule counted(
+      CountingMethod method, List<String> options, int places, int topScore) {
+    return new QuestionRule(true, options, places, Majority.PLURALITY, method, topScore);
   }
 
   public boolean hasOptions() {
@@ -47,13 +85,23 @@ public record QuestionRule(boolean abstain, List<String> options, int choose, Ma
     return hasOptions() ? options.size() : abstain ? 2 : 1;
   }
 
-  /** Its counted bits: the boxes, and abstention where their counts do not give it. */
+  /** How many of its bits are counted. */
   public int answers() {
-    return boxes() + (choose > 1 ? 1 : 0);
+    return QuestionBits.of(this).answers();
   }
 
   /** How it is decided, in words. */
   public String summary() {
+    String places = choose == 1 ? "1 place; " : choose + " places; ";
+    return switch (method) {
+      case VOTES -> summaryOfVotes();
+      case SCORE -> places + "score each from 0 to " + topScore + "; the most points win";
+      case BORDA -> places + "rank all; a point for each option ranked lower; the most points win";
+      case SCHULZE -> places + "rank all; compared in pairs, by Schulze's rule";
+    };
+  }
+
+  private String summaryOfVotes() {
     String needs = majority + (abstain ? " of those who do not abstain" : " of the votes");
     if (!hasOptions()) {
       return "needs " + needs;
@@ -66,13 +114,26 @@ public record QuestionRule(boolean abstain, List<String> options, int choose, Ma
   }
 
   static QuestionRule read(ByteReader in) {
+    int kind = in.u8();
+    if (kind >= KINDS.size()) {
+      throw in.malformed("a question of kind " + kind + " needs a later release");
+    }
+    CountingMethod method = KINDS.get(kind);
     return new QuestionRule(
-        in.flag(), in.list(in.u8(), ByteReader::text), in.u8(), Majority.read(in));
+        kind > 0,
+        in.list(in.u8(), ByteReader::text),
+        in.u8(),
+        Majority.read(in),
+        method,
+        method == CountingMethod.SCORE ? in.u8() : 0);
   }
 
   void write(ByteWriter out) {
-    out.u8(abstain ? 1 : 0).u8(options.size());
+    out.u8(abstain ? KINDS.lastIndexOf(method) : 0).u8(options.size());
     options.forEach(out::text);
     majority.write(out.u8(choose));
+    if (method == CountingMethod.SCORE) {
+      out.u8(topScore);
+    }
   }
 }

@@ -71,7 +71,7 @@ class CheckerTest {
 
   @Test
   void rightTotalsWithABallotInTheWrongGroup() {
-    workload = workload.with("sections", new Societies(2, 0, List.of(3), 1));
+    workload = workload.with("members", 10).with("sections", new Societies(2, 0, List.of(3), 1));
     yes = List.of(6L, 3L);
     Turnout one = new Turnout(1, 3, List.of(3L));
     List<Long> ofThree = List.of(3L, 3L);
