@@ -66,6 +66,30 @@ final class HelpDeskCommands {
     }
   }
 
+  /** What is typed about one member. */
+  static final class Particulars {
+    @Option(names = "--name", paramLabel = "TEXT", description = "Her name.")
+    private String name = "";
+
+    @Option(names = "--email", paramLabel = "ADDRESS", description = "Her e-mail address, or `none`.")
+    private String email = "";
+
+    @Option(
+        names = "--column",
+        paramLabel = "HEADING=TEXT",
+        description = "Her cell in another of the list's columns, such as Street or Language.")
+    private Map<String, String> cells = new LinkedHashMap<>();
+
+Holder of(String id) { return Holder.named(id, name, email).with(cells); }
+
+ void requireNone() {
+      if (!name.isEmpty() || !email.isEmpty() || !cells.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--name, --email and --column are for one member. Put them in the list.");
+      }
+}
+}
+
   abstract static class Amend extends Desk {
     @Parameters(arity = "0..1", paramLabel = "ID", description = "The member's id.")
     private @Nullable String id;
@@ -73,7 +97,7 @@ final class HelpDeskCommands {
     @Option(
         names = "--list",
         paramLabel = "FILE",
-        description = "A member list of all those to amend, in place of one id.")
+        description = "All those to amend, in place of one id. Its first heading is member_id.")
     private @Nullable Path list;
 
     @Mixin private RollCommand.ListFormat format;
@@ -98,9 +122,7 @@ final class HelpDeskCommands {
 
     Amender.Report amend(
         Amender amender,
-        String name,
-        String email,
-        Map<String, String> cells,
+        Particulars given,
         Amender.Delivery delivery)
         throws IOException {
       String newId = newId();
@@ -109,18 +131,15 @@ final class HelpDeskCommands {
           throw new IllegalArgumentException(
               "--new-id is for one member. Give her present id too.");
         }
-        return amender.rename(id, Holder.named(newId, name, email).with(cells), delivery);
+        return amender.rename(id, given.of(newId), delivery);
       }
       if (id != null && list == null) {
-        return amender.run(List.of(Holder.named(id, name, email).with(cells)), delivery);
+        return amender.run(List.of(given.of(id)), delivery);
       }
       if (id != null || list == null) {
         throw new IllegalArgumentException("give either a member's id or --list FILE.");
       }
-      if (!name.isEmpty() || !email.isEmpty() || !cells.isEmpty()) {
-        throw new IllegalArgumentException(
-            "--name, --email and --column are for one member. Put them in the list.");
-      }
+given.requireNone();
       return amender.run(format.of(list), delivery);
     }
 
@@ -155,28 +174,18 @@ final class HelpDeskCommands {
         description = "The mail-merge CSV to make, in place of printing. Needed with --list.")
     private @Nullable Path out;
 
-    @Option(names = "--name", paramLabel = "TEXT", description = "Her name, for reminders.")
-    private String name = "";
-
-    @Option(names = "--email", paramLabel = "ADDRESS", description = "Her address, likewise.")
-    private String email = "";
-
-    @Option(
-        names = "--column",
-        paramLabel = "HEADING=TEXT",
-        description = "Her cell in another of the list's columns, such as Street or Language.")
-    private Map<String, String> cells = new LinkedHashMap<>();
+    @Mixin private Particulars given;
 
     Amender.Report give(HelpDesk desk, Amender amender) throws IOException {
       Links links = new Links(site, desk.board().manifest().definition().wordings());
       if (out != null) {
         ElectionFolder.requireOutside(folder.dir, out);
-        return amend(amender, name, email, cells, NewCodesFile.at(out, links));
+        return amend(amender, given, NewCodesFile.at(out, links));
       }
       if (isList()) {
         throw new IllegalArgumentException("with --list, name the file for the codes with --out.");
       }
-      return amend(amender, name, email, cells, codes -> print(codes, links));
+      return amend(amender, given, codes -> print(codes, links));
     }
 
     private static void print(List<Amender.NewCode> codes, Links links) throws IOException {
@@ -250,7 +259,7 @@ final class HelpDeskCommands {
     @Override
     int run(HelpDesk desk) throws IOException {
       Amender amender = amender(desk, Action.REVOKE, false);
-      return report("Codes revoked", amend(amender, "", "", Map.of(), _ -> {}));
+      return report("Codes revoked", amend(amender, new Particulars(), _ -> {}));
     }
   }
 

@@ -14,7 +14,7 @@ import org.quorate.election.KeyFile;
 import org.quorate.election.Keyring;
 import org.quorate.election.Passphrase;
 import org.quorate.organiser.operators.Backup;
-import org.quorate.organiser.registrar.RegisterLines;
+import org.quorate.organiser.registrar.RegisterFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -95,8 +95,8 @@ final class KeysCommand {
       @Option(names = "--remove", description = "Store it unencrypted.") boolean remove)
       throws IOException {
     Supplier<@Nullable String> passphrase = () -> remove ? null : Passphrase.choose();
-    if (RegisterLines.isRegister(file)) {
-      RegisterLines.relock(file, passphrase);
+    if (RegisterFiles.isRegister(file)) {
+      RegisterFiles.relock(file, passphrase, text -> System.err.println("note: " + text));
     } else {
       KeyFile.relock(file, passphrase);
     }

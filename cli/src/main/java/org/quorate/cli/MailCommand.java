@@ -69,14 +69,8 @@ final class MailCommand {
     @Option(
         names = "--only",
         paramLabel = "FILE",
-        description = "Only for the members in this list.")
+        description = "Only for the members in this list, whose first heading is member_id.")
     private @Nullable Path only;
-
-    @Option(
-        names = "--only-column",
-        paramLabel = "HEADING",
-        description = "The heading of the ids in that list. Default: member_id or the like.")
-    private String onlyColumn = "";
 
     @Option(
         names = "--member",
@@ -111,7 +105,7 @@ final class MailCommand {
         MailMerge merge = new MailMerge(list, manifest, messages, watch);
         if (only != null) {
           MemberList some =
-              new MemberList(only, list.encoding(), onlyColumn, "", list.sheet(), list.keptLines());
+              new MemberList(only, list.encoding(), "", "", list.sheet(), list.keptLines());
           merge.restrictTo(ids, some, text -> System.err.println("note: " + text));
         } else if (isForSome()) {
           merge.restrictTo(ids);

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.cli.SmallElection.SITE;
@@ -63,9 +64,9 @@ abstract class DeskFixture {
   }
 
   void refused(String cause, Object... words) throws IOException {
-    String before = Files.readString(secret(1));
+    String before = Files.readString(secret(1), ISO_8859_1);
     assertHolds(cause, roll(1, 1, words));
-    assertEquals(before, Files.readString(secret(1)));
+    assertEquals(before, Files.readString(secret(1), ISO_8859_1));
   }
 
   Path file(String text) throws IOException {

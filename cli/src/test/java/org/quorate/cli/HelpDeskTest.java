@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -74,7 +75,7 @@ class HelpDeskTest {
   }
 
   private static String withoutCodes(Path file) throws IOException {
-    return Files.readString(file).replaceAll("\\w{5}(-\\w{5}){7}", "");
+    return Files.readString(file).replaceAll("\\w{5}(-\\w{5}){7}|\"[a-z]{12}\"", "");
   }
 
   @Test
@@ -85,7 +86,7 @@ class HelpDeskTest {
         0,
         "replace",
         "--list",
-        Files.writeString(dir.resolve("ids"), "id\n01\n02\n03\n04\n05"),
+        Files.writeString(dir.resolve("ids"), "member_id\n01\n02\n03\n04\n05"),
         SITE,
         "--out",
         all);
@@ -98,26 +99,26 @@ class HelpDeskTest {
             "77,\"Ng, ADA\",Ada@Example.org,",
             "77,Cy Ng,new@example.org,\"3, pear lane\"",
             "77,Flo,flo@example.org,\n78,Flo,flo@example.org,")) {
-      Files.writeString(late, "id,name,email,Address\n" + again);
+      Files.writeString(late, "member_id,name,email,Street\n" + again);
       assertHolds(
           "has the name and address of", roll(1, "add", "--list", late, SITE, "--out", out));
     }
     Files.writeString(
-        late, "id,name,email,street,Branch\n77,Gil Ng,ada@example.org,1 Pear Lane,North");
+        late, "member_id,name,email,street\n77,Gil Ng,ada@example.org,1 Pear Lane");
     roll(0, "add", "--list", late, SITE, "--out", out);
-    assertHolds("\"Street\",\"Town/City\",\"Branch\"\r\n", Files.readString(out));
-    assertHolds("\"1 Pear Lane\",\"\",\"North\"\r\n", Files.readString(out));
+    assertHolds("\"Street\",\"Town/City\",\"address_check\"\r\n", Files.readString(out));
+    assertHolds("\"1 Pear Lane\",\"\",", Files.readString(out));
     assertHolds("\"77\"", roll(1, "add", "78", "--name=Gil Ng", "--email=ada@example.org", SITE));
     roll(0, "add", "78", "--name=Gil Ng", "--email=ada@example.org", SITE, "--another-person");
 
     Path moved = dir.resolve("moved.csv");
     roll(0, "replace", "77", "--column=Town/City=Leeds", SITE, "--out", moved);
-    assertHolds("\"1 Pear Lane\",\"Leeds\",\"North\"\r\n", Files.readString(moved));
+    assertHolds("\"1 Pear Lane\",\"Leeds\",", Files.readString(moved));
 
     // A file of codes may serve as the list. Its codes must not get into the registrar's file.
     roll(0, "replace", "--list", moved, SITE, "--out", dir.resolve("again.csv"));
     assertEquals(withoutCodes(moved), withoutCodes(dir.resolve("again.csv")));
-    assertEquals(List.of(), codesIn(Files.readString(secret)));
+    assertEquals(List.of(), codesIn(Files.readString(secret, ISO_8859_1)));
   }
 
   @Test
@@ -196,7 +197,7 @@ class HelpDeskTest {
   void revocationsPastTheBoardsLimitAreRefusedInPlainWords() throws Exception {
     setUp(2);
     Path old = Files.copy(secret, dir.resolve("old"));
-    Path three = Files.writeString(dir.resolve("three.csv"), "id\n01\n02\n03\n");
+    Path three = Files.writeString(dir.resolve("three.csv"), "member_id\n01\n02\n03\n");
     assertHolds("at most 2 members", roll(1, "revoke", "--list", three));
     assertEquals(-1, Files.mismatch(old, secret));
     roll(0, "revoke", "01");

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.quorate.cli.SmallElection.SITE;
@@ -70,9 +71,9 @@ class NewIdTest extends DeskFixture {
   void aRefusalLeavesHerIdAsItWas() throws Exception {
     open(1, 1, "");
     small.vote(0, firstCode(2));
-    String before = Files.readString(secret(1));
+    String before = Files.readString(secret(1), ISO_8859_1);
     assertHolds("has voted", Cli.notesOf(() -> roll(1, 1, "replace", "03", "--new-id=N3", SITE)));
-    assertEquals(before, Files.readString(secret(1)));
+    assertEquals(before, Files.readString(secret(1), ISO_8859_1));
     refused("a member already", "replace", "01", "--new-id=02", SITE);
     refused("a member already", "replace", "01", "--new-id=2", SITE);
     refused("the id that she has", "replace", "01", "--new-id=01", SITE);

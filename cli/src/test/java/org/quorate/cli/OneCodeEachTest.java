@@ -303,27 +303,12 @@ class OneCodeEachTest extends DeskFixture {
         5,Ed,,,,,
         """);
     Object[] add = {"add", SITE, "--out", dir.resolve("new.csv"), "--list"};
-    String both = "Member No,Name,Email,New email\n";
-    String named = "--email-column=New email";
-    refused(
-        "the member \"1\"", with(new Object[] {file(both + "9,Al,a@x.org,a@y.org\n"), named}, add));
-    refused("has none under", with(new Object[] {file(both + "9,Al,a@x.org,\n"), named}, add));
-    refused(
-        "has none under",
-        "replace",
-        "--list",
-        file(both + "1,Al,a@z.org,\n"),
-        named,
-        SITE,
-        "--out",
-        dir.resolve("new.csv"));
-    String parts = "Member No,Name,House number,Street,Town,Postcode\n";
-    refused(
-        "the member \"1\"", with(new Object[] {file(parts + "9,Al,1,Ash Rd,Leeds,LS1\n")}, add));
-    refused(
-        "the member \"2\"", with(new Object[] {file(parts + "9,Bo,2,Oak Rd,Leeds,LS1\n")}, add));
+    String columns = "member_id,name,email,Address 1,Address 2,Town,Postcode\n";
+    refused("the member \"1\"", with(new Object[] {file(columns + "9,Al,A@x.org,,,,\n")}, add));
+    refused("the member \"1\"", with(new Object[] {file(columns + "9,Al,,Flat C,1 Ash Rd,Leeds,LS1\n")}, add));
+    refused("the member \"2\"", with(new Object[] {file(columns + "9,Bo,,2 Oak Rd,,Leeds,LS1\n")}, add));
     String namesake =
-        "Member No,Name,Address 1,Address 2,Town,Postcode\n9,Al,7 Ash Rd,Morley,Leeds,LS1\n";
+        "member_id,Name,Address 1,Address 2,Town,Postcode\n9,Al,7 Ash Rd,Morley,Leeds,LS1\n";
     roll(0, 1, with(new Object[] {file(namesake)}, add));
   }
 }

@@ -1,5 +1,9 @@
 package org.quorate.cli;
 
+import java.util.HexFormat;
+import org.quorate.election.ElectionFolder;
+import org.quorate.protocol.roll.Credential;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -70,23 +74,41 @@ class PassphraseTest {
     try {
       small.command(0, "roll", "publish", small.members, "--secret", secret);
       run(0, "", first, "keys passphrase secret");
-      assertFalse(Files.readString(secret).contains("seed"));
+      assertFalse(Files.readString(secret, ISO_8859_1).contains("seed"));
       small.signAndStart();
       small.startLate();
       run(0, first, "", "roll issue members.csv" + files + SITE + " --out codes.csv");
       assertHolds(
           "QUORATE_PASSPHRASE_FILE", small.command(1, "roll", "waiting", "--secret", secret));
       String code = codesIn(run(0, first, "", "roll replace 02" + files + SITE)).getFirst();
-      assertFalse(Files.readString(secret).contains("@example.org"));
+      assertFalse(Files.readString(secret, ISO_8859_1).contains("@example.org"));
       run(0, first, second, "keys passphrase secret");
       assertHolds("passphrase is wrong", run(1, first, "", "keys passphrase secret --remove"));
       run(0, second, "", "keys passphrase secret --remove");
-      assertHolds("-".repeat(32), Files.readString(secret));
+      String plain = Files.readString(secret, ISO_8859_1);
+ assertTrue(plain.contains("bo@example.org"));
+ byte[] sent = Credential.parse(ElectionFolder.readManifest(small.election), code).secret();
+ assertFalse(plain.contains(HexFormat.of().formatHex(sent)));
       assertHolds("the latest", small.command(0, "roll", "lookup", "Bo", "--secret", secret));
       small.vote(0, code);
     } finally {
       small.close();
     }
+  }
+
+  @Test
+  void aLockedRegisterOfAnEarlierReleaseStaysLocked() throws Exception {
+    Path frozen = Path.of("../testdata/vectors/registrars");
+    Files.copy(frozen.resolve("election/manifest"), dir.resolve("manifest"));
+    Path secret = Files.copy(frozen.resolve("register-locked-by-0.5.0"), dir.resolve("secret"));
+    Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-------"));
+    String correct = "roll correct 007 --election . --secret secret";
+    assertHolds("passphrase is wrong", run(1, "another long phrase", "", correct));
+    assertEquals(-1, Files.mismatch(frozen.resolve("register-locked-by-0.5.0"), secret));
+    assertHolds("this release's format", run(0, "for tests only", "", correct + " --email=new@example.org"));
+    assertFalse(Files.readString(secret, ISO_8859_1).contains("example"));
+    assertHolds("QUORATE_PASSPHRASE_FILE", run(1, "", "", correct));
+    assertHolds("new@example.org", run(0, "for tests only", "", correct));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package org.quorate.cli;
 
+import org.quorate.organiser.Database;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -61,13 +63,13 @@ class WhileVotingTest {
 
   private boolean secretHolds(String code) throws IOException {
     Credential credential = Credential.parse(ElectionFolder.readManifest(small.election), code);
-    return Files.readString(secret).contains(HexFormat.of().formatHex(credential.secret()));
+    return Files.readString(secret, ISO_8859_1).contains(HexFormat.of().formatHex(credential.secret()));
   }
 
   private void refusedWithNoChange(String cause, Object... words) throws IOException {
-    String before = Files.readString(secret);
+    String before = Files.readString(secret, ISO_8859_1);
     assertHolds(cause, roll(1, words));
-    assertEquals(before, Files.readString(secret));
+    assertEquals(before, Files.readString(secret, ISO_8859_1));
   }
 
   @Test
@@ -144,8 +146,7 @@ class WhileVotingTest {
     assertHolds("never handed out", roll(0, "lookup", "09"));
 
     // As if the power had failed while it recorded the board's answer.
-    String whole = Files.readString(secret);
-    Files.writeString(secret, whole.substring(0, whole.length() - 12));
+    edit("DELETE FROM journal WHERE number = (SELECT max(number) FROM journal)");
     assertEquals(List.of(undelivered[0]), codesIn(roll(0, "add", "09", SITE)));
     assertFalse(secretHolds(undelivered[0]));
     String second = codesIn(roll(0, "replace", "09", SITE)).getFirst();
@@ -159,9 +160,12 @@ class WhileVotingTest {
     assertNotEquals(second, third);
     small.vote(0, third);
     small.vote(0, codes.get(0));
-    Files.writeString(secret, "member\tnonsense\n", StandardOpenOption.APPEND);
-    assertHolds("is damaged at line", roll(1, "waiting"));
+    edit("INSERT INTO journal (line) VALUES ('nonsense')");
+    assertHolds("is damaged", roll(1, "waiting"));
   }
+
+  private void edit(String sql) throws IOException {
+ try (Database register = new Database(secret)) { register.run(sql); } }
 
   private String extend(int status, String authority, String closes) {
     return small.command(

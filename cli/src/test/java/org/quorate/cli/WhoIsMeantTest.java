@@ -52,166 +52,66 @@ class WhoIsMeantTest extends DeskFixture {
     assertHolds("\"'+441\",\"Al\"", Files.readString(dir.resolve("new")));
   }
 
+  private String convert(int status, String list, Object... columns) throws IOException {
+    Files.deleteIfExists(dir.resolve("own.csv"));
+    return roll(status, 1, with(columns, "convert", file(list), "--out", dir.resolve("own.csv")));
+  }
+
   @Test
-  void aListIsReadByTheColumnsOfTheRoll() throws Exception {
+  void anyOtherFileGoesThroughTheConverterWhichShowsWhomItNames() throws Exception {
     openByCard();
-    Object[] adas = replace(ADAS_ROW);
-    String notes = Cli.notesOf(() -> roll(0, 1, adas));
-    assertHolds("\"3\",\"Ada Ash\",\"ada@example.org\"", newCodes());
-    assertHolds("Ids from \"Card no\"", notes);
-    assertHolds("\"3\", \"Ada Ash\", \"ada@example.org\"", notes);
-    assertHolds("\"Cy Cedar\", \"cy@example.org\", has not voted.\n", roll(0, 1, "lookup", "1"));
-
-    refused("--id-column", replace("ID\n1\n"));
-    refused("--id-column", replace("Customer no,Called on\n1,Monday\n"));
-    refused("\"Cy Cedar\"", replace("Member No,Name\n1,Ada Ash\n"));
-    refused("\"Cy Cedar\"", replace(ADAS_ROW, "--id-column=ID"));
-
-    roll(0, 1, replace("Card no,Partner\n4,p2@example.org\n"));
-    assertHolds("\"4\",\"Bo Birch\",\"bo@example.org\"", newCodes());
-    roll(0, 1, replace("Card no,Name\n2,Di Fir\n", "--keep-line=2"));
-    assertHolds("\"2\",\"Di Fir\",\"di@example.org\"", newCodes());
-  }
-
-  @Test
-  void theRollsHeadingsDoNotWinOverANewOneThatIsAsLikely() throws Exception {
-    open(1, 10, "ID,Email\n1,\n2,\n3,c@example.org\n4,d@example.org\n5,e@example.org\n");
-    refused("--id-column", replace("ID,Completion time,Member No\n1,noon,4\n"));
-    refused("--id-column", "revoke", "--list", file("ID,Card\n1,4\n"));
-    refused(
-        "--id-column", "add", "--list", file("ID,Member No\n6,7\n"), SITE, "--out=" + dir + "/new");
-    refused(
-        "--email-column",
-        replace("Email,Member No,Member email\nclerk@example.org,4,d@example.org\n"));
-    refused("--id-column", replace("ID,Email\n4,d@example.net\n"));
-    roll(0, 1, replace("ID,Email\n4,d@example.net\n", "--id-column=ID"));
-  }
-
-  @Test
-  void theRollsOwnHeadingIsVagueUnlessItNamesMembers() throws Exception {
-    open(1, 10, "No,Email\n1,a@x.org\n2,\n3,\n4,d@x.org\n5,\n", "--id-column=No");
-    refused("--id-column", "revoke", "--list", file("No,Email\n1,D@x.org\n"));
-    refused("--id-column", "revoke", "--list", file("No,Card number,Reason\n1,4,left\n"));
-    roll(0, 1, "revoke", "--list", file("No\n4\n"));
-  }
-
-  @Test
-  void underAVagueHeadingARowWithNoNameMustAgreeWithTheRoll() throws Exception {
-    open(
-        1,
-        10,
-        "ID,Name,Email,Address\n1,Al,a@x.org,1 Ash Rd\n2,Bo,,\n3,Cy,,\n4,Di,d@x.org,4 Elm Rd\n5,Ed,,\n");
-    for (String list : List.of("ID,Address\n1,4 Elm Rd\n", "ID,Email\n1,d@x.org\n")) {
-      refused("line 2", replace(list));
-      assertHolds("--only-column", letters(1, "--only", file(list)));
+    for (String foreign :
+        List.of(ADAS_ROW, "ID\n1\n", "No\n1\n", "Member No,Name\n1,Ada Ash\n", "ID,member_id\n1,4\n")) {
+      refused("roll convert", replace(foreign));
+      refused("roll convert", "revoke", "--list", file(foreign));
+      refused("roll convert", "add", "--list", file(foreign), SITE, "--out", dir.resolve("new"));
+      assertHolds("roll convert", letters(1, "--only", file(foreign)));
     }
-    String hers = "ID,Email,Address\n4,D@x.org,4 Elm Rd\n";
-    letters(0, "--only", file(hers));
-    roll(0, 1, replace(hers));
+    refused("roll convert", replace(ADAS_ROW, "--id-column=ID"));
+    assertHolds("--id-column", convert(1, ADAS_ROW));
+    assertHolds("\"1\", \"Cy Cedar\"", convert(0, ADAS_ROW, "--id-column=ID"));
+    assertHolds("Did you mean \"3\"", convert(0, "Card\n03\n", "--id-column=Card"));
+    assertHolds("2 columns", convert(1, "Card,P,P\n3,a,b\n", "--id-column=Card", "--column=Partner=P"));
+
+    String calls = "No,Card,Taken by,Now at\n1,3,clerk@example.org,ada@example.net\n";
+    assertHolds("\"3\", \"Ada Ash\"", convert(0, calls, "--id-column=Card"));
+    assertFalse(Files.readString(dir.resolve("own.csv")).contains("@"));
+    letters(0, "--only", dir.resolve("own.csv"));
+    assertEquals(List.of(firstCode(0)), codesIn(Files.readString(dir.resolve("letters/letters-0001.html"))));
+    assertHolds(
+        "\"ada@example.org\" to \"ada@example.net\"",
+        convert(0, calls, "--id-column=Card", "--email-column=Now at"));
+    roll(0, 1, replace(Files.readString(dir.resolve("own.csv"))));
+    assertHolds("\"3\",\"Ada Ash\",\"ada@example.net\"", newCodes());
   }
 
   @Test
-  void aNameWithNoWordsBearsOutNoId() throws Exception {
-    open(1, 10, "ID,Name,Address\n1,Al,1 Ash Rd\n2,-,\n3,Cy,\n4,Di,4 Elm Rd\n5,Ed,\n");
-    refused("line 2", replace("ID,Name,Address\n1,-,4 Elm Rd\n"));
-    refused("line 2", replace("ID,Name,Address\n2,Di,4 Elm Rd\n"));
-  }
-
-  @Test
-  void aNameBearsOutOnlyItsOwnRow() throws Exception {
-    open(1, 10, "ID,Name,Address\n1,Al,1 Ash Rd\n2,Bo,2 Oak Rd\n3,Cy,\n4,Di,4 Elm Rd\n5,Ed,\n");
-    refused("line 3", replace("ID,Name,Address\n1,Al,1 Ash Rd\n2,,4 Elm Rd\n"));
-    refused("line 2", replace("ID,Name,Address\n2,,4 Elm Rd\n1,Al,1 Ash Rd\n"));
-    roll(0, 1, replace("ID,Name,Address\n1,Al,9 Low St\n2,,2 Oak Rd\n"));
-  }
-
-  @Test
-  void twoAddressesUnderTheSameHeadingsAreNotMixed() throws Exception {
-    open(1, 10, "id,name,Address,Town\n1,Al,1 Ash Rd,Leeds\n2,Bo,,\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
-    String headings = "Member No,Address,Town,Address,Town\n";
-    refused("\"Address\" heads two", replace(headings + "1,1 Ash Rd,Leeds,9 Low St,York\n"));
-    refused("\"Address\" heads two", replace(headings + "1,,,9 Low St,York\n"));
-    roll(0, 1, "revoke", "--list", file(headings + "1,1 Ash Rd,Leeds,9 Low St,York\n"));
-  }
-
-  @Test
-  void theOldEmailColumnMayStayBesideTheOneThatIsNamed() throws Exception {
-    open(1, 10, "id,name,Email,Address\n1,Al,a@x.org,1 Ash Rd\n2,Bo,,\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
-    roll(
-        0,
-        1,
-        replace("Member No,Email,New email\n1,a@x.org,a@y.org\n", "--email-column=New email"));
+  void aRowWithAnotherMembersNameIsRefused() throws Exception {
+    openByCard();
+    refused("\"Cy Cedar\"", replace("member_id,name\n1,Ada Ash\n"));
+    assertHolds("\"Cy Cedar\"", letters(1, "--only", file("member_id,name\n1,Ada Ash\n")));
+    roll(0, 1, replace("member_id,name\n2,Di Fir\n3,Ash\n", "--keep-line=2"));
     String codes = newCodes();
-    assertHolds("\"1\",\"Al\",\"a@y.org\"", codes);
-    assertFalse(codes.contains("a@x.org"), codes);
+    assertHolds("\"2\",\"Di Fir\",\"di@example.org\"", codes);
+    assertHolds("Ada Ash", codes);
   }
 
   @Test
-  void aListOfSurnamesDoesNotShortenHerName() throws Exception {
-    open(1, 10, "id,name\n1,Ada Ng\n2,Bo\n3,Cy\n4,Di\n5,Ed\n");
-    roll(0, 1, replace("Member No,Surname\n1,Ng\n"));
-    assertHolds("Ada Ng", roll(0, 1, "lookup", "1"));
-  }
-
-  @Test
-  void aFormsRowNumbersAreNotAddedAsMembers() throws Exception {
-    open(1, 10, "");
-    for (String form :
-        List.of("ID,Your card,Email\n91,02,b@example.net\n", "ID,Card,Name\n91,02,Bo\n")) {
-      refused("--id-column", "add", "--list", file(form), SITE, "--out", dir.resolve("new"));
-    }
-  }
-
-  @Test
-  void aNewColumnOfAddressesIsADoubtWhereverItStands() throws Exception {
-    open(1, 10, "");
-    List<String> own = Files.readAllLines(dir.resolve("codes-1"));
-    refused(
-        "--email-column", replace(own.get(0) + ",New email\n" + own.get(1) + ",a@example.net\n"));
-    String note = "x".repeat(70_000);
-    refused(
-        "--email-column", replace("Member No,Note,Now at\n01," + note + ",\n02,,b@example.net\n"));
-  }
-
-  @Test
-  void aMistypedAddressInANewColumnIsADoubtToo() throws Exception {
-    open(1, 10, "");
-    refused("line 3", replace("Member No,New address\n01,\n02,bo@example\n"));
-  }
-
-  @Test
-  void aCellThatMayBeHerNewPostalAddressIsNotPassedOver() throws Exception {
+  void noCellIsPassedOver() throws Exception {
     open(1, 10, "id,name,Address,Branch\n1,Ada Ash,1 Old St,N\n2,Bo,,N\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
-    refused(
-        "\"1\": \"New address\"", replace("Member No,Address,New address\n1,1 Old St,2 New St\n"));
-    refused("\"1\": \"Moved to\"", replace("Member No,Moved to\n2,\n1,2 New St\n"));
+    refused("\"New address\" is no column", replace("member_id,Address,New address\n1,1 Old St,2 New St\n"));
+    refused("\"Street\" is no column", replace("member_id,Street\n1,2 New St\n"));
+    refused("\"Now at\" is no column", replace("member_id,Now at\n1,\n2,b@example.net\n"));
     refused("\"Adress now\"", "replace", "1", SITE, "--column=Adress now=2 New St");
+    refused("a heading of its own", replace("member_id,Address,Address\n1,,9 Low St\n"));
+    refused("a heading of its own", replace("member_id,Address,\n1,,9 Low St\n"));
+    List<String> own = Files.readAllLines(dir.resolve("codes-1"));
+    refused("\"New email\"", replace(own.get(0) + ",New email\n" + own.get(1) + ",a@example.net\n"));
 
-    roll(0, 1, replace("Member No,Surname,Language,Branch,Reason\n1,Ash,en,S,\n2,,,,lost\n"));
-    assertHolds("1 Old St", newCodes());
+    roll(0, 1, replace("member_id,Language,Branch\n1,en,S\n"));
+    assertHolds("\"1 Old St\",\"S\",\"en\"", newCodes());
     roll(0, 1, replace("member_id,name,email,reason\n1,Ada Ash,,no address\n"));
     assertHolds("1 Old St", newCodes());
-  }
-
-  @Test
-  void norIsItWhenTheRollsPostalHeadingsAreUnknown() throws Exception {
-    open(1, 10, "id,name,Ulica,Miasto\n1,Ada,Stara 1,Radom\n2,Bo,,\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
-    refused("\"Nowy adres\" is no column", replace("Member No,Nowy adres\n1,Nowa 2\n"));
-    roll(0, 1, replace("Member No,Ulica,Reason\n1,Nowa 2,\n2,,lost\n"));
-    assertHolds("Nowa 2", newCodes());
-  }
-
-  @Test
-  void anAddressIsNeverGuessedAndEachChangeIsShown() throws Exception {
-    open(1, 10, "");
-    String calls = "Member No,Taken by\n01,clerk@example.org\n02,clerk@example.org\n";
-    refused("--email-column", replace(calls));
-
-    Object[] moved = replace("Member No,Now at\n01,ada@example.net\n", "--email-column=Now at");
-    assertHolds("\"ada@example.org\" to \"ada@example.net\"", Cli.notesOf(() -> roll(0, 1, moved)));
-
-    roll(0, 1, "revoke", "--list", file(calls.replace("Taken by", "E-mail")));
-    assertHolds("\"bo@example.org\"", roll(0, 1, "lookup", "02"));
   }
 
   @Test
@@ -225,17 +125,6 @@ class WhoIsMeantTest extends DeskFixture {
 
     Object[] typo = replace("member_id,email\n03,cy@@example.org\n");
     assertHolds("not one e-mail address", Cli.notesOf(() -> roll(0, 1, typo)));
-  }
-
-  @Test
-  void onlyGivesNobodyAnotherMembersLetter() throws Exception {
-    openByCard();
-    assertHolds("--only-column", letters(1, "--only", file(ADAS_ROW)));
-    assertHolds("\"Cy Cedar\"", letters(1, "--only", file("Member No,Name\n1,Ada Ash\n")));
-    letters(0, "--only", file(ADAS_ROW), "--only-column=Card no");
-    assertEquals(
-        List.of(codesIn(Files.readString(dir.resolve("codes-1"))).getFirst()),
-        codesIn(Files.readString(dir.resolve("letters/letters-0001.html"))));
   }
 
   private String letters(int status, Object... more) {

@@ -25,7 +25,6 @@ import org.quorate.election.SafeText;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.PostalColumns;
 import org.quorate.organiser.registrar.Details;
-import org.quorate.organiser.registrar.MailedAddresses;
 
 /** Writes letters to print: HTML files with a page for each member, and her link as a QR code. */
 public final class Letters {
@@ -47,7 +46,6 @@ public final class Letters {
   private final SomeIds unaddressed = new SomeIds();
   private final SomeIds partlyAddressed = new SomeIds();
   private int written;
-  private boolean areNoted = true;
 
   private Letters(MailMerge merge, Path folder, PostalColumns postal) {
     this.merge = merge;
@@ -71,7 +69,6 @@ public final class Letters {
     Letters letters =
         new Letters(merge, folder, PostalColumns.of(merge.list.headings(), addressLines));
     letters.deleteDraft();
-    letters.noteAddresses(everyone);
     try {
       merge.forEach(
           "Writing the letters",
@@ -93,26 +90,6 @@ public final class Letters {
 
   private static boolean isDue(Member member, boolean everyone) {
     return everyone || MailServer.fault(member.email()).isPresent();
-  }
-
-  private void noteAddresses(boolean everyone) throws IOException {
-    List<String> headings = merge.list.headings();
-    try (var notes = MailedAddresses.Notes.beside(merge.list.file(), merge.manifest)) {
-      merge.forEach(
-          "",
-          Progress.NONE,
-          member -> {
-            if (isDue(member, everyone)) {
-              int index = merge.index(member);
-              List<String> cells =
-                  IntStream.range(0, headings.size()).mapToObj(member::cell).toList();
-              notes.add(index, member.email());
-              notes.addPostal(index, new Details(headings, cells));
-            }
-          });
-    } catch (FileSystemException readOnly) {
-      areNoted = false;
-    }
   }
 
   private void deleteDraft() throws IOException {
@@ -137,10 +114,6 @@ public final class Letters {
       lines.add(postal.describe());
       unaddressed.line("Letters with no postal address").ifPresent(lines::add);
       partlyAddressed.line("Letters that seem to have no street or no town").ifPresent(lines::add);
-    }
-    if (!areNoted) {
-      lines.add(
-          "Nothing can be written beside the list, so the help desk will not know of an address that you have corrected in it.");
     }
     lines.addAll(leftOut.lines());
     return String.join("\n", lines);

@@ -1,5 +1,8 @@
 package org.quorate.organiser.mail;
 
+import java.util.stream.IntStream;
+import org.quorate.organiser.registrar.AddressCheck;
+import org.quorate.organiser.registrar.Details;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -20,7 +23,7 @@ import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
-import org.quorate.organiser.members.LaterList;
+import org.quorate.organiser.registrar.LaterList;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.RollColumns;
@@ -83,19 +86,12 @@ public final class MailMerge {
   /** The same, for those of a list too. Fails on any doubt about whom the list means. */
   public void restrictTo(List<String> ids, MemberList some, Consumer<String> tell)
       throws IOException {
-    Header header = list.header();
-    RollColumns roll = new RollColumns(header.idHeading(), "", header.otherHeadings());
-    LaterList later = new LaterList(some, roll, "--only-column", tell);
+    LaterList later = new LaterList(some, tell);
     List<String> all = new ArrayList<>(ids);
-    later.list.forEach("", Progress.NONE, member -> all.add(member.id()));
+    all.addAll(later.ids());
     Map<String, Member> chosen = Selection.in(list, all);
-    later.requireSameMembers(id -> known(Objects.requireNonNull(chosen.get(id))));
+    later.requireSameMembers(id -> Objects.requireNonNull(chosen.get(id)).name());
     choose(chosen);
-  }
-
-  private LaterList.Known known(Member member) {
-    return new LaterList.Known(
-        member.name(), member.email(), heading -> cell(member, Headings.key(heading)));
   }
 
   private void choose(Map<String, Member> chosen) {
@@ -139,12 +135,14 @@ public final class MailMerge {
     boolean numbered = definition().registrars() == 2 && messages.asksFor("registrar");
     Map<String, Integer> unserved = new LinkedHashMap<>();
     used.addAll(messages.intended());
+    List<String> headings = list.headings();
     forEach(
         "Checking the codes",
         progress,
         member -> {
           first = first == null ? member : first;
           requireOwnCode(member);
+          requireUnedited(member, headings);
           if (numbered && !registrar(member).matches("[12]")) {
             throw new IllegalArgumentException(
                 "this election has two registrars, and %s does not say whose codes it holds. Give --registrar 1 or --registrar 2."
@@ -155,7 +153,11 @@ public final class MailMerge {
             unserved.merge(member.language(), 1, Integer::sum);
           }
         });
-    return unserved.entrySet().stream()
+    List<String> warnings = new ArrayList<>();
+ if (kind() != Kind.REMINDER && !columns.has(AddressCheck.KEY) && definition().registrars() > 0) {
+ warnings.add("%s has no %s column, so an edited address would go unnoticed. Correct addresses only with `quorate roll correct`".formatted(list.file(), AddressCheck.HEADING));
+}
+    unserved.entrySet().stream()
         .limit(20)
         .map(
             e ->
@@ -166,7 +168,27 @@ public final class MailMerge {
                         DisplayText.quoted(e.getKey()),
                         e.getValue() == 1 ? "gets" : "get",
                         messages.usual().template().source()))
-        .toList();
+        .forEach(warnings::add);
+ return warnings;
+  }
+
+  /** Only the register holds addresses. A mail needs only her e-mail address to be that one. */
+  private void requireUnedited(Member member, List<String> headings) {
+    if (!hasCodes() || !columns.has(AddressCheck.KEY)) {
+      return;
+    }
+    String code = cell(member, "code");
+    String email = DisplayText.fromCell(member.email());
+    String check =
+        kind() == Kind.LETTER
+            ? AddressCheck.of(code, email, new Details(headings, IntStream.range(0, headings.size()).mapToObj(member::cell).toList()))
+            : AddressCheck.ofEmail(code, email);
+    if (!cell(member, AddressCheck.KEY).startsWith(check)) {
+      throw new IllegalArgumentException(
+          member.about(
+              "has an address that was changed in this file, where the help desk cannot see it. Give it with `quorate roll correct --codes %s`."
+                  .formatted(list.file())));
+    }
   }
 
   private void requireOwnCode(Member member) {

@@ -132,7 +132,7 @@ public final class MailReport {
     if (failedInARow || (sent == 0 && (oddRefusal || newRefusals >= REFUSALS_BY_CHANCE))) {
       return "The server is taking no mail, so the cause is probably not in the list. Check --smtp, --user and --from, and your quota. The next run tries these again.";
     }
-    return "Where an address is wrong, correct it in %s and run this again. Or print letters with `quorate mail letters --only %s`."
+    return "Where an address is wrong, correct it with `quorate roll correct --codes %s` and run this again. Or print letters with `quorate mail letters --only %s`."
         .formatted(list, failures.file);
   }
 }

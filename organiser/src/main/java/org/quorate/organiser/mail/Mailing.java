@@ -24,7 +24,6 @@ import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;
 import org.quorate.organiser.members.Member;
-import org.quorate.organiser.registrar.MailedAddresses;
 
 /** One run that sends each member her message, unless an earlier run has or may have. */
 public final class Mailing {
@@ -113,7 +112,6 @@ public final class Mailing {
         Connections connections = new Connections(server, settings.connections())) {
       MailReport report = new MailReport(FailureList.read(failures), log.hasAnySent());
       MessageKeys keys = new MessageKeys(merge, settings.round(), log);
-      noteAddresses(logFile);
       long[] due = {0};
       merge.forEach(
           "Counting the messages", progress, member -> due[0] += isDue(member, keys) ? 1 : 0);
@@ -135,14 +133,6 @@ public final class Mailing {
       }
       pace.whyStopped().ifPresent(report::stopped);
       return report;
-    }
-  }
-
-  private void noteAddresses(Path logFile) throws IOException {
-    if (merge.kind() == Kind.CODE) {
-      try (var notes = MailedAddresses.Notes.beside(logFile, merge.manifest)) {
-        merge.forEach("", Progress.NONE, member -> notes.add(merge.index(member), member.email()));
-      }
     }
   }
 

@@ -6,26 +6,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which headings hold the ids and the addresses: those that the user gave, or else those that the
- * roll was read by, or else the usual ones.
+ * Which headings hold the ids and the addresses: those that the user gave, or else the usual ones.
  *
- * @param roll null for the list that a roll is made from
+ * @param isLater false for the list that a roll is made from
  */
-record ColumnChoice(String id, String email, @Nullable RollColumns roll) {
+record ColumnChoice(String id, String email, boolean isLater) {
   List<Pattern> idPatterns() {
-    return patterns(id, roll == null ? "" : roll.id(), Headings.ID);
+    return id.isEmpty() ? Headings.ID : Headings.exactly(id);
   }
 
   List<Pattern> emailPatterns() {
-    return patterns(email, roll == null ? "" : roll.email(), Headings.EMAIL);
-  }
-
-  private static List<Pattern> patterns(String given, String ofRoll, List<Pattern> usual) {
-    if (!given.isEmpty()) {
-      return Headings.exactly(given);
+    if (!email.isEmpty()) {
+      return Headings.exactly(email);
     }
-    return Headings.key(ofRoll).isEmpty()
-        ? usual
-        : Stream.concat(Headings.exactly(ofRoll).stream(), usual.stream()).toList();
+    return isLater ? Headings.exactly("email") : Headings.EMAIL;
   }
 }

@@ -18,7 +18,7 @@ final class Findings {
   private final boolean later;
   private boolean doubted;
 
-  /** {@code later} is for a {@link LaterList}. */
+  /** {@code later} is as in {@link MemberList}. */
   Findings(LongPredicate kept, boolean later) {
     this.kept = kept;
     this.later = later;

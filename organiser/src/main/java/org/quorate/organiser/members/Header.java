@@ -48,7 +48,7 @@ public final class Header {
               .formatted(DisplayText.quoted(emailHeading), DisplayText.quoted(row.texts())));
     }
     List<Integer> found =
-        headed.isEmpty() && choice.roll() == null ? columnsOfAddresses(0.5) : List.of();
+        headed.isEmpty() && !choice.isLater() ? columnsOfAddresses(0.5) : List.of();
     email = found.size() == 1 ? found.getFirst() : only(headed, "--email-column");
     addressCandidates =
         email < 0 ? columnsOfAddresses(0).stream().map(row::get).toList() : List.of();

@@ -59,11 +59,6 @@ public final class Headings {
     return meaning.stream().anyMatch(pattern -> pattern.matcher(key).matches());
   }
 
-  /** Whether it is over a name, a part of one, or a language. */
-  public static boolean isNameOrLanguage(String heading) {
-    return Stream.of(NAME, FIRST_NAME, LAST_NAME, LANGUAGE).anyMatch(one -> means(one, heading));
-  }
-
   /** How many of a row's cells read like headings that are known here. */
   static long known(List<String> cells) {
     return cells.stream().filter(cell -> means(ALL, cell)).count();

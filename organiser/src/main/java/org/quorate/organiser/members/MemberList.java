@@ -27,7 +27,7 @@ import org.quorate.tlog.Sha256;
  * @param emailHeading the same for the addresses
  * @param sheet the sheet to read, or empty for the only one with members
  * @param keptLines rows that look like no member or like a repeat, and are members all the same
- * @param roll the columns that the roll was read by, for a {@link LaterList}
+ * @param isLater whether it is of some members, once the roll is made, and so is acted on at once
  */
 public record MemberList(
     Path file,
@@ -36,7 +36,7 @@ public record MemberList(
     String emailHeading,
     String sheet,
     Set<Long> keptLines,
-    @Nullable RollColumns roll) {
+    boolean isLater) {
 
   public MemberList(
       Path file,
@@ -45,7 +45,7 @@ public record MemberList(
       String emailHeading,
       String sheet,
       Set<Long> keptLines) {
-    this(file, encoding, idHeading, emailHeading, sheet, keptLines, null);
+    this(file, encoding, idHeading, emailHeading, sheet, keptLines, false);
   }
 
   /**
@@ -72,13 +72,13 @@ public record MemberList(
     return new MemberList(file, UTF_8, "", "", "", Set.of());
   }
 
-  MemberList after(RollColumns made) {
-    return new MemberList(file, encoding, idHeading, emailHeading, sheet, keptLines, made);
+  public MemberList later() {
+    return new MemberList(file, encoding, idHeading, emailHeading, sheet, keptLines, true);
   }
 
   /** Reads the whole list and changes nothing. Throws with the problems and their lines. */
   public Checked check(Progress progress) throws IOException {
-    return check(new Findings(keptLines::contains, roll != null), progress);
+    return check(new Findings(keptLines::contains, isLater), progress);
   }
 
   /** The same once the roll is made: who counts as a member is settled, so doubts only warn. */
@@ -122,7 +122,7 @@ public record MemberList(
 
   private void forEach(Header header, String what, Progress progress, Visitor visitor)
       throws IOException {
-    boolean guarded = roll != null && header.isOwnFile();
+    boolean guarded = isLater && header.row.get(0).equals("member_id");
     try (Progress.Task task = progress.start(what, Files.size(file))) {
       header.source.readBelow(
           header.row.line(),
@@ -144,7 +144,7 @@ public record MemberList(
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new IllegalArgumentException(file + " is not a file. Save the list as CSV or .xlsx.");
     }
-    ColumnChoice choice = new ColumnChoice(idHeading, emailHeading, roll);
+    ColumnChoice choice = new ColumnChoice(idHeading, emailHeading, isLater);
     try {
       return Workbook.isOne(file)
           ? SheetRows.header(file, sheet, choice)

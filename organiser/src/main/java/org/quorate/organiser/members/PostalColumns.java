@@ -94,7 +94,7 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
   /** Headings that may stand beside an address, and are no part of it. */
   private static final Pattern OTHER =
       Pattern.compile(
-          "memberid|code|link|registrar|.*(name|email|phone|mobile|birth|language).*|tel|dob");
+          "memberid|code|link|registrar|addresscheck|.*(name|email|phone|mobile|birth|language).*|tel|dob");
 
   /** Beside a street it may be the house's number, or the row's. */
   private static final Pattern NUMBER =
@@ -150,44 +150,6 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
   /** The columns of all the addresses. */
   public static List<Integer> all(List<String> headings) {
     return columns(headings).stream().map(Column::index).toList();
-  }
-
-  /** The columns of the fullest address that hold the same part as this heading of another list. */
-  public static List<Integer> placesFor(String heading, List<String> headings) {
-    Column own = column(0, Headings.key(heading)).orElseThrow();
-    List<Column> fullest =
-        Collections.max(kinds(columns(headings)), Comparator.comparingInt(List::size));
-    if (!own.mayHoldStreet()) {
-      return fullest.stream().filter(c -> c.part == own.part).map(Column::index).toList();
-    }
-    // A later line never takes the first one's place.
-    List<Integer> first = streets(headings);
-    return streetsIn(fullest).stream()
-        .filter(place -> !own.laterLine || !first.contains(place))
-        .sorted(Comparator.comparing(place -> !first.contains(place)))
-        .toList();
-  }
-
-  /** The postal columns, without those for work or bills if either list has a better address. */
-  public static List<Integer> forLetters(List<String> headings, List<String> others) {
-    int plain = KINDS.indexOf("");
-    boolean better =
-        Stream.concat(columns(headings).stream(), columns(others).stream())
-            .anyMatch(c -> c.mayHoldStreet() && c.kind <= plain);
-    return columns(headings).stream()
-        .filter(c -> !better || c.kind <= plain)
-        .map(Column::index)
-        .toList();
-  }
-
-  /** Whether at most one kind of address has a street under these headings. */
-  public static boolean areOneAddress(List<String> headings) {
-    return columns(headings).stream()
-            .filter(Column::mayHoldStreet)
-            .map(Column::kind)
-            .distinct()
-            .count()
-        <= 1;
   }
 
   private static List<Column> columns(List<String> headings) {

@@ -10,12 +10,4 @@ import java.util.List;
  * @param others as the file of codes has them, where a repeated one ends with a number
  */
 public record RollColumns(String id, String email, List<String> others) {
-  public static final RollColumns UNKNOWN = new RollColumns("", "", List.of());
-
-  /** Whether that list had this heading over something else than the ids or the addresses. */
-  boolean hasOther(String heading) {
-    String key = Headings.key(heading);
-    return others.stream()
-        .anyMatch(other -> Headings.key(other).equals(key) || other.equals(heading + " 2"));
-  }
 }

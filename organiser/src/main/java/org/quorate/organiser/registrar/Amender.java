@@ -16,11 +16,9 @@ import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.TypedWords;
-import org.quorate.organiser.registrar.ChangePlan.Addresses;
 import org.quorate.organiser.registrar.ChangePlan.Requests;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Manifest;
@@ -119,84 +117,38 @@ public final class Amender {
 
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
-    try (Register register = desk.openFor(members)) {
-      return run(register, members, typed(delivery), delivery, null);
+    try (Register register = desk.open()) {
+      return run(register, members, delivery, null);
     }
   }
 
   /** Replaces the code of the member who has had this id, and gives her the id and details here. */
   public Report rename(String former, Holder member, Delivery delivery) throws IOException {
     Holder before = Holder.named(former, "", "");
-    try (Register register = desk.openFor(List.of(before, member))) {
+    try (Register register = desk.open()) {
       IdChange change = new IdChange(before.id(), member.id());
-      return run(register, List.of(member), typed(delivery), delivery, change);
+      return run(register, List.of(member), delivery, change);
     }
   }
 
-  private static Addresses typed(Delivery delivery) {
-    return new Addresses(true, delivery.file().isPresent(), List.of());
-  }
-
-  /** The same for a list, which is read by the columns that the roll was read by. */
+  /** The same for a {@link LaterList}. */
   public Report run(MemberList list, Delivery delivery) throws IOException {
-    try (Register register = desk.open(_ -> false)) {
-      LaterList later = new LaterList(list, register.columns(), "--id-column", desk.warn());
-      List<Holder> members = Holder.allIn(later);
-      List<Holder> former =
-          action != Action.REVOKE ? Holder.atSupersededAddresses(later) : List.of();
-      register.remember(new Likeness(Stream.concat(members.stream(), former.stream()))::resembles);
-      if (action == Action.ADD) {
-        later.requireSureIds(
-            ids -> register.hasAnyone(one -> ids.contains(MemberIds.likeness(one.id()))));
-      } else {
-        later.requireSameMembers(
-            id -> register.find(id).map(Holder::known).orElse(LaterList.Known.NOBODY));
+    try (Register register = desk.open()) {
+      LaterList later = new LaterList(list, desk.warn());
+      if (action != Action.ADD) {
+        later.requireSameMembers(register::nameOf);
       }
-      if (action != Action.REVOKE) {
-        later.requireSureAddresses();
-        requireNoAddressPassedOver(members, former, register);
-      }
-      return run(
-          register,
-          members.stream().map(row -> withFullName(row, register)).toList(),
-          new Addresses(false, delivery.file().isPresent(), former),
-          delivery,
-          null);
+      List<Holder> members =
+          action == Action.REVOKE
+              ? later.ids().stream().map(register::newcomer).toList()
+              : later.members(register);
+      return run(register, members, delivery, null);
     }
   }
 
-  /** An empty cell keeps the roll's address, though her row may have another beside it. */
-  private static void requireNoAddressPassedOver(
-      List<Holder> members, List<Holder> former, Register register) {
-    for (int row = 0; row < former.size(); row++) {
-      Holder beside = former.get(row);
-      String kept = register.find(beside.id()).map(Holder::email).orElse("");
-      if (members.get(row).email().isEmpty()
-          && !beside.email().isEmpty()
-          && !beside.email().equalsIgnoreCase(kept)) {
-        throw new IllegalArgumentException(
-            "%s has the address %s in her row, but has none under the heading of --email-column. Put the right one there, or %s.\nNothing was changed."
-                .formatted(
-                    DisplayText.quoted(beside.id()),
-                    DisplayText.quoted(beside.email()),
-                    Holder.NO_EMAIL));
-      }
-    }
-  }
-
-  /** A list may have only surnames, which correct nothing. */
-  private static Holder withFullName(Holder row, Register register) {
-    String hers = register.find(row.id()).map(Holder::name).orElse("");
-    List<String> words = TypedWords.of(row.name());
-    return words.size() < TypedWords.of(hers).size() && TypedWords.of(hers).containsAll(words)
-        ? new Holder(row.index(), row.id(), hers, row.email(), row.language(), row.details())
-        : row;
-  }
-
-  private Report run(
+  Report run(
       Register register,
       List<Holder> members,
-      Addresses addresses,
       Delivery delivery,
       @Nullable IdChange idChange)
       throws IOException {
@@ -223,7 +175,7 @@ public final class Amender {
       requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
     }
     ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
-    List<String> refusals = plan.begin(members, addresses);
+    List<String> refusals = plan.begin(members, delivery.file().isPresent());
     Map<String, Change> pending = register.journal().pending();
     List<Change> changes =
         members.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
@@ -268,13 +220,10 @@ public final class Amender {
     int registrar = requestFile == null ? 0 : register.number();
     List<NewCode> codes = new ArrayList<>();
     for (Holder holder : members) {
-      Credential spare = register.unsent(holder.index()).orElseThrow();
+      Credential spare = register.spare(holder.index());
       codes.add(new NewCode(holder, spare.code(manifest), registrar));
     }
     warnOfEmptyColumns(codes);
-    if (delivery.file().isPresent() && !codes.isEmpty()) {
-      register.writing(delivery.file().get());
-    }
     delivery.deliver(codes, () -> register.handing(members));
     register.erase(members.stream().map(Holder::index).toList());
     return members;
@@ -330,7 +279,7 @@ public final class Amender {
       }
     }
     if (done.size() < written.size()
-        || done.stream().allMatch(holder -> register.unsent(holder.index()).isEmpty())) {
+        || done.stream().noneMatch(holder -> register.isUnsent(holder.index()))) {
       throw new FileAlreadyExistsException(earlier.file().toString());
     }
     for (Holder asked : members) {
@@ -348,7 +297,7 @@ public final class Amender {
   }
 
   private static long sparesLeft(Register register, CredentialStates states) {
-    return register.freeSpares().filter(index -> !states.activated().get(index)).count();
+    return HelpDesk.sparesLeft(register, states).cardinality();
   }
 
   private static AmendmentRequest request(Register register, Change change) {

@@ -1,5 +1,6 @@
 package org.quorate.organiser.registrar;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -20,10 +21,15 @@ import org.quorate.tlog.Sha256;
 
 /** Where each amendment stands, by the lines of a {@link Register}'s journal. It does no I/O. */
 final class ChangeJournal {
-  /** The one line that has a field before those of a change: the new id. */
+  /** Its fields are the new id, and then those of a change. */
   static final String RENAMED = "renamed";
 
-  private final Set<Integer> promised = new HashSet<>();
+  static final String DOUBTED = "doubted";
+  static final String SETTLED = "settled";
+  static final String PROPOSED = "proposed";
+  static final String DECIDED = "decided";
+
+  private final BitSet promised = new BitSet();
   private final Map<String, Change> pending = new LinkedHashMap<>();
 
   /** The spares that were promised to a change which was then refused. */
@@ -44,16 +50,13 @@ final class ChangeJournal {
   /** What makes the signature on one member's change unlike that on another's. */
   private final Map<Marked, byte[]> marks = new HashMap<>();
 
-  /** By member id, the indexes of her earlier codes. */
-  private final Map<String, List<Integer>> revoked = new HashMap<>();
+  /** By id, the members whose addresses were corrected where the register could not see. */
+  private final Map<String, Holder> doubted = new HashMap<>();
 
-  private record Address(AddressKind kind, String id) {}
+  private final Map<String, Proposal> proposals = new LinkedHashMap<>();
 
-  /** How many of its member's earlier codes had given way when it was last given. */
-  private final Map<Address, Integer> codesBefore = new HashMap<>();
-
-  /** Those that a pending change gives. */
-  private final Set<Address> giving = new HashSet<>();
+  /** By the index of each code that a change has given or moved, the id that it went to. */
+  private final Map<Integer, String> holders = new HashMap<>();
 
   /** By each id that a member has given up, the one that she has now. */
   private final Map<String, String> renamed = new HashMap<>();
@@ -73,10 +76,23 @@ final class ChangeJournal {
    * @param standing is told of a member who now stands otherwise
    */
   boolean apply(String kind, List<String> fields, Consumer<Holder> standing) {
-    if (kind.equals(RENAMED)) {
-      rename(Holder.read(fields.subList(1, fields.size() - 1)), fields.getFirst(), standing);
-      return true;
+    switch (kind) {
+      case RENAMED ->
+          rename(Holder.read(fields.subList(1, fields.size() - 1)), fields.getFirst(), standing);
+      case SETTLED -> doubted.remove(fields.getFirst());
+      case PROPOSED -> {
+        Proposal proposal = Proposal.read(fields);
+        proposals.put(proposal.member().id(), proposal);
+      }
+      case DECIDED -> proposals.remove(fields.getFirst());
+      default -> {
+        return applyChange(kind, fields, standing);
+      }
     }
+    return true;
+  }
+
+  private boolean applyChange(String kind, List<String> fields, Consumer<Holder> standing) {
     Change change =
         new Change(
             Holder.read(fields.subList(0, fields.size() - 1)), Integer.parseInt(fields.getLast()));
@@ -85,11 +101,7 @@ final class ChangeJournal {
       // Formats 1 and 2 have "begun", whose signature has no mark.
       case "promised", "begun" -> {
         pending.put(id, change);
-        promised.add(change.activate());
-        // Those formats do not say whether a change gave an address.
-        if (kind.equals("begun")) {
-          giving.addAll(addressesOf(id));
-        }
+        setPromised(change, true);
         marks.put(
             new Marked(change),
             kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
@@ -99,21 +111,13 @@ final class ChangeJournal {
           standing.accept(change.holder());
         }
       }
-      case "addressed" -> give(new Address(AddressKind.EMAIL, id));
-      case "moved" -> give(new Address(AddressKind.POSTAL, id));
+      case DOUBTED -> doubted.put(id, change.holder());
       // Format 1 has "logged" alone, after which the code may have been handed out.
       case "held", "logged" -> {
         logged.add(change);
         renamed.remove(id);
         pending.remove(id);
-        if (change.holder().hasCode()) {
-          revoked.computeIfAbsent(id, _ -> new ArrayList<>()).add(change.holder().index());
-        }
-        for (Address address : addressesOf(id)) {
-          if (giving.remove(address)) {
-            give(address);
-          }
-        }
+        holders.put(change.activate(), id);
         standing.accept(change.holder().at(change.activate()));
         if (change.activate() == Amendment.NONE) {
           revocations++;
@@ -125,8 +129,7 @@ final class ChangeJournal {
       case "handing" -> held.remove(change.activate());
       case "refused" -> {
         pending.remove(id);
-        addressesOf(id).forEach(giving::remove);
-        promised.remove(change.activate());
+        setPromised(change, false);
         released.add(change.activate());
         copied.remove(change.activate());
       }
@@ -137,15 +140,19 @@ final class ChangeJournal {
     return true;
   }
 
-  /** Her earlier codes, and what is known of her addresses, go with her. */
+  private void setPromised(Change change, boolean value) {
+    if (change.activate() != Amendment.NONE) {
+      promised.set(change.activate(), value);
+    }
+  }
+
   private void rename(Holder member, String id, Consumer<Holder> standing) {
     String former = member.id();
-    revoked.compute(id, (_, _) -> revoked.get(former));
-    revoked.remove(former);
-    for (AddressKind kind : AddressKind.values()) {
-      Integer before = codesBefore.remove(new Address(kind, former));
-      codesBefore.compute(new Address(kind, id), (_, _) -> before);
+    if (doubted.remove(former) != null) {
+      doubted.put(id, member.withId(id));
     }
+    proposals.remove(former);
+    holders.put(member.index(), id);
     renamed.remove(id);
     renamed.replaceAll((_, now) -> now.equals(former) ? id : now);
     renamed.put(former, id);
@@ -198,35 +205,22 @@ final class ChangeJournal {
     return !pending.isEmpty() || !held.isEmpty();
   }
 
-  /** The indexes of all the codes that she has had. */
-  List<Integer> codesOf(Holder member) {
-    List<Integer> all = new ArrayList<>(revoked.getOrDefault(member.id(), List.of()));
-    if (member.hasCode()) {
-      all.add(member.index());
-    }
-    return all;
+  /** The id that this code last went to. */
+  Optional<String> holderOf(int index) {
+    return index == Amendment.NONE ? Optional.empty() : Optional.ofNullable(holders.get(index));
   }
 
-  /** Those of them that she has had since the help desk was last given her address. */
-  List<Integer> codesSince(AddressKind kind, Holder member) {
-    int before = codesBefore.getOrDefault(new Address(kind, member.id()), 0);
-    return codesOf(member).stream().skip(before).toList();
+  Map<String, Holder> doubted() {
+    return Collections.unmodifiableMap(doubted);
   }
 
-  private static List<Address> addressesOf(String id) {
-    return Stream.of(AddressKind.values()).map(kind -> new Address(kind, id)).toList();
+  /** By member id, the oldest first. */
+  Map<String, Proposal> proposals() {
+    return Collections.unmodifiableMap(proposals);
   }
 
-  private void give(Address address) {
-    if (pending.containsKey(address.id)) {
-      giving.add(address);
-    } else {
-      codesBefore.put(address, revoked.getOrDefault(address.id, List.of()).size());
-    }
-  }
-
-  boolean isPromised(int spare) {
-    return promised.contains(spare);
+  BitSet promised() {
+    return (BitSet) promised.clone();
   }
 
   boolean wasReleased(int spare) {

@@ -1,5 +1,9 @@
 package org.quorate.organiser.registrar;
 
+import java.util.function.IntPredicate;
+import org.quorate.organiser.members.Banding;
+import java.util.BitSet;
+import org.quorate.base.Require;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,32 +35,17 @@ final class ChangePlan {
   /** What the first of two registrars asks of the second, by member id. */
   record Requests(Path file, Map<String, AmendmentRequest> byId) {}
 
-  /**
-   * Where this run's addresses come from and go.
-   *
-   * @param typed one by one, and so meant. A list may be an old one
-   * @param forMail into a file of codes
-   * @param former newcomers under addresses that their rows have too
-   */
-  record Addresses(boolean typed, boolean forMail, List<Holder> former) {}
-
   private final HelpDesk desk;
   private final Register register;
   private final CredentialStates states;
+  private final Banding banding;
   private final Action action;
   private final boolean anotherPerson;
   private final @Nullable Requests requests;
   private final Map<String, Change> pending;
   private final List<Holder> corrected = new ArrayList<>();
   private final List<Holder> addressed = new ArrayList<>();
-  private final List<Holder> moved = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
-
-  /** By id, a newcomer under each former address: in her row, or of an earlier code of hers. */
-  private final Map<String, List<Holder>> aliases = new HashMap<>();
-
-  /** By id, a member with a newcomer's name, where their postal addresses cannot be compared. */
-  private final Map<String, String> namesakes = new HashMap<>();
 
   /** Those whose new codes count as handed out, once this run has said that they may have been. */
   private final List<Holder> warned = new ArrayList<>();
@@ -73,25 +62,26 @@ final class ChangePlan {
     this.register = register;
     this.states = states;
     this.action = action;
+    banding = Banding.of(desk.board().manifest().definition());
     this.anotherPerson = anotherPerson;
     this.requests = requests;
     pending = register.journal().pending();
   }
 
-  /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
-  List<String> begin(List<Holder> members, Addresses addresses) throws IOException {
-    MailedAddresses mailed = register.mailed();
-    addresses.former().forEach(this::addAlias);
-    Likeness like = likenessFor(members, mailed);
-    NavigableSet<Integer> spares =
-        new TreeSet<>(
-            register.freeSpares().filter(index -> !states.activated().get(index)).toList());
+  /**
+ * Journals the changes, and returns a sentence for each member whom the log cannot amend.
+ *
+ * @param forMail whether the codes go into a file of codes
+ */
+  List<String> begin(List<Holder> members, boolean forMail) throws IOException {
+    Likeness like = register.likeness(action == Action.ADD ? members.stream().map(asked -> asked.over(standing(asked))) : Stream.empty());
+    BitSet spares = HelpDesk.sparesLeft(register, states);
     Problems mistakes = new Problems();
     List<String> refusals = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     for (Holder asked : members) {
       try {
-        UnaryOperator<Holder> upToDate = one -> withCurrentAddress(one, asked, mailed, addresses);
+        UnaryOperator<Holder> upToDate = one -> withSureAddress(one, asked, forMail);
         Optional<Holder> holder = toChange(asked.checked(), like, upToDate);
         if (holder.isEmpty()) {
           continue;
@@ -127,156 +117,29 @@ final class ChangePlan {
       requireNewestCopy(register, states, "nothing was changed");
     }
     notes.forEach(desk.warn());
-    register.correct(corrected);
-    register.begin(changes);
-    register.addressed(AddressKind.EMAIL, addressed);
-    register.addressed(AddressKind.POSTAL, moved);
+    if (!corrected.isEmpty() || !changes.isEmpty() || !addressed.isEmpty()) {
+      register.atOnce(
+          () -> {
+            register.correct(corrected);
+            register.begin(changes);
+            register.settle(addressed);
+          });
+    }
     return refusals;
   }
 
-  /** An address that a file of codes has corrected does not pass on to her next code. */
-  private Holder withCurrentAddress(
-      Holder given, Holder asked, MailedAddresses mailed, Addresses addresses) {
-    Holder earlier = register.find(asked.id()).orElse(null);
-    if (earlier == null) {
-      return given;
-    }
-    Holder holder = withCurrentPostal(given, earlier, asked, mailed, addresses);
-    if (!holder.email().equalsIgnoreCase(earlier.email())
-        || (addresses.typed() && !asked.email().isEmpty())) {
-      addressed.add(holder);
-      return holder;
-    }
-    if (!mailed.outdates(earlier, register.journal())) {
-      return holder;
-    }
-    if (addresses.forMail()) {
-      throw new IllegalArgumentException(
-          "a code of %s was to be mailed to another address than %s, which this file has for her. Give the right one with --email, or --email %s if she needs a letter."
-              .formatted(
-                  DisplayText.quoted(holder.id()),
-                  DisplayText.quoted(holder.email()),
-                  Holder.NO_EMAIL));
-    }
-    return holder.withEmail("");
-  }
-
-  /** It takes a whole address to settle the doubt, since any part may be the corrected one. */
-  private Holder withCurrentPostal(
-      Holder holder, Holder earlier, Holder asked, MailedAddresses mailed, Addresses addresses) {
-    Details now = holder.details();
-    boolean differs = !now.postalWords().equals(earlier.details().postalWords());
-    boolean meant = differs || (addresses.typed() && !asked.details().postalWords().isEmpty());
-    boolean outdated = mailed.outdatesPostal(earlier, register.journal());
-    // Against an address that was dropped, an old list differs too.
-    boolean isNews = addresses.typed() || !earlier.details().postalWords().isEmpty();
-    if (meant
-        && (!outdated
-            || (isNews && now.hasPostalWhollyFrom(asked.details()))
-            || (differs && mailed.hadPostal(earlier, now, register.journal())))) {
-      moved.add(holder);
-      return holder;
-    }
-    if (!outdated || !addresses.forMail() || now.postalWords().isEmpty()) {
-      return holder;
-    }
-    if (!meant && MailAddress.in(holder.email()).isPresent()) {
-      return holder.withoutPostal();
-    }
-    throw new IllegalArgumentException(
-        "a letter to %s had another postal address than this file has for her. Give all of the right one with --column, or only an --email."
-            .formatted(earlier.describe()));
-  }
-
-  /**
-   * What was typed found her twins. The details that the register has of her may find more, and so
-   * may an address that was corrected in a file of codes.
-   */
-  private Likeness likenessFor(List<Holder> members, MailedAddresses mailed) throws IOException {
-    if (action != Action.ADD || anotherPerson) {
-      return register.likeness();
-    }
-    List<Holder> met =
-        members.stream()
-            .filter(
-                asked -> pending.containsKey(asked.id()) || register.find(asked.id()).isPresent())
-            .map(asked -> asked.over(standing(asked)))
-            .toList();
-    if (!met.isEmpty()) {
-      register.remember(new Likeness(met.stream())::resembles);
-    }
-    Likeness like = register.likeness();
-    Map<String, List<Holder>> given =
-        Stream.concat(members.stream(), met.stream())
-            .filter(asked -> MailAddress.in(asked.email()).isPresent())
-            .collect(Collectors.groupingBy(Likeness::nameOf));
-    Map<String, List<Holder>> returning =
-        met.stream().filter(one -> !one.hasCode()).collect(Collectors.groupingBy(Likeness::nameOf));
-    Consumer<Holder> compareWithReturning =
-        other -> {
-          for (Holder back : returning.getOrDefault(Likeness.nameOf(other), List.of())) {
-            if (wasMailedAt(back, other.email(), mailed)) {
-              addAlias(back.withEmail(other.email()));
-              if (other.hasCode()) {
-                like.add(other);
-              }
-            }
-          }
-        };
-    given.values().forEach(alike -> alike.forEach(compareWithReturning));
-    Map<String, Holder> joining = new HashMap<>();
-    Stream.concat(members.stream(), met.stream()).forEach(one -> joining.put(one.id(), one));
-    Consumer<Holder> compareLetters = letterComparer(joining.values(), mailed);
-    met.forEach(compareLetters);
-    register.forEachMember(
-        one -> {
-          if (!one.hasCode()) {
-            return;
-          }
-          compareLetters.accept(one);
-          if (!returning.isEmpty()) {
-            compareWithReturning.accept(one);
-          }
-          for (int code : register.journal().codesOf(one)) {
-            if (mailed.wentElsewhere(code, one.email())) {
-              given.getOrDefault(Likeness.nameOf(one), List.of()).stream()
-                  .map(Holder::email)
-                  .filter(email -> mailed.wentTo(code, email))
-                  .map(one::withEmail)
-                  .forEach(like::add);
-            }
-          }
-        });
-    return like;
-  }
-
-  /** Of a postal address that was corrected in a file of codes, only a hash of it all is known. */
-  private Consumer<Holder> letterComparer(Collection<Holder> joining, MailedAddresses mailed) {
-    Predicate<Holder> unknown =
-        one -> mailed.outdatesPostal(register.find(one.id()).orElse(one), register.journal());
-    Predicate<Holder> hasPostal = unknown.or(one -> !one.details().postalWords().isEmpty());
-    Map<String, List<Holder>> withAny =
-        joining.stream().filter(hasPostal).collect(Collectors.groupingBy(Likeness::nameOf));
-    Map<String, List<Holder>> withUnknown =
-        joining.stream().filter(unknown).collect(Collectors.groupingBy(Likeness::nameOf));
-    return other -> {
-      String name = withAny.isEmpty() ? "" : Likeness.nameOf(other);
-      if (withAny.containsKey(name) && hasPostal.test(other)) {
-        (unknown.test(other) ? withAny : withUnknown)
-            .getOrDefault(name, List.of()).stream()
-                .filter(one -> !one.id().equals(other.id()))
-                .forEach(one -> namesakes.put(one.id(), other.id()));
+  /** Refuses to mail a member whose address an earlier release corrected in a file of codes. */
+  private Holder withSureAddress(Holder member, Holder asked, boolean forMail) {
+    if (register.journal().doubted().containsKey(member.id())) {
+      if (asked.givesAnAddress()) {
+        addressed.add(member);
+      } else if (forMail && member.email().isEmpty()) {
+        throw new IllegalArgumentException(
+            "the address of %s was corrected in a file of codes. Give it with --email, or all of a postal one with --column."
+                .formatted(DisplayText.quoted(member.id())));
       }
-    };
-  }
-
-  private void addAlias(Holder alias) {
-    aliases.computeIfAbsent(alias.id(), _ -> new ArrayList<>()).add(alias);
-  }
-
-  private boolean wasMailedAt(Holder member, String email, MailedAddresses mailed) {
-    return MailAddress.in(email).isPresent()
-        && register.journal().codesOf(member).stream().anyMatch(code -> mailed.wentTo(code, email));
+    }
+    return member;
   }
 
   /** Her record, before what was typed. A new person under a former id inherits nothing. */
@@ -353,19 +216,28 @@ final class ChangePlan {
   }
 
   private void admit(Holder newcomer, Likeness like) {
-    List<Holder> forms = new ArrayList<>(aliases.getOrDefault(newcomer.id(), List.of()));
-    forms.add(newcomer);
     if (!anotherPerson) {
-      forms.forEach(like::requireNobodyLike);
+      like.requireNobodyLike(newcomer);
       IdChange.requireUnlikeGivenUp(register, newcomer.id());
-      String namesake = namesakes.get(newcomer.id());
-      if (namesake != null) {
-        throw new IllegalArgumentException(
-            "%s has the name of the member %s, and a letter to one of them had another postal address than this file has. If she is someone else, add --another-person."
-                .formatted(DisplayText.quoted(newcomer.id()), DisplayText.quoted(namesake)));
-      }
+      requireNoNamesakeInDoubt(newcomer);
     }
-    forms.forEach(like::add);
+    like.add(newcomer);
+  }
+
+  /** An address that is in doubt cannot be compared, so a name alone must do. */
+  private void requireNoNamesakeInDoubt(Holder newcomer) {
+    String name = Likeness.nameOf(newcomer);
+    for (Holder other : register.journal().doubted().values()) {
+      boolean mayBeTwice =
+          other.id().equals(newcomer.id())
+              ? !newcomer.givesAnAddress()
+              : Likeness.nameOf(other).equals(name)
+                  && register.find(other.id()).filter(Holder::hasCode).isPresent();
+      Require.that(
+          !mayBeTwice,
+          "%s may have a code already: the address of the member %s was corrected in a file of codes. If she has none, add --another-person."
+              .formatted(DisplayText.quoted(newcomer.id()), DisplayText.quoted(other.id())));
+    }
   }
 
   private void correct(Holder holder, Holder earlier, Likeness like) {
@@ -373,6 +245,7 @@ final class ChangePlan {
       if (action == Action.ADD) {
         admit(holder, like);
       }
+      register.requireSameBand(holder, banding);
       corrected.add(holder);
       notes.addAll(holder.changesFrom(earlier));
     }
@@ -405,13 +278,14 @@ final class ChangePlan {
     }
   }
 
-  private int takeSpare(Holder holder, NavigableSet<Integer> spares) {
-    int spare =
-        requests != null ? requested(requests, holder).amendment().activate() : nextOf(spares);
+  private int takeSpare(Holder holder, BitSet spares) {
+    int asked = requests == null ? Amendment.NONE : requested(requests, holder).amendment().activate();
     if (action == Action.REVOKE) {
       return Amendment.NONE;
     }
-    if (!spares.remove(spare)) {
+    int band = holder.band(banding);
+    int spare = requests == null ? nextOf(spares, band) : asked;
+    if (spare == Amendment.NONE || !spares.get(spare)) {
       String who = DisplayText.quoted(holder.id());
       if (requests != null) {
         throw new IllegalArgumentException(
@@ -419,11 +293,15 @@ final class ChangePlan {
       }
       throw new IllegalArgumentException(
           "there are no spare codes left for "
-              + who
-              + (register.unsent(holder.index()).isPresent()
+              + who + (banding.isSingle() ? "" : " in " + banding.describe(band))
+              + (register.isUnsent(holder.index())
                   ? ". If nobody has seen her last new code, `quorate roll add` hands it out."
                   : "."));
     }
+    Require.that(
+        banding.bandAt(spare) == band,
+        "the request for %s names a spare of another section or weight.".formatted(DisplayText.quoted(holder.id())));
+    spares.clear(spare);
     return spare;
   }
 
@@ -431,12 +309,13 @@ final class ChangePlan {
    * The first of two registrars takes the spare of a refused request last. The second may have used
    * it, on a log that was then lost.
    */
-  private int nextOf(NavigableSet<Integer> spares) {
+  private int nextOf(BitSet spares, int band) {
     boolean alone = desk.board().manifest().definition().registrars() == 1;
+    IntPredicate hers = spare -> banding.bandAt(spare) == band;
     return spares.stream()
-        .filter(spare -> alone || !register.journal().wasReleased(spare))
+        .filter(hers.and(spare -> alone || !register.journal().wasReleased(spare)))
         .findFirst()
-        .orElse(spares.isEmpty() ? Amendment.NONE : spares.first());
+        .orElseGet(() -> spares.stream().filter(hers).findFirst().orElse(Amendment.NONE));
   }
 
   /** The second registrar signs only what her own register shows to be this change for her. */
@@ -477,7 +356,7 @@ final class ChangePlan {
    */
   private boolean hasNewCode(Holder holder) {
     if (action == Action.REVOKE
-        || register.unsent(holder.index()).isEmpty()
+        || !register.isUnsent(holder.index())
         || ChangePoster.bar(holder, states).isPresent()) {
       return false;
     }

@@ -1,5 +1,6 @@
 package org.quorate.organiser.registrar;
 
+import org.quorate.organiser.members.Banding;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -29,6 +30,18 @@ record ChangePoster(HelpDesk desk) {
     return ("the board lets the registrar take at most %d members off the roll, so that she cannot"
             + " expose the ballots of the rest.")
         .formatted(Amendment.revocationLimit(definition));
+  }
+
+  private String limitFor(Holder member) {
+    Definition definition = desk.board().manifest().definition();
+    int section = Banding.of(definition).sectionAt(member.index());
+    return limit(definition)
+        + (definition.sections().sections().size() == 1
+            ? ""
+            : " In the section %s it takes at most %d."
+                .formatted(
+                    DisplayText.quoted(definition.sections().name(section)),
+                    Amendment.revocationLimit(definition, section)));
   }
 
   /** Why the log can no longer revoke her code, if it cannot. */
@@ -116,7 +129,7 @@ record ChangePoster(HelpDesk desk) {
           "%s keeps her code: %s"
               .formatted(
                   DisplayText.quoted(change.holder().id()),
-                  limit(desk.board().manifest().definition())));
+                  limitFor(change.holder())));
     }
     if (logged.size() + refused.size() + overLimit.size() < changes.size()) {
       throw new IOException(

@@ -54,6 +54,11 @@ final class CheckedLines {
     return line.put(body).put(check(body, 0, body.length)).put((byte) '\n').array();
   }
 
+  /** The fields of one line, or none if it is damaged. */
+  static List<String> decode(byte[] line) {
+ return fields(line, 0, line.length - 1);
+}
+
   /** Reads every whole line, and returns where they end. What follows is a torn write. */
   static long read(FileChannel file, Visitor visitor) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(MAX_LINE_BYTES);

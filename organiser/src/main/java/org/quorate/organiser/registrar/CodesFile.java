@@ -14,12 +14,13 @@ import org.quorate.organiser.members.MemberList;
 final class CodesFile {
   /** The keys of the fixed headings. */
   static final List<String> OWN_KEYS =
-      List.of("memberid", "name", "email", "code", "link", "registrar");
+      List.of("memberid", "name", "email", "code", "link", "registrar", AddressCheck.KEY);
 
   static final int CODE_COLUMN = 3;
 
   private final Csv out;
   private final Links links;
+  private final List<String> others;
   private final int registrar;
 
   /** {@code registrar} is 1 or 2 of two, or 0 for the only one. */
@@ -32,6 +33,8 @@ final class CodesFile {
       headings.add("registrar");
     }
     headings.addAll(others);
+    headings.add(AddressCheck.HEADING);
+    this.others = others;
     out = new Csv(stream, Csv.Reader.MAILER, headings.toArray(String[]::new));
   }
 
@@ -44,7 +47,7 @@ final class CodesFile {
     }
   }
 
-  void add(Holder holder, String code, List<String> others) throws IOException {
+  void add(Holder holder, String code, List<String> rest) throws IOException {
     String link = links.to(code, holder.language());
     List<String> cells =
         new ArrayList<>(
@@ -52,7 +55,8 @@ final class CodesFile {
     if (registrar > 0) {
       cells.add(String.valueOf(registrar));
     }
-    cells.addAll(others);
+    cells.addAll(rest);
+    cells.add(AddressCheck.of(code, holder.email(), new Details(others, rest)));
     out.row(cells.toArray());
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.organiser.registrar;
 
+import org.quorate.base.Require;
+import org.quorate.organiser.DisplayText;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -123,13 +125,8 @@ public record Details(List<String> headings, List<String> cells) {
                 .toList());
   }
 
-  /** Whether she has a postal address, and no part of it is from anywhere but {@code given}. */
-  boolean hasPostalWhollyFrom(Details given) {
-    return !postalWords().isEmpty() && postalCells().equals(given.postalCells());
-  }
-
-  private List<String> postalCells() {
-    return postalColumns().stream().map(cells::get).filter(c -> !c.isEmpty()).sorted().toList();
+  List<String> postalHeadings() {
+    return postalColumns().stream().map(headings::get).toList();
   }
 
   Details withoutPostal() {
@@ -148,24 +145,60 @@ public record Details(List<String> headings, List<String> cells) {
   }
 
   /**
-   * The earlier details, with these filled in and any new columns after them. An empty cell changes
-   * nothing. But a new address takes the place of every earlier one: the lines of two must not mix.
+   * The earlier details, with these filled in under the same headings. An empty cell changes
+   * nothing. But a whole address takes the place of every earlier one: the lines of two must not
+   * mix.
    */
   Details over(Details earlier) {
     Details both = new Details(new ArrayList<>(earlier.headings), new ArrayList<>(earlier.cells));
-    AddressChange change = new AddressChange(this, earlier);
-    change.requireEveryCellRead();
-    if (change.isWhole()) {
-      PostalColumns.all(earlier.headings).forEach(column -> both.cells.set(column, ""));
+    if (isWholeAddressAfter(earlier)) {
+      earlier.postalColumns().forEach(column -> both.cells.set(column, ""));
     }
     for (int i = 0; i < headings.size(); i++) {
-      if (change.placeOf(i) < 0) {
+      if (cells.get(i).isEmpty()) {
+        continue;
+      }
+      int place = earlier.indexOf(headings.get(i));
+      if (place >= 0) {
+        both.cells.set(place, cells.get(i));
+      } else {
+        requireNewKind(i, earlier);
         both.headings.add(headings.get(i));
         both.cells.add(cells.get(i));
-      } else if (!cells.get(i).isEmpty()) {
-        both.cells.set(change.placeOf(i), cells.get(i));
       }
     }
     return both;
+  }
+
+  /** A new heading may give only a language or a postal address, where the roll has none. */
+  private void requireNewKind(int column, Details earlier) {
+    boolean language =
+        Headings.surest(Headings.LANGUAGE, headings) == column
+            && Headings.surest(Headings.LANGUAGE, earlier.headings) < 0;
+    if (!language && !(postalColumns().contains(column) && earlier.postalColumns().isEmpty())) {
+      throw new IllegalArgumentException(
+          "%s is no column of the roll, which has %s. Use one of those, or leave it out."
+              .formatted(
+                  DisplayText.quoted(headings.get(column)),
+                  DisplayText.quoted(
+                      Stream.concat(LaterList.FIXED.stream(), earlier.headings.stream()).toList())));
+    }
+  }
+
+  /** Whether it has a street with a town or a postcode. Fails if it lacks one that she had. */
+  private boolean isWholeAddressAfter(Details earlier) {
+    int street = streetColumn();
+    if (street < 0
+        || !PostalColumns.streets(earlier.headings).contains(earlier.indexOf(headings.get(street)))) {
+      return false;
+    }
+    Set<String> parts = PostalColumns.placeParts(headings, cells);
+    for (String part : PostalColumns.placeParts(earlier.headings, earlier.cells)) {
+      Require.that(
+          parts.isEmpty() || parts.contains(part),
+          "the address at %s has no %s, though the earlier one has. Give the whole address."
+              .formatted(DisplayText.quoted(street()), part));
+    }
+    return !parts.isEmpty();
   }
 }

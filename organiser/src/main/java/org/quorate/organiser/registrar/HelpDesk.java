@@ -1,5 +1,8 @@
 package org.quorate.organiser.registrar;
 
+import org.quorate.organiser.members.Banding;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -32,10 +35,13 @@ import org.quorate.protocol.definition.Manifest;
 public record HelpDesk(
     BoardQuery board,
     Path election,
-    Path secret,
+    RegisterTurns turns,
     Duration patience,
     Consumer<String> warn,
     InstantSource clock) {
+  /** How many matches a search shows: one screen. */
+  static final int SHOWN = 20;
+
   /** What the board shows, and which of the register's changes it lacks. */
   record View(CredentialStates states, LostChanges lost) {}
 
@@ -51,14 +57,14 @@ public record HelpDesk(
     return new HelpDesk(
         new BoardQuery(manifest, network),
         election,
-        secret,
+        new RegisterTurns(secret, manifest, warn),
         patience,
         warn,
         InstantSource.system());
   }
 
   public HelpDesk withClock(InstantSource other) {
-    return new HelpDesk(board, election, secret, patience, warn, other);
+    return new HelpDesk(board, election, turns, patience, warn, other);
   }
 
   /** Prints the current members who have not voted as CSV, and returns how many they are. */
@@ -77,35 +83,24 @@ public record HelpDesk(
   }
 
   private int writeWaiting(OutputStream out, Csv.Reader reader) throws IOException {
-    try (Register register = open(_ -> false)) {
+    try (Register register = open()) {
       CredentialStates states = catchUp(register).states();
       Csv csv = new Csv(out, reader, "member_id", "name", "email", "language");
-      MailedAddresses mailed = register.mailed();
-      Problems outdated = new Problems();
       int[] count = {0};
       register.forEachMember(
           holder -> {
             if (holder.hasCode()
                 && !states.voted().get(holder.index())
                 && !states.revoked().get(holder.index())) {
-              boolean known = !mailed.outdates(holder, register.journal());
-              if (!known) {
-                outdated.add(DisplayText.quoted(holder.id()));
-              }
               csv.row(
                   holder.id(),
                   holder.name(),
-                  known ? CodesFile.addressCell(holder.email()) : "",
+                  CodesFile.addressCell(holder.email()),
                   holder.language());
               count[0]++;
             }
           });
       csv.flush();
-      if (!outdated.isEmpty()) {
-        warn.accept(
-            "no address is given for these, since theirs were corrected in a file of codes: "
-                + String.join(", ", outdated.lines()));
-      }
       return count[0];
     }
   }
@@ -113,37 +108,31 @@ public record HelpDesk(
   /** Says in a sentence each where the member with this id stands, or all who match these words. */
   public List<String> lookUp(String query) throws IOException {
     Holder asked = Holder.named(query, "", "");
-    try (Register register = openFor(List.of(asked))) {
+    try (Register register = open()) {
       View view = catchUp(register);
       CredentialStates states = view.states();
       LostChanges lost = view.lost();
-      Problems found = new Problems();
-      if (register.find(asked.id()).isEmpty()
-          && register.likeness().withLikeId(asked.id()).isEmpty()) {
-        MemberSearch search = new MemberSearch(query);
-        MailedAddresses mailed = MailAddress.in(asked.id()).isPresent() ? register.mailed() : null;
-        register.forEachMember(
-            holder -> {
-              if (search.test(holder)) {
-                found.add(standing(holder, register, states, lost));
-              } else if (mailed != null
-                  && register.journal().codesOf(holder).stream()
-                      .anyMatch(code -> mailed.wentTo(code, asked.id()))) {
-                found.add(
-                    standing(holder, register, states, lost)
-                        + " A file of codes had this address for her.");
-              }
-            });
+      List<String> lines = new ArrayList<>();
+      if (register.find(asked.id()).isEmpty() && register.withLikeId(asked.id()).isEmpty()) {
+        MemberSearch.Found found = register.search(query, SHOWN);
+        found.members().forEach(member -> lines.add(standing(member, register, states, lost)));
+        if (found.hasMore()) {
+          lines.add("and more");
+        }
       }
-      return found.isEmpty()
+      return lines.isEmpty()
           ? List.of(standing(require(register, asked.id()), register, states, lost))
-          : found.lines();
+          : lines;
     }
   }
 
   private String standing(
       Holder holder, Register register, CredentialStates states, LostChanges lost) {
     String who = holder.describe();
+    Banding banding = Banding.of(board.manifest().definition());
+    if (holder.hasCode() && !banding.isSingle()) {
+      who += ", in " + banding.describe(banding.bandAt(holder.index()));
+    }
     who += who.equals(DisplayText.quoted(holder.id())) ? "" : ",";
     Optional<String> lacking = lost.about(holder.id());
     if (lacking.isPresent()) {
@@ -162,7 +151,7 @@ public record HelpDesk(
     if (register.journal().isHeld(holder.index())) {
       return who + " has a new code that was never handed out. `quorate roll replace` prints it.";
     }
-    if (register.unsent(holder.index()).isPresent()) {
+    if (register.isUnsent(holder.index())) {
       return who
           + " has a new code that was perhaps never handed out. `quorate roll add` prints it, and"
           + " `quorate roll replace` revokes it for another.";
@@ -173,29 +162,26 @@ public record HelpDesk(
         + (spare ? " Her code is the latest from `roll replace` or `roll add`." : "");
   }
 
-  Register open(Predicate<Holder> wanted) throws IOException {
-    return Register.open(secret, board.manifest(), wanted);
-  }
-
-  /** Opens the register with these members in memory, and all who resemble them. */
-  Register openFor(List<Holder> members) throws IOException {
-    return open(new Likeness(members.stream())::resembles);
+  Register open() throws IOException {
+    return turns.open();
   }
 
   static Holder require(Register register, String id) {
     return register
         .find(id)
         .orElseThrow(
-            () -> {
-              Holder like = register.likeness().withLikeId(id).orElse(null);
-              return new IllegalArgumentException(
-                  "there is no member %s.%s"
-                      .formatted(
-                          DisplayText.quoted(id),
-                          like == null
-                              ? ""
-                              : " Did you mean " + DisplayText.quoted(like.id()) + "?"));
-            });
+            () ->
+                new IllegalArgumentException(
+                    "there is no member %s.%s"
+                        .formatted(DisplayText.quoted(id), didYouMean(register, id))));
+  }
+
+  /** A sentence to add, or nothing. */
+  static String didYouMean(Register register, String id) {
+    return register
+        .withLikeId(id)
+        .map(like -> " Did you mean " + DisplayText.quoted(like.id()) + "?")
+        .orElse("");
   }
 
   /** Asks the board, and records what it shows of any changes that were interrupted. */
@@ -213,7 +199,7 @@ public record HelpDesk(
       warn.accept(
           ("%s is an old copy: it lacks %d new codes, so it does not know who holds them and leaves"
                   + " those members out. Use the newest copy.")
-              .formatted(secret, missed));
+              .formatted(turns.path, missed));
     }
     return new View(states, lost);
   }
@@ -242,6 +228,15 @@ public record HelpDesk(
 
   /** How many spares the board shows as given out, and this register does not. */
   static long missedCodes(Register register, CredentialStates states) {
-    return register.freeSpares().filter(states.activated()::get).count();
+    BitSet missed = register.freeSpares();
+ missed.and(states.activated());
+ return missed.cardinality();
+ }
+
+ /** The spares that neither the register nor the board shows as taken. */
+ static BitSet sparesLeft(Register register, CredentialStates states) {
+ BitSet left = register.freeSpares();
+ left.andNot(states.activated());
+ return left;
   }
 }

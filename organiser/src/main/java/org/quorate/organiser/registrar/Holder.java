@@ -1,5 +1,6 @@
 package org.quorate.organiser.registrar;
 
+import org.quorate.organiser.members.Banding;
 import java.io.IOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
-import org.quorate.organiser.members.LaterList;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
@@ -50,44 +50,6 @@ public record Holder(
     int column = Headings.surest(Headings.LANGUAGE, given.headings());
     String spoken = column < 0 ? language : given.cells().get(column);
     return new Holder(index, id, name, email, spoken, given.over(details));
-  }
-
-  /** Everyone in a list, without the codes or the reasons that Quorate's own lists have. */
-  static List<Holder> allIn(LaterList later) throws IOException {
-    MemberList list = later.list;
-    boolean codes =
-        list.headings().stream().map(Headings::key).toList().containsAll(List.of("code", "link"));
-    Header header = list.header();
-    List<String> dropped =
-        new ArrayList<>(
-            codes ? CodesFile.OWN_KEYS : header.isOwnFile() ? List.of("reason") : List.of());
-    later.supersededEmailHeading().map(Headings::key).ifPresent(dropped::add);
-    Details.Columns columns = Details.Columns.of(header, later.checked.filledColumns(), dropped);
-    List<Holder> members = new ArrayList<>();
-    list.forEach("Reading the list", Progress.NONE, row -> members.add(of(row, columns)));
-    return members;
-  }
-
-  /** The same people under the roll's heading for e-mail, if another column was named. */
-  static List<Holder> atSupersededAddresses(LaterList later) throws IOException {
-    List<String> keys = later.list.headings().stream().map(Headings::key).toList();
-    int column = later.supersededEmailHeading().map(Headings::key).map(keys::indexOf).orElse(-1);
-    List<Holder> members = new ArrayList<>();
-    if (column >= 0) {
-      later.list.forEach(
-          "",
-          Progress.NONE,
-          row ->
-              members.add(
-                  new Holder(
-                      Amendment.NONE,
-                      row.id(),
-                      row.name(),
-                      MailAddress.in(row.cell(column)).orElse(row.cell(column)),
-                      "",
-                      Details.NONE)));
-    }
-    return members;
   }
 
   static Holder of(Member row, Details.Columns columns) {
@@ -167,11 +129,32 @@ public record Holder(
     return changes;
   }
 
-  LaterList.Known known() {
-    return new LaterList.Known(name, email, details::get);
+  public boolean hasAddressesOf(Holder other) {
+    return AddressCheck.plain(email).equals(AddressCheck.plain(other.email))
+        && details.postalWords().equals(other.details.postalWords());
   }
 
-  boolean hasCode() {
+  /** The band that her cells name. Fails if she has a code of another. */
+  int band(Banding banding) {
+    int band;
+    try {
+      band = banding.bandOf(details::get);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(shown(id) + " " + e.getMessage() + ".", e);
+    }
+    if (hasCode() && band != banding.bandAt(index)) {
+      throw new IllegalArgumentException(
+          "the code of %s is for %s. To move her, revoke it and then add her."
+              .formatted(shown(id), banding.describe(banding.bandAt(index))));
+    }
+    return band;
+  }
+
+  boolean givesAnAddress() {
+    return !email.isEmpty() || !details.street().isEmpty();
+  }
+
+  public boolean hasCode() {
     return index != Amendment.NONE;
   }
 

@@ -31,7 +31,7 @@ record IdChange(String former, String id) {
         register
             .find(id)
             .filter(Holder::hasCode)
-            .or(() -> register.likeness().withLikeId(id).filter(one -> !one.id().equals(former)));
+            .or(() -> register.withLikeId(id).filter(one -> !one.id().equals(former)));
     if (other.isPresent()) {
       throw new IllegalArgumentException(
           "%s is a member already, so %s cannot have the id %s."

@@ -1,5 +1,6 @@
 package org.quorate.organiser.registrar;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,8 +51,15 @@ final class Likeness {
     return Optional.empty();
   }
 
-  boolean resembles(Holder other) {
-    return withLikeId(other.id()).isPresent() || withNameAndAddressOf(other).isPresent();
+  /** The terms of the index that a member shares with anyone whom she resembles. */
+  static List<String> termsOf(Holder member) {
+    List<String> terms = new ArrayList<>(List.of(idTerm(member.id())));
+    addressesOf(member).forEach(address -> terms.add("person " + person(member, address)));
+    return terms;
+  }
+
+  static String idTerm(String id) {
+    return "id " + Repeats.idKey(id);
   }
 
   void requireNobodyLike(Holder newcomer) {

@@ -47,12 +47,13 @@ final class LostChanges {
     List<Change> logged = register.journal().logged();
     lost = new LostAmendments(logged.stream().map(Change::amendment).toList(), states);
     Map<Amendment, Holder> named = new HashMap<>();
-    logged.forEach(change -> named.put(change.amendment(), change.holder()));
-    Map<Integer, Holder> holders = register.byCode();
+    if (!lost.chains().isEmpty()) {
+ logged.forEach(change -> named.put(change.amendment(), change.holder()));
+}
     for (Chain chain : lost.chains()) {
       members.put(
           chain,
-          holders.getOrDefault(chain.to(), requireNonNull(named.get(chain.steps().getLast()))));
+          register.journal().holderOf(chain.to()).flatMap(register::find).filter(now -> now.index() == chain.to()).orElse(requireNonNull(named.get(chain.steps().getLast()))));
     }
   }
 

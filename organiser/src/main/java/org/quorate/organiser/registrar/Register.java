@@ -1,5 +1,11 @@
 package org.quorate.organiser.registrar;
 
+import org.quorate.organiser.members.Banding;
+import java.io.UncheckedIOException;
+import java.util.BitSet;
+import java.util.HexFormat;
+import org.quorate.organiser.Database;
+import org.quorate.protocol.roll.MemberKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.RollColumns;
-import org.quorate.organiser.registrar.RegisterFormat.Head;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.Credential;
@@ -32,6 +37,9 @@ import org.quorate.tlog.TreeHead;
 final class Register implements AutoCloseable {
   /** An amendment for a member. {@code holder} has the index that it revokes. */
   record Change(Holder holder, int activate) {
+    /** For a line of the journal that is about her, and changes no code. */
+ static Change none(Holder member) { return new Change(member, member.index()); }
+
     Amendment amendment() {
       return new Amendment(holder.index(), activate);
     }
@@ -41,119 +49,54 @@ final class Register implements AutoCloseable {
     void visit(Holder holder) throws IOException;
   }
 
-  private record Spare(long offset, byte[] secret) {}
-
-  private final Path path;
-  private final RegisterFile file;
+  private final RegisterTurns turns;
+  private final RegisterLock lock;
+  private final RegisterTables tables;
+  private final RegisterStamp stamp;
   private final Manifest manifest;
-  private final Predicate<Holder> wanted;
-  private final Map<Integer, Spare> unsent = new TreeMap<>();
-  private final ChangeJournal journal = new ChangeJournal();
+  private final Credential key;
+  private final MemberKey signer;
+  private final ChangeJournal journal;
 
-  /** The folders into which files of codes were written. */
-  private final SequencedSet<Path> codesFolders = new LinkedHashSet<>();
+  /** The spares whose secrets the file still has. */
+  private final BitSet unsent;
 
-  /** The members that were asked for, and all that the journal names. */
-  private final Map<String, Holder> known = new LinkedHashMap<>();
+  /** Members who stand otherwise in this turn than in the file. */
+  private final Map<String, Holder> unsaved = new LinkedHashMap<>();
 
-  /** Lines that are in effect here, and go before the next that is appended. */
-  private final List<byte[]> unwritten = new ArrayList<>();
+  /** The fields of a {@link #rename} that goes before the next line that is appended. */
+  private List<String> unwritten = List.of();
 
-  private @Nullable Head head;
-  private long lines;
-  private int members;
+  /** Whether a change is under way in a file that does not fit its stamp. It gets no new stamp. */
+  private boolean mayBeCopy;
 
-  private Register(Path path, RegisterFile file, Manifest manifest, Predicate<Holder> wanted) {
-    this.wanted = wanted;
-    this.path = path;
-    this.file = file;
-    this.manifest = manifest;
-  }
+  private boolean writing;
 
-  /** Waits for any other command that has it open, and keeps the wanted members in memory. */
-  static Register open(Path path, Manifest manifest, Predicate<Holder> wanted) throws IOException {
-    if (!RegisterLines.isRegister(path)) {
-      throw new IllegalArgumentException(
-          path + " is not the file that `quorate roll issue` leaves. Issue the codes first.");
-    }
-    RegisterFile file = new RegisterFile(path);
-    try {
-      Register register = new Register(path, file, manifest, wanted);
-      file.read(register::take);
-      if (register.members != manifest.definition().members()) {
-        throw register.damaged();
-      }
-      if (register.journal.hasChangeUnderWay()) {
-        file.checkStamp();
-      }
-      return register;
-    } catch (IOException | RuntimeException e) {
-      file.close();
-      throw e;
-    }
-  }
+  /** Whether a transaction failed, so that memory is ahead of the file. */
+  private boolean failed;
 
-  private void take(long offset, List<String> line) {
-    lines++;
-    if (line.isEmpty()) {
-      // A spare whose erasure was torn is as good as erased.
-      if (lines == 1 || lines > 1 + manifest.definition().spares()) {
-        throw damaged();
-      }
-      return;
-    }
-    List<String> fields = line.subList(1, line.size());
-    switch (line.getFirst()) {
-      case RegisterFormat.KIND, RegisterFormat.KIND_2, RegisterFormat.KIND_1 -> {
-        if (!fields.getFirst().equals(manifest.idHex())) {
-          throw new IllegalArgumentException(path + " belongs to another election.");
-        }
-        head = Head.read(line.getFirst(), fields, manifest);
-      }
-      case "spare" -> {
-        if (!fields.get(1).equals(RegisterFormat.SENT)) {
-          unsent.put(
-              Integer.valueOf(fields.get(0)),
-              new Spare(offset, RegisterFormat.HEX.parseHex(fields.get(1))));
-        }
-      }
-      case "member" -> {
-        members++;
-        Holder holder = Holder.read(fields, columns().others());
-        if (wanted.test(holder)) {
-          known.put(holder.id(), holder);
-        }
-      }
-      case "codes" -> codesFolders.add(Path.of(CheckedLines.unescape(fields).getFirst()));
-      case String later when lines == 1 ->
-          throw new IllegalArgumentException(
-              "%s has the format %s. Use a newer Quorate."
-                  .formatted(path, DisplayText.quoted(later)));
-      default -> apply(line.getFirst(), fields);
-    }
-  }
-
-  private void apply(String kind, List<String> fields) {
-    if (!journal.apply(kind, fields, holder -> known.put(holder.id(), holder))) {
-      throw damaged();
-    }
-  }
-
-  private IllegalArgumentException damaged() {
-    return new IllegalArgumentException(
-        "%s is damaged at line %d. Restore its latest backup.".formatted(path, lines));
-  }
-
-  private Head head() {
-    if (head == null) {
-      throw damaged();
-    }
-    return head;
+  Register(
+      RegisterTurns turns,
+      RegisterLock lock,
+      RegisterTables tables,
+      ChangeJournal journal,
+      BitSet unsent)
+      throws IOException {
+    this.turns = turns;
+    this.lock = lock;
+    this.tables = tables;
+    this.journal = journal;
+    this.unsent = unsent;
+    manifest = turns.manifest;
+    key = RegisterFormat.key(tables.head, manifest);
+    signer = MemberKey.derive(manifest, List.of(key)).getFirst();
+    stamp = new RegisterStamp(turns.path);
+    mayBeCopy = journal.hasChangeUnderWay() && !stamp.isCurrent(tables.journalLength());
   }
 
   /** The credential whose key signs amendments. */
   Credential key() {
-    return head().key();
+    return key;
   }
 
   ChangeJournal journal() {
@@ -170,28 +113,11 @@ final class Register implements AutoCloseable {
    * each, so the log shows whether it was this file that got a spare or a copy of it.
    */
   byte[] signature(Change change) {
-    return change.amendment().sign(manifest, head().signer(), journal.mark(change));
+    return change.amendment().sign(manifest, signer, journal.mark(change));
   }
 
   RollColumns columns() {
-    return head().columns();
-  }
-
-  /** Reads the file again, and keeps these members in memory too. */
-  void remember(Predicate<Holder> more) throws IOException {
-    forEachMember(
-        holder -> {
-          if (more.test(holder)) {
-            known.putIfAbsent(holder.id(), holder);
-          }
-        });
-  }
-
-  /** Those asked for and those in the journal who hold a code, by its index. */
-  Map<Integer, Holder> byCode() {
-    Map<Integer, Holder> holders = new HashMap<>();
-    known.values().stream().filter(Holder::hasCode).forEach(one -> holders.put(one.index(), one));
-    return holders;
+    return RegisterFormat.columns(tables.head);
   }
 
   /**
@@ -200,7 +126,7 @@ final class Register implements AutoCloseable {
    */
   void putBack(Holder member, int newer, int older) throws IOException {
     if (find(member.id()).filter(now -> now.index() == newer).isPresent()) {
-      known.put(member.id(), member.at(older));
+      unsaved.put(member.id(), member.at(older));
       refused(journal.pending(member.id()).stream().toList());
     }
   }
@@ -218,7 +144,7 @@ final class Register implements AutoCloseable {
   }
 
   byte[] sign(AmendmentList list) {
-    return list.encode(manifest, head().signer());
+    return list.encode(manifest, signer);
   }
 
   /**
@@ -228,28 +154,70 @@ final class Register implements AutoCloseable {
   void rename(Holder member, String id) {
     List<String> fields = new ArrayList<>(List.of(id));
     fields.addAll(ChangeJournal.fields(new Change(member, member.index())));
-    unwritten.add(file.stored.encode(ChangeJournal.RENAMED, fields));
-    apply(ChangeJournal.RENAMED, fields);
+    unwritten = fields;
+    var _ = journal.apply(ChangeJournal.RENAMED, fields, now -> unsaved.put(now.id(), now));
   }
 
-  /** Reads the whole file. */
-  boolean hasAnyone(Predicate<Holder> such) throws IOException {
-    boolean[] found = {false};
-    forEachMember(holder -> found[0] |= such.test(holder));
-    return found[0];
-  }
-
-  /** The member with exactly this id, if it was one of those asked for. */
+  /** The member with exactly this id. */
   Optional<Holder> find(String id) {
-    return Optional.ofNullable(known.get(id));
+    return with(Likeness.idTerm(id)).filter(one -> one.id().equals(id)).findFirst();
   }
 
-  /** Those asked for and those in the journal who hold a code, or are about to. */
-  Likeness likeness() {
+  /** Empty if nobody has this id. */
+  String nameOf(String id) {
+    return find(id).map(Holder::name).orElse("");
+  }
+
+  private Stream<Holder> with(String term) {
+    try {
+      return Stream.concat(
+          tables.with(term).stream().filter(one -> !unsaved.containsKey(one.id())),
+          unsaved.values().stream().filter(one -> Likeness.termsOf(one).contains(term)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Her record as {@link #correct} is to change it. */
+  Holder correctable(String id) throws IOException {
+    Optional<Change> begun = journal.pending(id);
+    if (begun.isPresent()) {
+      return begun.get().holder();
+    }
+    return tables.find(HelpDesk.require(this, id).id()).orElseThrow();
+  }
+
+  /** Refuses new details that name another section or weight than her code has, or is to have. */
+  void requireSameBand(Holder member, Banding banding) {
+    int code = journal.pending(member.id()).map(Change::activate).orElse(member.index());
+    var _ = member.at(code).band(banding);
+  }
+
+  /** All who resemble any of these and hold a code, and all who are about to hold one. */
+  Likeness likeness(Stream<Holder> people) {
     return new Likeness(
         Stream.concat(
-            known.values().stream().filter(Holder::hasCode),
+            people
+                .flatMap(one -> Likeness.termsOf(one).stream())
+                .distinct()
+                .flatMap(this::with)
+                .filter(Holder::hasCode),
             journal.pending().values().stream().map(Change::holder)));
+  }
+
+  /** A member with a code whose id is like this one. */
+  Optional<Holder> withLikeId(String id) {
+    return likeness(Stream.of(newcomer(id))).withLikeId(id);
+  }
+
+  MemberSearch.Found search(String query, int most) throws IOException {
+    MemberSearch.Found found = new MemberSearch(query).in(tables, most, Integer.MAX_VALUE);
+    return new MemberSearch.Found(
+        found.members().stream().map(this::current).toList(), found.hasMore());
+  }
+
+  private Holder current(Holder stored) {
+    return unsaved.getOrDefault(stored.id(), stored);
   }
 
   /** Someone who is not in the file, with an empty cell for each of the list's columns. */
@@ -257,15 +225,24 @@ final class Register implements AutoCloseable {
     return new Holder(Amendment.NONE, id, "", "", "", Details.blank(columns().others()));
   }
 
-  /** The spares that no change has taken, lowest first. */
-  Stream<Integer> freeSpares() {
-    return unsent.keySet().stream().filter(index -> !journal.isPromised(index));
+  /** The spares that no change has taken. */
+  BitSet freeSpares() {
+    BitSet free = unsentSpares();
+    free.andNot(journal.promised());
+    return free;
   }
 
-  /** The credential at this index, if it is a spare that has not been sent. */
-  Optional<Credential> unsent(int index) {
-    return Optional.ofNullable(unsent.get(index))
-        .map(spare -> Credential.of(manifest, index, spare.secret()));
+  BitSet unsentSpares() {
+    return (BitSet) unsent.clone();
+  }
+
+  /** Whether this index is of a spare that has not been erased. */
+  boolean isUnsent(int index) {
+    return index != Amendment.NONE && unsent.get(index);
+  }
+
+  Credential spare(int index) throws IOException {
+    return Credential.of(manifest, index, HexFormat.of().parseHex(tables.spare(index)));
   }
 
   /** Call it before the amendments are signed, so that no spare is ever promised twice. */
@@ -273,20 +250,42 @@ final class Register implements AutoCloseable {
     append("promised", changes);
   }
 
-  /** New details for members whose change is pending, or whose new code is not yet erased. */
+  /**
+   * Stores new details. A new code that may have left is erased, so that it cannot go to a second
+   * address too.
+   */
   void correct(List<Holder> members) throws IOException {
     List<Change> changes = new ArrayList<>();
-    Map<String, Change> pending = journal.pending();
+    List<Integer> mayHaveLeft = new ArrayList<>();
     for (Holder member : members) {
-      Change begun = pending.get(member.id());
-      changes.add(new Change(member, begun == null ? member.index() : begun.activate()));
+      int activate = journal.pending(member.id()).map(Change::activate).orElse(member.index());
+      changes.add(new Change(member, activate));
+      if (!journal.isHeld(member.index())
+          && find(member.id()).filter(member::hasAddressesOf).isEmpty()) {
+        mayHaveLeft.add(member.index());
+      }
     }
+    erase(mayHaveLeft);
     append("corrected", changes);
   }
 
-  /** Their addresses are meant, whatever a file of their earlier codes has. */
-  void addressed(AddressKind kind, List<Holder> members) throws IOException {
-    append(kind.given, members.stream().map(m -> new Change(m, m.index())).toList());
+  /** These members have been given an address, so theirs are in doubt no more. */
+  void settle(List<Holder> members) throws IOException {
+    for (Holder member : members) {
+      if (journal.doubted().containsKey(member.id())) {
+        atOnce(() -> appendLine(ChangeJournal.SETTLED, List.of(member.id())));
+      }
+    }
+  }
+
+  /** It takes the place of any other proposal for that member. */
+  void propose(Proposal proposal) throws IOException {
+    atOnce(() -> appendLine(ChangeJournal.PROPOSED, proposal.fields()));
+  }
+
+  /** Ends the proposal for this member, whether it was carried out or not. */
+  void decide(String id) throws IOException {
+    atOnce(() -> appendLine(ChangeJournal.DECIDED, List.of(id)));
   }
 
   void logged(List<Change> changes) throws IOException {
@@ -295,37 +294,18 @@ final class Register implements AutoCloseable {
 
   /** Call it before these members' new codes leave. From then on someone may know them. */
   void handing(List<Holder> members) throws IOException {
-    append("handing", members.stream().map(m -> new Change(m, m.index())).toList());
+    append("handing", members.stream().map(Change::none).toList());
   }
 
   /** If this is a copy, notes that the original may finish every change that is under way. */
   void noteIfCopy() throws IOException {
-    if (file.mayBeCopy()) {
-      Stream<Change> logged =
-          known.values().stream()
-              .filter(m -> journal.isHeld(m.index()))
-              .map(m -> new Change(m, m.index()));
-      append("copied", Stream.concat(journal.pending().values().stream(), logged).toList());
-      file.trusted();
-      file.sync(journal.hasChangeUnderWay());
+    if (mayBeCopy) {
+      Stream<Change> held =
+          journal.logged().stream().filter(change -> journal.isHeld(change.activate()));
+      append("copied", Stream.concat(journal.pending().values().stream(), held).toList());
+      mayBeCopy = false;
+      stamp.renew();
     }
-  }
-
-  /** Call it before a file of codes is written. */
-  void writing(Path codes) throws IOException {
-    if (!codesFolders.contains(RegisterFormat.folderOf(codes))) {
-      file.beginWriting();
-      file.append(RegisterFormat.codesLine(file.stored, codes));
-      codesFolders.add(RegisterFormat.folderOf(codes));
-      file.sync(journal.hasChangeUnderWay());
-    }
-  }
-
-  /** From wherever it has written codes, and from its own folder. */
-  MailedAddresses mailed() throws IOException {
-    SequencedSet<Path> folders = new LinkedHashSet<>(codesFolders);
-    folders.add(RegisterFormat.folderOf(path.toRealPath()));
-    return MailedAddresses.in(folders, manifest);
   }
 
   void refused(List<Change> changes) throws IOException {
@@ -333,58 +313,94 @@ final class Register implements AutoCloseable {
   }
 
   private void append(String kind, List<Change> changes) throws IOException {
-    if (changes.isEmpty()) {
-      return;
+    if (!changes.isEmpty()) {
+      atOnce(
+          () -> {
+            for (Change change : changes) {
+              appendLine(kind, ChangeJournal.fields(change));
+            }
+          });
     }
-    file.beginWriting();
-    while (!unwritten.isEmpty()) {
-      file.append(unwritten.removeFirst());
+  }
+
+  private void appendLine(String kind, List<String> fields) throws IOException {
+    List<Holder> changed = new ArrayList<>();
+    if (!unwritten.isEmpty()) {
+      tables.append(ChangeJournal.RENAMED, unwritten);
+      // Her old id and her new one.
+      Stream.of(unwritten.get(2), unwritten.getFirst()).map(unsaved::get).forEach(changed::add);
+      unwritten = List.of();
     }
-    for (Change change : changes) {
-      List<String> fields = ChangeJournal.fields(change);
-      file.append(file.stored.encode(kind, fields));
-      apply(kind, fields);
+    tables.append(kind, fields);
+    var _ = journal.apply(kind, fields, changed::add);
+    for (Holder member : changed) {
+      tables.put(member);
+      unsaved.remove(member.id());
     }
-    file.sync(journal.hasChangeUnderWay());
   }
 
   /** Overwrites the secrets of whichever of these are unsent spares. */
   void erase(Collection<Integer> indexes) throws IOException {
-    file.beginWriting();
-    for (int index : indexes) {
-      Spare spare = unsent.remove(index);
-      if (spare != null) {
-        file.overwrite(
-            spare.offset(), RegisterFormat.spareLine(file.stored, index, RegisterFormat.SENT));
-      }
+    List<Integer> spares = indexes.stream().filter(this::isUnsent).toList();
+    if (!spares.isEmpty()) {
+      atOnce(
+          () -> {
+            for (int index : spares) {
+              tables.eraseSpare(index);
+              unsent.clear(index);
+            }
+          });
     }
-    file.sync(journal.hasChangeUnderWay());
   }
 
-  private static boolean isMembers(List<String> line) {
-    return !line.isEmpty() && line.getFirst().equals("member");
+  /** Makes these changes in one transaction. Only a file with a change under way needs a stamp. */
+  void atOnce(Database.Work changes) throws IOException {
+    if (failed) {
+      throw new IOException("an earlier write to " + turns.path + " failed.");
+    }
+    if (writing) {
+      changes.run();
+      return;
+    }
+    if (!mayBeCopy) {
+      stamp.announce(tables.journalLength());
+    }
+    writing = true;
+    try {
+      tables.database.transaction(changes);
+    } catch (IOException | RuntimeException e) {
+      failed = true;
+      throw e;
+    } finally {
+      writing = false;
+    }
+    if (mayBeCopy || !journal.hasChangeUnderWay()) {
+      stamp.remove();
+    } else {
+      stamp.renew();
+    }
   }
 
   /** Visits everyone as she stands now: the list's members in its order, then those added. */
   void forEachMember(Visitor visitor) throws IOException {
-    Map<String, Holder> left = new LinkedHashMap<>(known);
-    file.readAgain(
-        (_, line) -> {
-          if (isMembers(line)) {
-            Holder changed = left.remove(line.get(2));
-            visitor.visit(
-                changed != null
-                    ? changed
-                    : Holder.read(line.subList(1, line.size()), columns().others()));
-          }
+    tables.candidates(
+        List.of(),
+        member -> {
+          visitor.visit(current(member));
+          return true;
         });
-    for (Holder added : left.values()) {
-      visitor.visit(added);
-    }
   }
 
   @Override
   public void close() throws IOException {
-    file.close();
+    try (lock;
+        tables) {
+      if (!failed) {
+        RegisterFiles.eraseRollbackFile(turns.path);
+        if (unwritten.isEmpty()) {
+          turns.keep(tables, journal, unsent);
+        }
+      }
+    }
   }
 }

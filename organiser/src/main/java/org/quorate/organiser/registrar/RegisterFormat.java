@@ -1,90 +1,59 @@
 package org.quorate.organiser.registrar;
 
-import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.quorate.election.CredentialSeed;
 import org.quorate.organiser.members.RollColumns;
-import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
-import org.quorate.protocol.roll.MemberKey;
 
-/** The lines with which a {@link Register} begins: its head, its spares and its members. */
+/** The kinds of a {@link Register}'s lines, outside its journal, and the fields of its head. */
 final class RegisterFormat {
-  static final String KIND = RegisterLines.PLAIN + "3";
+  static final String ANY_HEAD = "quorate-register/";
 
-  /** The same, without the headings of the ids and the addresses. */
-  static final String KIND_2 = RegisterLines.PLAIN + "2";
+  /** Format 2 lacks the headings of the ids and the addresses, and format 1 has no heading. */
+  static final List<String> HEADS = List.of(ANY_HEAD + "1", ANY_HEAD + "2", ANY_HEAD + "3");
 
-  /** As format 2, with none of the list's other columns. */
-  static final String KIND_1 = RegisterLines.PLAIN + "1";
+  static final String SPARE = "spare";
+  static final String MEMBER = "member";
 
-  static final HexFormat HEX = HexFormat.of();
-
-  /** Written over a spare's secret, in place. */
-  static final String SENT = "-".repeat(32);
-
-  /** What the first line says. */
-  record Head(Credential key, MemberKey signer, RollColumns columns) {
-    static Head read(String kind, List<String> fields, Manifest manifest) {
-      Credential key =
-          Credential.of(manifest, Integer.parseInt(fields.get(1)), HEX.parseHex(fields.get(2)));
-      List<String> all = CheckedLines.unescape(fields.subList(3, fields.size()));
-      return new Head(
-          key,
-          MemberKey.derive(manifest, List.of(key)).getFirst(),
-          kind.equals(KIND)
-              ? new RollColumns(all.get(0), all.get(1), all.subList(2, all.size()))
-              : new RollColumns("", "", all));
-    }
-  }
+  /** A member whose columns are not just those of the head. */
+  static final String WITH_HEADINGS = "member-with-headings";
 
   private RegisterFormat() {}
 
-  /** Writes all that comes before the members. {@code registrar} counts from 1. */
-  static void writeHead(
-      OutputStream out,
-      RegisterLines stored,
-      Manifest manifest,
-      CredentialSeed seed,
-      int registrar,
-      RollColumns columns)
-      throws IOException {
-    Definition definition = manifest.definition();
-    Credential key = seed.credential(definition.registrarIndex(registrar));
-    List<String> head =
-        new ArrayList<>(
-            List.of(manifest.idHex(), String.valueOf(key.member()), HEX.formatHex(key.secret())));
-    Stream.concat(Stream.of(columns.id(), columns.email()), columns.others().stream())
-        .forEach(heading -> head.add(CheckedLines.escape(heading)));
-    out.write(stored.encode(KIND, head));
-    int first = definition.members();
-    for (Credential spare :
-        seed.credentials(IntStream.range(first, first + definition.spares()).toArray())) {
-      out.write(spareLine(stored, spare.member(), HEX.formatHex(spare.secret())));
+  /** {@code key} is the registrar's own credential. */
+  static List<String> head(Manifest manifest, Credential key, RollColumns columns) {
+    return Stream.of(
+            List.of(
+                HEADS.getLast(),
+                manifest.idHex(),
+                String.valueOf(key.member()),
+                HexFormat.of().formatHex(key.secret()),
+                columns.id(),
+                columns.email()),
+            columns.others())
+        .flatMap(List::stream)
+        .map(CheckedLines::escape)
+        .toList();
+  }
+
+  static void requireElection(Path path, List<String> head, Manifest manifest) {
+    if (!head.get(1).equals(manifest.idHex())) {
+      throw new IllegalArgumentException(path + " belongs to another election.");
     }
   }
 
-  static byte[] memberLine(RegisterLines stored, Holder holder) {
-    return stored.encode("member", holder.fields(false));
+  static Credential key(List<String> head, Manifest manifest) {
+    return Credential.of(
+        manifest, Integer.parseInt(head.get(2)), HexFormat.of().parseHex(head.get(3)));
   }
 
-  /** Says in which folder a file of codes is. */
-  static byte[] codesLine(RegisterLines stored, Path codes) throws IOException {
-    return stored.encode("codes", List.of(CheckedLines.escape(folderOf(codes).toString())));
-  }
-
-  static Path folderOf(Path file) throws IOException {
-    return file.resolveSibling(".").toRealPath();
-  }
-
-  static byte[] spareLine(RegisterLines stored, int index, String secret) {
-    return stored.encode("spare", List.of(String.valueOf(index), secret));
+  static RollColumns columns(List<String> head) {
+    List<String> all = CheckedLines.unescape(head.subList(4, head.size()));
+    return head.getFirst().equals(HEADS.getLast())
+        ? new RollColumns(all.get(0), all.get(1), List.copyOf(all.subList(2, all.size())))
+        : new RollColumns("", "", all);
   }
 }

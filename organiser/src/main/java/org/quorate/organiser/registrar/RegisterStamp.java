@@ -21,17 +21,17 @@ record RegisterStamp(Path register) {
       Pattern.compile(KIND + "(\\S+) writing from (\\d{1,18})\n");
 
   /** Whether the register is as the last command left it, even by being killed. */
-  boolean isCurrent() throws IOException {
+  boolean isCurrent(long length) throws IOException {
     String found = Files.exists(file()) ? new String(SmallFile.read(file(), 100), US_ASCII) : "";
     Matcher writing = WRITING.matcher(found);
     return writing.matches()
         ? writing.group(1).equals(Files.getAttribute(file(), "creationTime").toString())
-            && Files.size(register) >= Long.parseLong(writing.group(2))
+            && length >= Long.parseLong(writing.group(2))
         : found.equals(text());
   }
 
   /**
-   * Call it before a write, with the register's length. Every older copy is shorter, and a copy of
+   * Call it before a write, with the length of the register's journal. Every older copy is shorter, and a copy of
    * the stamp has another birth time.
    */
   void announce(long length) throws IOException {

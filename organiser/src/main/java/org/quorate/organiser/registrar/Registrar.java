@@ -133,20 +133,15 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     int[] places = Arrays.stream(rows).map(row -> rollOrder[row]).toArray();
     Path real = secret.toRealPath();
     boolean amendable = manifest.definition().registrars() > 0;
+    Header header = list.header();
+    Details.Columns columns = Details.Columns.of(header, checked.filledColumns(), List.of());
+    RollColumns read = new RollColumns(header.idHeading(), header.emailHeading(), columns.headings());
     try (SecretDraft file = SecretDraft.open(out);
-        SecretDraft successor = SecretDraft.open(real)) {
+        SecretDraft successor = SecretDraft.open(real);
+        RegisterBuilder register = amendable ? newRegister(manifest, seed, number, read) : null) {
       Links links = new Links(site, manifest.definition().wordings());
-      Header header = list.header();
-      Details.Columns columns = Details.Columns.of(header, checked.filledColumns(), List.of());
       boolean two = manifest.definition().registrars() == 2;
       CodesFile codes = new CodesFile(file.stream(), columns.headings(), links, two ? number : 0);
-      OutputStream register = new BufferedOutputStream(successor.stream());
-      RegisterLines stored = RegisterLines.begin(secret, register, KeyFile.passphraseOf(secret));
-      if (amendable) {
-        RollColumns read =
-            new RollColumns(header.idHeading(), header.emailHeading(), columns.headings());
-        RegisterFormat.writeHead(register, stored, manifest, seed, number, read);
-      }
       Issue issue =
           new Issue(
               seed,
@@ -154,13 +149,12 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
               places,
               (holder, code) -> {
                 codes.add(holder, code, holder.details().cells());
-                register.write(RegisterFormat.memberLine(stored, holder));
+                if (register != null) { register.member(holder); }
               });
       steady.forEach("Writing the codes", progress, row -> issue.add(Holder.of(row, columns)));
       issue.finish(checked.digest());
-      register.write(RegisterFormat.codesLine(stored, out));
       codes.flush();
-      register.flush();
+      if (register != null) { register.spares(manifest.definition(), seed); register.writeTo(successor); }
       // A run that died after this step left the very same file, and the seed.
       file.commitAgain();
       if (amendable) {
@@ -174,13 +168,20 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     return checked;
   }
 
+  private RegisterBuilder newRegister(
+      Manifest manifest, CredentialSeed seed, int number, RollColumns columns) throws IOException {
+    Credential key = seed.credential(manifest.definition().registrarIndex(number));
+    return new RegisterBuilder(
+        secret.toRealPath(), RegisterFormat.head(manifest, key, columns), KeyFile.passphraseOf(secret));
+  }
+
   private CredentialSeed seedFor(SetUp setUp) throws IOException {
     if (!Files.exists(secret)) {
       throw new IllegalStateException(
           secret
               + " does not exist. Name the secret that `quorate roll publish` made, or its backup. If the codes were issued already, it was erased then: use that file of codes.");
     }
-    if (RegisterLines.isRegister(secret)) {
+    if (RegisterFiles.isRegister(secret)) {
       throw new IllegalStateException(
           "the codes were issued already, and cannot be made again: use that file of codes. For a"
               + " member who has lost hers, use `quorate roll replace`.");

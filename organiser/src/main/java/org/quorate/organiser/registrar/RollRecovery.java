@@ -49,7 +49,7 @@ public record RollRecovery(HelpDesk desk) {
    */
   public int export(PublicRecord copy, Path out) throws IOException {
     TreeHead head = new HeadTracker(copy, manifest(), _ -> {}).refresh().head().head();
-    try (Register register = desk.open(_ -> false)) {
+    try (Register register = desk.open()) {
       if (boardRuns()) {
         throw new IllegalStateException(
             "the board can still take amendments, and a list would lack the later ones. Run this once its operators are ready to restore it. If they have restored it already, use `quorate roll repost`.");
@@ -96,7 +96,7 @@ public record RollRecovery(HelpDesk desk) {
   public Reposted repost(Collection<String> otherPeople, @Nullable Path request)
       throws IOException {
     desk.requireRequestFits(request);
-    try (Register register = desk.open(_ -> false)) {
+    try (Register register = desk.open()) {
       HelpDesk.View view = desk.catchUp(register);
       CredentialStates states = view.states();
       if (states.closed()) {

@@ -23,7 +23,7 @@ import org.quorate.net.Network;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.operators.Backup;
-import org.quorate.organiser.registrar.RegisterLines;
+import org.quorate.organiser.registrar.RegisterFiles;
 import org.quorate.organiser.registrar.Registrar;
 import org.quorate.organiser.setup.CoordinatorClient.Stale;
 import org.quorate.protocol.definition.Definition;
@@ -247,7 +247,7 @@ public final class Participant {
           "the roll is signed, but %s does not exist. Give the --secret that you joined with."
               .formatted(secret));
     }
-    if (!RegisterLines.isRegister(secret)) {
+    if (!RegisterFiles.isRegister(secret)) {
       var _ = CredentialSeed.read(secret, definition);
     }
   }

@@ -24,12 +24,11 @@ class DetailsTest {
       delimiter = '|',
       textBlock =
           """
-          Street,City,Postal code     | s,t,p | s,,t,p,,North
+          Address 1,town,Postcode     | s,t,p | s,,t,p,,North
           Address 1,Town,Postcode     | s,,   | s,a2,Old,old,box,North
           Address 2,Postcode          | f,p   | a1,f,Old,p,box,North
           Address 1,Address 2         | s,f   | s,f,Old,old,box,North
-          Line 2 address,Street,City,Zip | f,s,t,p | s,f,t,p,,North
-          Street,City                 | a1,Old | a1,a2,Old,old,box,North
+          Address 2,Address 1,Town,Postcode | f,s,t,p | s,f,t,p,,North
           Town                        | t     | a1,a2,t,old,box,North
           Address 1                   | s     | s,a2,Old,old,box,North
           Street,City                 | ,     | a1,a2,Old,old,box,North
@@ -47,7 +46,7 @@ class DetailsTest {
           """
           Postal address                 | s/t
           Street                         | flat/s
-          Street,City,Postal code        | flat/s,,
+          Street,City,Postal code        | s,t,p
           Address line 2                 | f
           State                          | open
           Work address,Town,Postcode     | w,t,p
@@ -55,7 +54,7 @@ class DetailsTest {
           Address 1,Address line 2       | s,f
           Home street,Mailing street,Zip,City | s,m,p,t
           """)
-  void partOfAnAddressUnderAnotherHeadingIsRefused(String headings, String cells) {
+  void anAddressUnderAnotherHeadingIsRefused(String headings, String cells) {
     String refusal =
         assertThrows(IllegalArgumentException.class, () -> details(headings, cells).over(EARLIER))
             .getMessage();
@@ -63,44 +62,14 @@ class DetailsTest {
   }
 
   @Test
-  void anyFormServesWhereSheHadNoAddress() {
-    Details lines = details("Address line 1,Address line 2", "s,t");
-    Details both = lines.over(Details.blank(EARLIER.headings()));
-    assertEquals(details(KNOWN, "s,t,,,,"), both);
-    assertEquals(both, lines.over(both));
+  void aRollWithNoPostalColumnsTakesTheUsualOnes() {
     assertEquals(
-        details(KNOWN, "s,,t,p,,").cells(),
-        details("Mailing street,Mailing city,Home street,Home city,Home zip", ",,s,t,p")
-            .over(Details.blank(EARLIER.headings()))
-            .cells()
-            .subList(0, 6));
-  }
-
-  @Test
-  void anAddressInOneCellGivesWayOnlyToAWholeOne() {
-    Details old = details("Address", "s/t/p");
-    for (Details part :
-        List.of(
-            details("Street", "f/s"), details("Street,Town", "s,t"), details("Town,Zip", "t,p"))) {
-      assertThrows(IllegalArgumentException.class, () -> part.over(old));
-    }
-    assertEquals(
-        details("Address,Town,Zip", "a,b,c"), details("Street,Town,Zip", "a,b,c").over(old));
-  }
-
-  @Test
-  void anAddressAtWorkIsKeptApart() {
-    assertEquals(
-        details(KNOWN + ",Work address", "s,,t,p,,North,w"),
-        details("Address 1,Town,Postcode,Work address", "s,t,p,w").over(EARLIER));
-    assertEquals(
-        details(KNOWN + ",Work address,Work town", "a1,a2,Old,old,box,North,w,t"),
-        details("Work address,Work town", "w,t").over(EARLIER));
+        details("Branch,Street,Town", "N,s,t"), details("Street,Town", "s,t").over(details("Branch", "N")));
   }
 
   @Test
   void aStreetWithHalfOfTheRestIsRefused() {
-    for (String headings : List.of("Address 1,Town", "Street,Postal code")) {
+    for (String headings : List.of("Address 1,Town", "Address 1,Postcode")) {
       assertThrows(IllegalArgumentException.class, () -> details(headings, "s,x").over(EARLIER));
     }
   }

@@ -1,5 +1,12 @@
 package org.quorate.organiser.registrar;
 
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.organiser.Database;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
@@ -72,9 +79,23 @@ class FrozenRegistrarTest {
   private static void assertFrozen(String sample, Path written) throws IOException {
     assertEquals(
         Files.readString(FROZEN.resolve(sample), ISO_8859_1),
-        // The folder of the codes is another in each run.
-        Files.readString(written, ISO_8859_1).replaceAll("(?m)^codes\t/.*\n", ""),
+        Files.readString(written, ISO_8859_1),
         sample);
+  }
+
+  /** Another release of SQLite may lay the same rows out otherwise. */
+  private void assertSameTables(String sample, Path written) throws IOException {
+    assertEquals(rowsOf(folder.resolve(sample)), rowsOf(written));
+  }
+
+  private static List<String> rowsOf(Path file) throws IOException {
+    try (Database register = new Database(file)) {
+      register.run("CREATE VIRTUAL TABLE temp.words USING fts5vocab(main, terms, instance)");
+      return register.list(
+          "SELECT line FROM head UNION ALL SELECT line FROM spares UNION ALL SELECT line FROM members"
+              + " UNION ALL SELECT line FROM journal UNION ALL SELECT term || ' ' || doc FROM words",
+          row -> row.getString(1));
+    }
   }
 
   private Registrar first() throws IOException {
@@ -111,7 +132,7 @@ class FrozenRegistrarTest {
     URI site = URI.create("https://vote.example.org/");
     assertWrites(List.of("codes.csv"), () -> first().issueCodes(site, folder.resolve("codes.csv")));
     Manifest manifest = ElectionFolder.readManifest(election);
-    try (Register register = Register.open(first().secret(), manifest, _ -> true)) {
+    try (Register register = new RegisterTurns(first().secret(), manifest, _ -> {}).open()) {
       var replace = new Register.Change(register.find("007").orElseThrow(), 3);
       var revoke = new Register.Change(register.find("3").orElseThrow(), Amendment.NONE);
       register.begin(List.of(replace, revoke));
@@ -127,12 +148,8 @@ class FrozenRegistrarTest {
           List.of("request"),
           () -> AmendmentRequest.write(folder.resolve("request"), List.of(request)));
     }
-    assertFrozen("register", first().secret());
-    assertEquals(
-        new String(CheckedLines.encode("codes", List.of(folder.toRealPath().toString())), UTF_8),
-        Files.readAllLines(first().secret()).stream()
-            .filter(line -> line.startsWith("codes"))
-            .collect(joining("", "", "\n")));
+    assertSameTables("register-of-format-4", first().secret());
+    assertEquals(3, indexOf("007", "register-of-format-4", manifest));
     assertEquals(3, indexOf("007", "register", manifest));
     assertEquals(3, indexOf("007", "register-of-format-2", manifest));
     assertEquals(2, indexOf("007", "register-of-format-1", manifest));
@@ -144,16 +161,16 @@ class FrozenRegistrarTest {
   void aNewIdAndTheListOfAmendments() throws IOException {
     Manifest manifest = ElectionFolder.readManifest(election);
     Path file = folder.resolve("register");
-    try (Register register = Register.open(file, manifest, _ -> true)) {
+    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
       register.rename(register.find("007").orElseThrow(), "N7");
       register.begin(List.of(new Register.Change(register.find("N7").orElseThrow(), 4)));
       var list = register.list(Optional.of(new TreeHead(1, Merkle.leaf(manifest.encode()))));
       Files.write(folder.resolve("written"), register.sign(list));
     }
-    assertFrozen("register-renamed", file);
     assertFrozen("amendments", folder.resolve("written"));
     assertEquals(3, indexOf("N7", "register-renamed", manifest));
     assertEquals(Amendment.NONE, indexOf("007", "register-renamed", manifest));
+    assertSameTables("register-renamed", file);
     var read =
         AmendmentList.read(folder.resolve("amendments"), manifest, ElectionFolder.open(election));
     assertEquals(
@@ -167,7 +184,7 @@ class FrozenRegistrarTest {
     Files.write(file, Files.readAllLines(file).subList(0, 7));
     Manifest manifest = ElectionFolder.readManifest(election);
     var requests = AmendmentRequest.read(folder.resolve("request"), ElectionFolder.open(election));
-    try (Register register = Register.open(file, manifest, _ -> true)) {
+    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
       assertArrayEquals(
           requests.get("007").signature(),
           register.signature(register.journal().pending().get("007")));
@@ -179,17 +196,14 @@ class FrozenRegistrarTest {
     Path file = folder.resolve("register-of-format-2");
     Files.write(file, Files.readAllLines(file).subList(0, 6));
     Manifest manifest = ElectionFolder.readManifest(election);
-    try (Register register = Register.open(file, manifest, _ -> true)) {
+    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
       var replace = new Register.Change(register.find("007").orElseThrow(), 3);
       register.begin(List.of(replace));
-      Object stamped = Files.getAttribute(file, "unix:ctime");
-      do {
-        // It writes the first, and dies of the second.
-        assertThrows(
-            NullPointerException.class, () -> register.logged(Arrays.asList(replace, null)));
-      } while (stamped.equals(Files.getAttribute(file, "unix:ctime")));
+      register.logged(List.of(replace));
     }
-    try (Register register = Register.open(file, manifest, _ -> true)) {
+    // As a kill leaves it: the write was announced and made, and the stamp not renewed.
+    new RegisterStamp(file).announce(1);
+    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
       register.noteIfCopy();
       assertTrue(register.journal().isHeld(3), "it is taken for a copy");
     }
@@ -201,7 +215,7 @@ class FrozenRegistrarTest {
     RegisterStamp stamp = new RegisterStamp(file);
     stamp.announce(4);
     Files.writeString(file, "one\ntwo\n");
-    assertTrue(stamp.isCurrent());
+    assertTrue(stamp.isCurrent(Files.size(file)));
     Path own = folder.resolve("file.stamp");
     byte[] backup = Files.readAllBytes(own);
     Instant first = Files.getLastModifiedTime(own).toInstant();
@@ -209,29 +223,78 @@ class FrozenRegistrarTest {
       stamp.announce(8);
     } while (!Files.getLastModifiedTime(own).toInstant().isAfter(first));
     Files.write(own, backup);
-    assertFalse(stamp.isCurrent(), "a stamp that was put back");
+    assertFalse(stamp.isCurrent(Files.size(file)), "a stamp that was put back");
     stamp.announce(8);
     Files.writeString(file, "one\n");
-    assertFalse(stamp.isCurrent());
+    assertFalse(stamp.isCurrent(Files.size(file)));
   }
 
   private int indexOf(String id, String file, Manifest manifest) throws IOException {
-    try (Register register = Register.open(folder.resolve(file), manifest, _ -> true)) {
+    try (Register register = new RegisterTurns(folder.resolve(file), manifest, _ -> {}).open()) {
       return register.find(id).orElseThrow().index();
     }
   }
 
-  /** Its salt and nonces are random, so it is read here as the specification says. */
   @Test
-  void aLockedRegister() throws IOException {
-    ByteArrayOutputStream out = new ByteArrayOutputStream();
-    out.write(RegisterLines.begin(folder, out, "for tests only").encode("spare", List.of("3")));
-    List<String[]> lines = out.toString(UTF_8).lines().map(line -> line.split("\t")).toList();
-    assertEquals("quorate-locked-register/1", lines.get(0)[0]);
-    byte[] sealed = Base64.getDecoder().decode(lines.get(1)[0]);
-    byte[] plain =
-        new PassphraseKey("for tests only", Base64.getDecoder().decode(lines.get(0)[1]))
-            .open(sealed);
-    assertEquals("spare\t3\t", new String(plain, UTF_8));
+  void aTransactionThatFailsLeavesNothing() throws IOException {
+    var turns = new RegisterTurns(folder.resolve("register"), ElectionFolder.readManifest(election), _ -> {});
+    try (Register register = turns.open()) {
+      var replace = new Register.Change(register.find("007").orElseThrow(), 4);
+      assertThrows(NullPointerException.class, () -> register.begin(Arrays.asList(replace, null)));
+    }
+    try (Register register = turns.open()) {
+      assertEquals(Map.of(), register.journal().pending());
+    }
+  }
+
+  @Test
+  void anAddressThatAnEarlierReleaseCorrectedInTheCodesIsDropped() throws IOException {
+    Files.move(folder.resolve("addresses-of-0.5.0"), folder.resolve("mail.addresses"));
+    List<String> notes = new ArrayList<>();
+    var turns = new RegisterTurns(folder.resolve("register"), ElectionFolder.readManifest(election), notes::add);
+    try (Register register = turns.open()) {
+      assertEquals(Set.of("007"), register.journal().doubted().keySet());
+      assertEquals("", register.find("007").orElseThrow().email());
+      assertTrue(notes.getFirst().contains("\"007\""), notes.toString());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"version-2", "version-2-release-0.4.0", "version-2-release-0.5.0"})
+  void eachReleasesRegisterKeepsItsMembersCodesAndSpares(String release, @TempDir Path old)
+      throws Exception {
+    String archive = "../testdata/" + release + "/election.tar.gz";
+    assertEquals(0, new ProcessBuilder("tar", "xzf", archive, "-C", old.toString()).start().waitFor());
+    Path file = named(old, "roll.secret");
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    Map<String, String> members = new HashMap<>();
+    Map<Integer, String> spares = new HashMap<>();
+    for (String line : Files.readAllLines(file)) {
+      String[] fields = line.split("\t", -1);
+      switch (fields[0]) {
+        case "member" -> members.put(fields[2], fields[1] + fields[3] + fields[4]);
+        case "held", "logged" -> members.put(fields[2], fields[fields.length - 2] + fields[3] + fields[4]);
+        case "spare" -> spares.put(Integer.valueOf(fields[1]), fields[2]);
+        default -> {}
+      }
+    }
+    spares.values().removeIf(secret -> secret.startsWith("-"));
+    Manifest manifest = Manifest.decode(Files.readAllBytes(named(old, "manifest")));
+    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
+      Map<String, String> found = new HashMap<>();
+      register.forEachMember(one -> found.put(one.id(), one.index() + register.nameOf(one.id()) + one.email()));
+      assertEquals(members, found);
+      assertEquals(spares.size(), register.unsentSpares().cardinality());
+      for (var spare : spares.entrySet()) {
+        assertEquals(spare.getValue(), HexFormat.of().formatHex(register.spare(spare.getKey()).secret()));
+      }
+    }
+    assertFalse(RegisterFiles.isText(file));
+  }
+
+  private static Path named(Path folder, String name) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(file -> file.endsWith(name)).findFirst().orElseThrow();
+    }
   }
 }

@@ -85,7 +85,7 @@ class RegistrarTest {
     assertEquals('\uFEFF', text.charAt(0));
     List<CSVRecord> letters = CSVParser.parse(text.substring(1), CSVFormat.RFC4180).getRecords();
     assertEquals(
-        List.of("member_id", "name", "email", "code", "link"), letters.getFirst().toList());
+        List.of("member_id", "name", "email", "code", "link", "address_check"), letters.getFirst().toList());
     assertEquals(List.of("'+1", "'=1+1", "'@x"), letters.get(1).toList().subList(0, 3));
     assertEquals("001", letters.get(2).get(0));
 
@@ -125,8 +125,8 @@ class RegistrarTest {
 
     registrar.issueCodes(SITE, codes);
     Manifest manifest = ElectionFolder.open(registrar.election()).manifest();
-    assertRefusedWhileShared(() -> Register.open(registrar.secret(), manifest, _ -> false).close());
-    Register.open(registrar.secret(), manifest, _ -> false).close();
+    assertRefusedWhileShared(() -> new RegisterTurns(registrar.secret(), manifest, _ -> {}).open().close());
+    new RegisterTurns(registrar.secret(), manifest, _ -> {}).open().close();
   }
 
   private void assertRefusedWhileShared(Executable use) throws IOException {
@@ -158,7 +158,7 @@ class RegistrarTest {
     rows.set(3, "002,Cy,,=cmd|x!a1@example.org");
     List<List<String>> file = issue();
     assertEquals(
-        List.of("First name", "Last name", "Street", "Code 2", "column 7"),
+        List.of("First name", "Last name", "Street", "Code 2", "column 7", "address_check"),
         file.get(0).subList(5, file.get(0).size()));
     assertEquals(List.of("Zoë Ng", "+tag@example.org"), file.get(1).subList(1, 3));
     assertEquals(List.of("Zoë", "Ng", "1 Mill Lane", "'=A1", "cy"), file.get(1).subList(5, 10));

@@ -1,0 +1,122 @@
+package org.quorate.organiser.registrar;
+
+import org.quorate.organiser.members.Banding;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
+import org.quorate.base.SecretDraft;
+import org.quorate.election.HexFields;
+import org.quorate.election.Progress;
+import org.quorate.organiser.Csv;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Headings;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.protocol.roll.Credential;
+
+/**
+ * Corrects members' names and addresses, and leaves them their codes. It needs no board. The
+ * register is written first and then the file of codes, so the same command finishes after a kill.
+ *
+ * @param codes a file of codes whose rows are to follow the register
+ */
+public record Corrector(HelpDesk desk, @Nullable Path codes) {
+  /** Returns a line for her. */
+  public List<String> run(Holder member) throws IOException {
+    try (Register register = desk.open()) {
+      return run(register, List.of(member));
+    }
+  }
+
+  public List<String> run(MemberList list) throws IOException {
+    try (Register register = desk.open()) {
+      LaterList later = new LaterList(list, desk.warn());
+      later.requireSameMembers(register::nameOf);
+      return run(register, later.members(register));
+    }
+  }
+
+  private List<String> run(Register register, List<Holder> asked) throws IOException {
+    List<Holder> corrected = new ArrayList<>();
+    List<String> notes = new ArrayList<>();
+    Banding banding = Banding.of(desk.board().manifest().definition());
+    for (Holder one : asked) {
+      IdChange.requireCurrent(register, one.id());
+      Holder earlier = register.correctable(one.id());
+      corrected.add(one.over(earlier));
+      register.requireSameBand(corrected.getLast(), banding);
+      notes.addAll(corrected.getLast().changesFrom(earlier));
+    }
+    try (SecretDraft draft = codes == null ? null : SecretDraft.open(codes.toRealPath())) {
+      if (codes != null && draft != null) {
+        rewrite(codes, draft, corrected);
+      }
+      register.atOnce(
+          () -> {
+            register.correct(corrected);
+            register.settle(asked.stream().filter(Holder::givesAnAddress).toList());
+          });
+      if (codes != null && draft != null) {
+        HexFields.scrub(codes.toRealPath(), draft::commit);
+      }
+    }
+    notes.forEach(desk.warn());
+    return corrected.stream().map(Holder::describe).toList();
+  }
+
+  /** A row is known by its code, since a spreadsheet may have changed its id. */
+  private void rewrite(Path file, SecretDraft draft, List<Holder> members) throws IOException {
+    Require.that(CodesFile.isOne(file), file + " is no file of codes.");
+    Map<Integer, Holder> byCode = new HashMap<>();
+    members.forEach(member -> byCode.put(member.index(), member));
+    Set<Holder> missing = new LinkedHashSet<>(members);
+    MemberList list = MemberList.of(file);
+    List<String> headings = list.headings();
+    Details blank = Details.blank(headings);
+    for (Holder member : members) {
+      for (String heading : member.details().postalHeadings()) {
+        Require.that(
+            blank.indexOf(heading) >= 0,
+            "%s has no column %s. Add it.".formatted(file, DisplayText.quoted(heading)));
+      }
+    }
+    Csv out = new Csv(draft.stream(), Csv.Reader.MAILER, headings.toArray(String[]::new));
+    list.forEach(
+        "",
+        Progress.NONE,
+        row -> {
+          String code = row.cell(CodesFile.CODE_COLUMN);
+          Holder hers = byCode.get(Credential.parse(desk.board().manifest(), code).member());
+          missing.remove(hers);
+          Object[] cells = new Object[headings.size()];
+          for (int c = 0; c < cells.length; c++) {
+            String old = DisplayText.fromCell(row.cell(c));
+            cells[c] = hers == null ? old : cell(hers, code, headings.get(c), old);
+          }
+          out.row(cells);
+        });
+    out.flush();
+    Require.that(
+        missing.isEmpty(),
+        "%s does not hold the present code of %s. Nothing was changed."
+            .formatted(file, DisplayText.quoted(missing.stream().map(Holder::id).toList())));
+  }
+
+  private static String cell(Holder member, String code, String heading, String old) {
+    String key = Headings.key(heading);
+    if (key.equals(AddressCheck.KEY)) {
+      return AddressCheck.of(code, member.email(), member.details());
+    }
+    return switch (key) {
+      case "name" -> member.name();
+      case "email" -> CodesFile.addressCell(member.email());
+      default -> member.details().indexOf(heading) < 0 ? old : member.details().get(heading);
+    };
+  }
+}

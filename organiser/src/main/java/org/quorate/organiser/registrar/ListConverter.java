@@ -1,0 +1,100 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.quorate.base.Require;
+import org.quorate.base.SecretDraft;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Progress;
+import org.quorate.organiser.Csv;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Headings;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.protocol.entries.Amendment;
+
+/**
+ * Makes a {@link LaterList} from any spreadsheet. It reads only the columns that it is told to, and
+ * changes nothing.
+ *
+ * @param list names the ids' column, and that of new e-mail addresses if it has one
+ * @param nameHeading empty if no names are wanted
+ * @param columns by a heading of the roll, the file's column for it
+ */
+public record ListConverter(MemberList list, String nameHeading, Map<String, String> columns) {
+  /** Shows a line for each row, and returns how many of their ids are on the roll. */
+  public int write(HelpDesk desk, Path out, Consumer<String> show) throws IOException {
+    Require.that(!list.idHeading().isEmpty(), "name the ids' column with --id-column.");
+    ElectionFolder.requireOutside(desk.election(), out);
+    MemberList source = list.later();
+    List<String> headings = source.headings();
+    int name = column(headings, nameHeading);
+    int email = column(headings, list.emailHeading());
+    List<Integer> others = columns.values().stream().map(one -> column(headings, one)).toList();
+    var picked = new Details.Columns(List.copyOf(columns.keySet()), others);
+    source.check(Progress.NONE).warnings().forEach(desk.warn());
+    List<String> unread = new ArrayList<>(headings);
+    Stream.concat(Stream.of(column(headings, list.idHeading()), name, email), others.stream())
+        .filter(column -> column >= 0)
+        .forEach(column -> unread.remove(headings.get(column)));
+    if (!unread.isEmpty()) {
+      desk.warn().accept("these columns are left out: " + DisplayText.quoted(unread) + ".");
+    }
+    int[] known = {0};
+    try (Register register = desk.open();
+        SecretDraft file = SecretDraft.open(out)) {
+      String[] own =
+          Stream.concat(LaterList.FIXED.stream(), columns.keySet().stream()).toArray(String[]::new);
+      Csv csv = new Csv(file.stream(), Csv.Reader.SPREADSHEET, own);
+      source.forEach(
+          "",
+          Progress.NONE,
+          row -> {
+            Details cells = picked.apply(row);
+            var asked =
+                new Holder(Amendment.NONE, row.id(), row.cell(name), row.cell(email), "", cells);
+            known[0] += register.find(row.id()).isPresent() ? 1 : 0;
+            show.accept("line " + row.line() + ": " + match(asked, register));
+            csv.row(
+                Stream.concat(Stream.of(asked.id(), asked.name(), asked.email()), cells.cells().stream())
+                    .toArray());
+          });
+      csv.flush();
+      file.commitNew();
+    }
+    return known[0];
+  }
+
+  private static String match(Holder asked, Register register) {
+    Holder found = register.find(asked.id()).orElse(null);
+    if (found == null) {
+      return asked.over(register.newcomer(asked.id())).describe()
+          + " is not on the roll."
+          + HelpDesk.didYouMean(register, asked.id());
+    }
+    return found.describe()
+        + asked.over(found).changesFrom(found).stream()
+            .map(change -> "\n  " + change)
+            .collect(Collectors.joining());
+  }
+
+  /** The one column under this heading, or -1 for no heading. */
+  private int column(List<String> headings, String heading) {
+    if (heading.isEmpty()) {
+      return -1;
+    }
+    List<String> keys = headings.stream().map(Headings::key).toList();
+    int count = Collections.frequency(keys, Headings.key(heading));
+    Require.that(
+        count == 1,
+        "%s has %d columns headed %s. Its headings are %s."
+            .formatted(list.file(), count, DisplayText.quoted(heading), DisplayText.quoted(headings)));
+    return keys.indexOf(Headings.key(heading));
+  }
+}

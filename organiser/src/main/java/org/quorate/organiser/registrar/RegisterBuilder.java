@@ -1,0 +1,112 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.SecretDraft;
+import org.quorate.election.CredentialSeed;
+import org.quorate.organiser.Database;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.roll.Credential;
+
+/**
+ * Builds a whole register: its spares and members, and then its journal. Its file has no name, so
+ * the system frees it however the process ends.
+ */
+final class RegisterBuilder implements AutoCloseable {
+  private static final int MEMBERS_AT_ONCE = 8192;
+
+  private final FileChannel file;
+  private final RegisterTables tables;
+  private final ChangeJournal journal = new ChangeJournal();
+  private final List<Holder> waiting = new ArrayList<>();
+
+  /** {@code target} is where the register is to go. */
+  RegisterBuilder(Path target, List<String> head, @Nullable String passphrase) throws IOException {
+    Path scratch = Path.of(target + ".building");
+    Files.deleteIfExists(scratch);
+    file = Database.openPrivate(scratch);
+    Database database;
+    try {
+      database = new Database(scratch);
+      database.run("PRAGMA journal_mode = OFF");
+    } finally {
+      Files.delete(scratch);
+    }
+    database.run("PRAGMA synchronous = OFF");
+    // A page that SQLite splits would otherwise keep copies of the spares that moved out of it.
+    database.run("PRAGMA secure_delete = ON");
+    database.run("BEGIN");
+    tables = RegisterTables.create(target, database, RegisterKey.generate(passphrase), head);
+  }
+
+  void spare(int index, String secret) throws IOException {
+    tables.addSpare(index, secret);
+  }
+
+  void spares(Definition definition, CredentialSeed seed) throws IOException {
+    int first = definition.members();
+    for (Credential spare :
+        seed.credentials(IntStream.range(first, first + definition.spares()).toArray())) {
+      spare(spare.member(), HexFormat.of().formatHex(spare.secret()));
+    }
+  }
+
+  void member(Holder member) throws IOException {
+    waiting.add(member);
+    if (waiting.size() == MEMBERS_AT_ONCE) {
+      flush();
+    }
+  }
+
+  private void flush() throws IOException {
+    for (RegisterTables.Row row : waiting.parallelStream().map(tables::row).toList()) {
+      tables.add(row);
+    }
+    waiting.clear();
+  }
+
+  /** Returns whether the line is of a known kind. */
+  boolean journal(String kind, List<String> fields) throws IOException {
+    flush();
+    List<Holder> changed = new ArrayList<>();
+    boolean known = journal.apply(kind, fields, changed::add);
+    tables.append(kind, fields);
+    for (Holder member : changed) {
+      tables.put(member);
+    }
+    return known;
+  }
+
+  /** Visits each member as she is to stand once any pending change of hers is logged. */
+  void forEachMember(Consumer<Register.Change> visitor) throws IOException {
+    flush();
+    tables.candidates(
+        List.of(),
+        member -> {
+          visitor.accept(journal.pending(member.id()).orElse(Register.Change.none(member)));
+          return true;
+        });
+  }
+
+  void writeTo(SecretDraft draft) throws IOException {
+    flush();
+    tables.database.run("COMMIT");
+    Channels.newInputStream(file).transferTo(draft.stream());
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      tables.close();
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.SecretDraft;
+import org.quorate.election.HexFields;
+import org.quorate.election.Passphrase;
+import org.quorate.organiser.Database;
+import org.quorate.protocol.definition.Manifest;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+/** What is done to a register's file as a whole: knowing it, migrating, locking and copying it. */
+public final class RegisterFiles {
+  private static final int APPLICATION_AT = 68;
+
+  private interface Content {
+    void writeTo(SecretDraft draft) throws IOException;
+  }
+
+  private RegisterFiles() {}
+
+  /** Whether it is a register of any release. */
+  public static boolean isRegister(Path path) throws IOException {
+    ByteBuffer start = ByteBuffer.wrap(start(path));
+    return isText(path) || start.getInt(APPLICATION_AT) == RegisterTables.APPLICATION;
+  }
+
+  static boolean isText(Path path) throws IOException {
+    return startsWith(path, RegisterFormat.ANY_HEAD) || startsWith(path, TextRegister.LOCKED_ANY);
+  }
+
+  private static boolean startsWith(Path path, String text) throws IOException {
+    return new String(start(path), US_ASCII).startsWith(text);
+  }
+
+  private static byte[] start(Path path) throws IOException {
+    try (InputStream in = Files.newInputStream(path)) {
+      byte[] start = new byte[APPLICATION_AT + Integer.BYTES];
+      var _ = in.readNBytes(start, 0, start.length);
+      return start;
+    }
+  }
+
+  /** Puts the current format in a text register's place, under the same passphrase. */
+  static void migrate(Path path, Manifest manifest, Consumer<String> tell) throws IOException {
+    boolean locked = startsWith(path, TextRegister.LOCKED_ANY);
+    replace(
+        path,
+        Files.size(path),
+        draft ->
+            TextRegister.convert(
+                path, manifest, draft, () -> locked ? Passphrase.of(path) : null, tell));
+    tell.accept(path + " now has this release's format, which earlier releases cannot read.");
+  }
+
+  /** Stores the file under another passphrase, or under none, with new keys. */
+  public static void relock(Path path, Supplier<@Nullable String> passphrase, Consumer<String> tell)
+      throws IOException {
+    try (var _ = RegisterLock.await(path)) {
+      if (isText(path)) {
+        replace(
+            path, Files.size(path), draft -> TextRegister.convert(path, null, draft, passphrase, tell));
+        return;
+      }
+      try (RegisterTables old = RegisterTables.open(path, RegisterKey.NONE)) {
+        eraseRollbackFile(path);
+        replace(path, old.journalLength(), draft -> copy(path, old, passphrase.get(), draft));
+      }
+    }
+  }
+
+  private static void copy(
+      Path path, RegisterTables old, @Nullable String passphrase, SecretDraft draft)
+      throws IOException {
+    try (RegisterBuilder fresh = new RegisterBuilder(path.toRealPath(), old.head, passphrase)) {
+      for (int index : old.spares().stream().toArray()) {
+        fresh.spare(index, old.spare(index));
+      }
+      old.candidates(
+          List.of(),
+          member -> {
+            fresh.member(member);
+            return true;
+          });
+      old.readJournal(
+          (_, line) -> {
+            if (!fresh.journal(line.getFirst(), line.subList(1, line.size()))) {
+              throw old.damaged();
+            }
+          });
+      fresh.writeTo(draft);
+    }
+  }
+
+  /** Overwrites the old file's blocks. The new file passes for a copy only if the old one did. */
+  private static void replace(Path path, long length, Content content) throws IOException {
+    Path real = path.toRealPath();
+    RegisterStamp stamp = new RegisterStamp(real);
+    boolean stamped = stamp.isCurrent(length);
+    try (SecretDraft draft = SecretDraft.open(real)) {
+      content.writeTo(draft);
+      if (!stamped) {
+        stamp.remove();
+      }
+      HexFields.scrub(real, draft::commit);
+    }
+    if (stamped) {
+      stamp.renew();
+    }
+  }
+
+  /** Copies the register between two changes, in place of any earlier backup at {@code out}. */
+  public static void backUp(Path path, Path out) throws IOException {
+    requireRegister(path);
+    boolean replaces = Files.exists(out, LinkOption.NOFOLLOW_LINKS);
+    if (replaces && (!isRegister(out) || Files.isSameFile(path, out) || isInUse(out))) {
+      throw new FileAlreadyExistsException(out.toString());
+    }
+    try (var _ = RegisterLock.await(path);
+        SecretDraft draft = SecretDraft.open(out)) {
+      if (!isText(path)) {
+        // The first read undoes a transaction that a kill cut short.
+        try (Database database = new Database(path)) {
+          var _ = database.number("SELECT count(*) FROM head");
+        }
+      }
+      try (InputStream in = Files.newInputStream(path)) {
+        in.transferTo(draft.stream());
+      }
+      if (replaces) {
+        HexFields.scrub(out, draft::commit);
+      } else {
+        draft.commitNew();
+      }
+    }
+  }
+
+  /** Whether a command has worked on it, so that it is no mere backup. */
+  private static boolean isInUse(Path register) throws IOException {
+    return Files.exists(Path.of(register.toRealPath() + ".lock"));
+  }
+
+  static void requireRegister(Path path) throws IOException {
+    if (!isRegister(path)) {
+      throw new IllegalArgumentException(
+          path + " is not the file that `quorate roll issue` leaves. Issue the codes first.");
+    }
+  }
+
+  /**
+   * Overwrites SQLite's copy of the pages that it changed, which may hold erased spares. Call it in
+   * a turn, after a read that succeeded: SQLite has then no more need of the file.
+   */
+  static void eraseRollbackFile(Path register) throws IOException {
+    Path rollback = Path.of(register.toRealPath() + "-journal");
+    if (Files.exists(rollback)) {
+      HexFields.scrub(rollback, () -> Files.delete(rollback));
+    }
+  }
+}

@@ -1,0 +1,235 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.election.Passphrase;
+import org.quorate.organiser.Database;
+
+/**
+ * A connection to a register's SQLite file, whose tables docs/spec/files.md describes. It may read
+ * at any time. It writes only for the {@link Register} whose turn it is. For one thread at a time.
+ */
+final class RegisterTables implements AutoCloseable {
+  /** "QReg", as SQLite's application id. */
+  static final int APPLICATION = 0x51526567;
+
+  private static final int VERSION = 4;
+
+  private static final List<String> SCHEMA =
+      List.of(
+          "PRAGMA application_id = " + APPLICATION,
+          "PRAGMA user_version = " + VERSION,
+          "CREATE TABLE head (keys BLOB NOT NULL, line BLOB NOT NULL)",
+          "CREATE TABLE spares (roll_index INTEGER PRIMARY KEY, line BLOB NOT NULL)",
+          "CREATE TABLE members (place INTEGER PRIMARY KEY, line BLOB NOT NULL)",
+          "CREATE TABLE journal (number INTEGER PRIMARY KEY, line BLOB NOT NULL)",
+          "CREATE VIRTUAL TABLE terms USING fts5"
+              + " (tokens, content='', contentless_delete=1, detail=none, tokenize=ascii)",
+          "INSERT INTO terms (terms, rank) VALUES ('hashsize', 67108864)");
+
+  /** Takes a member, and returns whether it wants the next. */
+  interface Members {
+    boolean take(Holder member) throws IOException;
+  }
+
+  /** A member as she is stored. */
+  static final class Row {
+    private final byte[] line;
+    private final String tokens;
+
+    private Row(byte[] line, String tokens) {
+      this.line = line;
+      this.tokens = tokens;
+    }
+  }
+
+  final Database database;
+  final RegisterKey key;
+
+  /** The kind and the fields of the head. */
+  final List<String> head;
+
+  private final Path path;
+  private final List<String> headings;
+
+  private RegisterTables(Path path, Database database, RegisterKey key, byte[] head) {
+    this.path = path;
+    this.database = database;
+    this.key = key;
+    this.head = opened(head);
+    headings = RegisterFormat.columns(this.head).others();
+  }
+
+  /** Makes the tables in an empty database. */
+  static RegisterTables create(Path path, Database database, RegisterKey key, List<String> head)
+      throws IOException {
+    for (String statement : SCHEMA) {
+      database.run(statement);
+    }
+    byte[] line = key.seal(head.getFirst(), head.subList(1, head.size()));
+    database.run("INSERT INTO head VALUES (?, ?)", key.stored(), line);
+    return new RegisterTables(path, database, key, line);
+  }
+
+  /** Asks for the passphrase if the file has one, and {@code known} is not its key. */
+  static RegisterTables open(Path path, RegisterKey known) throws IOException {
+    Database database = new Database(path);
+    try {
+      long version = database.number("PRAGMA user_version");
+      if (version != VERSION) {
+        throw new IOException("%s has the format %d. Use a newer Quorate.".formatted(path, version));
+      }
+      database.run("PRAGMA secure_delete = ON");
+      database.run("PRAGMA synchronous = FULL");
+      // SQLite would delete its rollback file with spares in it. RegisterTurns overwrites it first.
+      database.run("PRAGMA journal_mode = PERSIST");
+      RegisterKey key;
+      try {
+        key = known.orUnlocked(blob(database, "SELECT keys FROM head"), () -> Passphrase.of(path));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("cannot use " + path + ": " + e.getMessage(), e);
+      }
+      return new RegisterTables(path, database, key, blob(database, "SELECT line FROM head"));
+    } catch (IOException | RuntimeException e) {
+      database.close();
+      throw e;
+    }
+  }
+
+  private static byte[] blob(Database database, String query) throws IOException {
+    return database.list(query, row -> row.getBytes(1)).stream().findFirst().orElse(new byte[0]);
+  }
+
+  private List<String> opened(byte[] row) {
+    List<String> line = key.open(row);
+    if (line.isEmpty()) {
+      throw damaged();
+    }
+    return line;
+  }
+
+  IllegalStateException damaged() {
+    return new IllegalStateException(path + " is damaged. Restore its latest backup.");
+  }
+
+  /** Any thread may call this, which is most of the work of storing her. */
+  Row row(Holder member) {
+    boolean own = !member.details().headings().equals(headings);
+    return new Row(
+        key.seal(own ? RegisterFormat.WITH_HEADINGS : RegisterFormat.MEMBER, member.fields(own)),
+        key.tokens(MemberSearch.termsOf(member)));
+  }
+
+  private Holder member(byte[] row) {
+    List<String> line = opened(row);
+    List<String> fields = line.subList(1, line.size());
+    return line.getFirst().equals(RegisterFormat.MEMBER)
+        ? Holder.read(fields, headings)
+        : Holder.read(fields);
+  }
+
+  /** Adds a member whose id is new. */
+  void add(Row row) throws IOException {
+    database.run("INSERT INTO members (line) VALUES (?)", (Object) row.line);
+    database.run("INSERT INTO terms (rowid, tokens) VALUES (last_insert_rowid(), ?)", row.tokens);
+  }
+
+  /** Stores a member in place of the one with her id, if there is one. */
+  void put(Holder member) throws IOException {
+    List<Long> places = new ArrayList<>();
+    matching(
+        List.of(Likeness.idTerm(member.id())),
+        found -> !member(found.getBytes(1)).id().equals(member.id()) || places.add(found.getLong(2)));
+    Row row = row(member);
+    if (places.isEmpty()) {
+      add(row);
+    } else {
+      database.run("UPDATE members SET line = ? WHERE place = ?", row.line, places.getFirst());
+      database.run("UPDATE terms SET tokens = ? WHERE rowid = ?", row.tokens, places.getFirst());
+    }
+  }
+
+  /** Visits, in the list's order, all who have every one of these terms, and perhaps others. */
+  void candidates(Collection<String> terms, Members visitor) throws IOException {
+    Database.Rows rows = found -> visitor.take(member(found.getBytes(1)));
+    if (terms.isEmpty()) {
+      database.each("SELECT line FROM members ORDER BY place", rows);
+    } else {
+      matching(terms, rows);
+    }
+  }
+
+  private void matching(Collection<String> terms, Database.Rows rows) throws IOException {
+    database.each(
+        "SELECT line, place FROM terms CROSS JOIN members ON place = terms.rowid"
+            + " WHERE terms MATCH ? ORDER BY terms.rowid",
+        rows,
+        key.tokens(terms));
+  }
+
+  /** All who have this one of {@link Likeness#termsOf}. */
+  List<Holder> with(String term) throws IOException {
+    List<Holder> found = new ArrayList<>();
+    candidates(List.of(term), one -> !Likeness.termsOf(one).contains(term) || found.add(one));
+    return found;
+  }
+
+  Optional<Holder> find(String id) throws IOException {
+    return with(Likeness.idTerm(id)).stream().filter(one -> one.id().equals(id)).findFirst();
+  }
+
+  void addSpare(int index, String secret) throws IOException {
+    database.run(
+        "INSERT INTO spares VALUES (?, ?)",
+        index,
+        key.seal(RegisterFormat.SPARE, List.of(String.valueOf(index), secret)));
+  }
+
+  BitSet spares() throws IOException {
+    BitSet all = new BitSet();
+    database.list("SELECT roll_index FROM spares", row -> row.getInt(1)).forEach(all::set);
+    return all;
+  }
+
+  /** The secret, in hex, of one of {@link #spares}. */
+  String spare(int index) throws IOException {
+    return database
+        .list("SELECT line FROM spares WHERE roll_index = ?", row -> opened(row.getBytes(1)), index)
+        .stream()
+        .filter(line -> line.get(1).equals(String.valueOf(index)))
+        .findFirst()
+        .orElseThrow(this::damaged)
+        .get(2);
+  }
+
+  void eraseSpare(int index) throws IOException {
+    database.run("DELETE FROM spares WHERE roll_index = ?", index);
+  }
+
+  void append(String kind, List<String> fields) throws IOException {
+    database.run("INSERT INTO journal (line) VALUES (?)", (Object) key.seal(kind, fields));
+  }
+
+  long journalLength() throws IOException {
+    return database.number("SELECT coalesce(max(number), 0) FROM journal");
+  }
+
+  void readJournal(CheckedLines.Visitor visitor) throws IOException {
+    database.each(
+        "SELECT number, line FROM journal ORDER BY number",
+        row -> {
+          visitor.visit(row.getLong(1), opened(row.getBytes(2)));
+          return true;
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    database.close();
+  }
+}

@@ -1,0 +1,141 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.SecretDraft;
+import org.quorate.election.Passphrase;
+import org.quorate.election.PassphraseKey;
+import org.quorate.organiser.DisplayText;
+import org.quorate.protocol.definition.Manifest;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+/** Migrates a register of formats 1 to 3, which releases 0.3.0 to 0.5.0 wrote as lines of text. */
+final class TextRegister implements AutoCloseable {
+  static final String LOCKED_ANY = "quorate-locked-register/";
+
+  private final Path path;
+  private final @Nullable Manifest manifest;
+  private final Supplier<@Nullable String> newPassphrase;
+  private final OldCorrections corrections = new OldCorrections();
+  private final Set<Path> codesFolders = new LinkedHashSet<>();
+  private @Nullable PassphraseKey key;
+  private @Nullable RegisterBuilder builder;
+  private List<String> head = List.of();
+  private List<String> headings = List.of();
+  private long lines;
+  private int members;
+
+  private TextRegister(Path path, @Nullable Manifest manifest, Supplier<@Nullable String> newPassphrase) {
+    this.path = path;
+    this.manifest = manifest;
+    this.newPassphrase = newPassphrase;
+  }
+
+  /** Writes the same register in the current format. Without its manifest, no line may be torn. */
+  static void convert(
+      Path path, @Nullable Manifest manifest, SecretDraft out, Supplier<@Nullable String> newPassphrase, Consumer<String> tell)
+      throws IOException {
+    try (FileChannel file = FileChannel.open(path, READ, WRITE);
+        TextRegister old = new TextRegister(path, manifest, newPassphrase)) {
+      // The earlier releases' commands lock the file itself.
+      file.lock();
+      var _ = CheckedLines.read(file, old::take);
+      old.finish(out, tell);
+    }
+  }
+
+  private void take(long offset, List<String> stored) throws IOException {
+    if (offset == 0 && stored.size() == 2 && stored.getFirst().equals(LOCKED_ANY + "1")) {
+      key = new PassphraseKey(Passphrase.of(path), Base64.getDecoder().decode(stored.get(1)));
+      return;
+    }
+    lines++;
+    if (stored.isEmpty()) {
+      // A spare whose erasure was torn is as good as erased.
+      if (builder == null || manifest == null || lines > 1 + manifest.definition().spares()) {
+        throw damaged();
+      }
+      return;
+    }
+    List<String> line = opened(stored);
+    List<String> fields = line.subList(1, line.size());
+    if (builder == null) {
+      if (!RegisterFormat.HEADS.contains(line.getFirst())) {
+        throw new IllegalArgumentException(
+            "%s has the format %s. Use a newer Quorate."
+                .formatted(path, DisplayText.quoted(line.getFirst())));
+      }
+      head = line;
+      if (manifest != null) {
+ RegisterFormat.requireElection(path, head, manifest);
+}
+      headings = RegisterFormat.columns(head).others();
+      builder = new RegisterBuilder(path.toRealPath(), head, newPassphrase.get());
+      return;
+    }
+    switch (line.getFirst()) {
+      case RegisterFormat.SPARE -> {
+        if (!fields.get(1).startsWith("-")) {
+          builder.spare(Integer.parseInt(fields.get(0)), fields.get(1));
+        }
+      }
+      case RegisterFormat.MEMBER -> {
+        members++;
+        builder.member(Holder.read(fields, headings));
+      }
+      case "codes" -> codesFolders.add(Path.of(CheckedLines.unescape(fields).getFirst()));
+      case "addressed", "moved" -> corrections.follow(line.getFirst(), fields);
+      default -> {
+        if (!builder.journal(line.getFirst(), fields)) {
+          throw damaged();
+        }
+        corrections.follow(line.getFirst(), fields);
+      }
+    }
+  }
+
+  private List<String> opened(List<String> line) {
+    if (key == null) {
+      return line;
+    }
+    try {
+      byte[] body = key.open(Base64.getDecoder().decode(line.getFirst()));
+      return Arrays.asList(new String(body, 0, body.length - 1, UTF_8).split("\t", -1));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("cannot use " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void finish(SecretDraft out, Consumer<String> tell) throws IOException {
+    if (builder == null || (manifest != null && members != manifest.definition().members())) {
+      throw damaged();
+    }
+    codesFolders.add(path.toRealPath().resolveSibling(".").normalize());
+    corrections.read(codesFolders, head.get(1));
+    corrections.markIn(builder, tell);
+    builder.writeTo(out);
+  }
+
+  private IllegalArgumentException damaged() {
+    return new IllegalArgumentException(
+        "%s is damaged at line %d. Restore its latest backup.".formatted(path, lines));
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (builder != null) {
+      builder.close();
+    }
+  }
+}
