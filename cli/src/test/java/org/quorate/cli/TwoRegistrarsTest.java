@@ -66,8 +66,8 @@ class TwoRegistrarsTest {
   private List<String> issue(int registrar) throws IOException {
     Path out = dir.resolve("codes-" + registrar);
     roll(0, registrar, "issue", list(registrar), SITE, "--out", out);
-    assertHolds("\"link\",\"registrar\"\r\n", Files.readString(out));
-    assertHolds(",\"" + registrar + "\"\r\n", Files.readString(out));
+    assertHolds("\"link\",\"registrar\",", Files.readString(out));
+    assertHolds(",\"" + registrar + "\",", Files.readString(out));
     return codesIn(Files.readString(out));
   }
 
