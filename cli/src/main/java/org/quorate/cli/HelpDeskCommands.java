@@ -71,7 +71,10 @@ final class HelpDeskCommands {
     @Option(names = "--name", paramLabel = "TEXT", description = "Her name.")
     private String name = "";
 
-    @Option(names = "--email", paramLabel = "ADDRESS", description = "Her e-mail address, or `none`.")
+    @Option(
+        names = "--email",
+        paramLabel = "ADDRESS",
+        description = "Her e-mail address, or `none`.")
     private String email = "";
 
     @Option(
@@ -80,15 +83,17 @@ final class HelpDeskCommands {
         description = "Her cell in another of the list's columns, such as Street or Language.")
     private Map<String, String> cells = new LinkedHashMap<>();
 
-Holder of(String id) { return Holder.named(id, name, email).with(cells); }
+    Holder of(String id) {
+      return Holder.named(id, name, email).with(cells);
+    }
 
- void requireNone() {
+    void requireNone() {
       if (!name.isEmpty() || !email.isEmpty() || !cells.isEmpty()) {
         throw new IllegalArgumentException(
             "--name, --email and --column are for one member. Put them in the list.");
       }
-}
-}
+    }
+  }
 
   abstract static class Amend extends Desk {
     @Parameters(arity = "0..1", paramLabel = "ID", description = "The member's id.")
@@ -120,10 +125,7 @@ Holder of(String id) { return Holder.named(id, name, email).with(cells); }
       return list != null;
     }
 
-    Amender.Report amend(
-        Amender amender,
-        Particulars given,
-        Amender.Delivery delivery)
+    Amender.Report amend(Amender amender, Particulars given, Amender.Delivery delivery)
         throws IOException {
       String newId = newId();
       if (newId != null) {
@@ -139,7 +141,7 @@ Holder of(String id) { return Holder.named(id, name, email).with(cells); }
       if (id != null || list == null) {
         throw new IllegalArgumentException("give either a member's id or --list FILE.");
       }
-given.requireNone();
+      given.requireNone();
       return amender.run(format.of(list), delivery);
     }
 

@@ -90,12 +90,17 @@ final class RegisterCommands {
         description = "A heading of the roll and the file's for it, as in 'Town=New town'.")
     private Map<String, String> columns = new LinkedHashMap<>();
 
-    @Option(names = "--out", required = true, paramLabel = "FILE", description = "The list to make.")
+    @Option(
+        names = "--out",
+        required = true,
+        paramLabel = "FILE",
+        description = "The list to make.")
     private Path out;
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      int known = new ListConverter(members.list(), name, columns).write(desk, out, System.out::println);
+      int known =
+          new ListConverter(members.list(), name, columns).write(desk, out, System.out::println);
       System.out.printf("On the roll: %d. If these are the people you mean, use %s.%n", known, out);
       return 0;
     }
@@ -104,9 +109,16 @@ final class RegisterCommands {
   @Command(
       name = "backup",
       description = "Registrar: copy your file safely, even while the help desk runs.",
-      footer = {"%nExample:", "  quorate roll backup --secret roll.secret --out /media/safe/roll.secret"})
+      footer = {
+        "%nExample:",
+        "  quorate roll backup --secret roll.secret --out /media/safe/roll.secret"
+      })
   static final class BackUp implements Callable<Integer> {
-    @Option(names = "--secret", required = true, paramLabel = "FILE", description = "The registrar's private file.")
+    @Option(
+        names = "--secret",
+        required = true,
+        paramLabel = "FILE",
+        description = "The registrar's private file.")
     private Path secret;
 
     @Option(

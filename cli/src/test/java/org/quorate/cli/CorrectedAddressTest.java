@@ -1,19 +1,17 @@
 package org.quorate.cli;
 
-import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.quorate.cli.SmallElection.SITE;
-import static org.quorate.cli.SmallElection.codesIn;
 import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.subethamail.smtp.server.SMTPServer;
@@ -42,7 +40,8 @@ class CorrectedAddressTest extends DeskFixture {
     relay.start();
     try {
       String smtp = "--smtp=smtp://127.0.0.1:" + relay.getPortAllocated();
-      return small.command(status, "mail", "send", codes, smtp, "--from=vote@example.org", "--rate=1000");
+      return small.command(
+          status, "mail", "send", codes, smtp, "--from=vote@example.org", "--rate=1000");
     } finally {
       relay.stop();
     }

@@ -103,8 +103,7 @@ class HelpDeskTest {
       assertHolds(
           "has the name and address of", roll(1, "add", "--list", late, SITE, "--out", out));
     }
-    Files.writeString(
-        late, "member_id,name,email,street\n77,Gil Ng,ada@example.org,1 Pear Lane");
+    Files.writeString(late, "member_id,name,email,street\n77,Gil Ng,ada@example.org,1 Pear Lane");
     roll(0, "add", "--list", late, SITE, "--out", out);
     assertHolds("\"Street\",\"Town/City\",\"address_check\"\r\n", Files.readString(out));
     assertHolds("\"1 Pear Lane\",\"\",", Files.readString(out));

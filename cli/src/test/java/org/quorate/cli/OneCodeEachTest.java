@@ -305,8 +305,12 @@ class OneCodeEachTest extends DeskFixture {
     Object[] add = {"add", SITE, "--out", dir.resolve("new.csv"), "--list"};
     String columns = "member_id,name,email,Address 1,Address 2,Town,Postcode\n";
     refused("the member \"1\"", with(new Object[] {file(columns + "9,Al,A@x.org,,,,\n")}, add));
-    refused("the member \"1\"", with(new Object[] {file(columns + "9,Al,,Flat C,1 Ash Rd,Leeds,LS1\n")}, add));
-    refused("the member \"2\"", with(new Object[] {file(columns + "9,Bo,,2 Oak Rd,,Leeds,LS1\n")}, add));
+    refused(
+        "the member \"1\"",
+        with(new Object[] {file(columns + "9,Al,,Flat C,1 Ash Rd,Leeds,LS1\n")}, add));
+    refused(
+        "the member \"2\"",
+        with(new Object[] {file(columns + "9,Bo,,2 Oak Rd,,Leeds,LS1\n")}, add));
     String namesake =
         "member_id,Name,Address 1,Address 2,Town,Postcode\n9,Al,7 Ash Rd,Morley,Leeds,LS1\n";
     roll(0, 1, with(new Object[] {file(namesake)}, add));

@@ -1,8 +1,5 @@
 package org.quorate.cli;
 
-import java.util.HexFormat;
-import org.quorate.election.ElectionFolder;
-import org.quorate.protocol.roll.Credential;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -16,12 +13,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
+import org.quorate.protocol.roll.Credential;
 
 /** In processes of their own, since the passphrase's file is named by the environment. */
 @Timeout(120)
@@ -86,9 +86,9 @@ class PassphraseTest {
       assertHolds("passphrase is wrong", run(1, first, "", "keys passphrase secret --remove"));
       run(0, second, "", "keys passphrase secret --remove");
       String plain = Files.readString(secret, ISO_8859_1);
- assertTrue(plain.contains("bo@example.org"));
- byte[] sent = Credential.parse(ElectionFolder.readManifest(small.election), code).secret();
- assertFalse(plain.contains(HexFormat.of().formatHex(sent)));
+      assertTrue(plain.contains("bo@example.org"));
+      byte[] sent = Credential.parse(ElectionFolder.readManifest(small.election), code).secret();
+      assertFalse(plain.contains(HexFormat.of().formatHex(sent)));
       assertHolds("the latest", small.command(0, "roll", "lookup", "Bo", "--secret", secret));
       small.vote(0, code);
     } finally {
@@ -105,7 +105,9 @@ class PassphraseTest {
     String correct = "roll correct 007 --election . --secret secret";
     assertHolds("passphrase is wrong", run(1, "another long phrase", "", correct));
     assertEquals(-1, Files.mismatch(frozen.resolve("register-locked-by-0.5.0"), secret));
-    assertHolds("this release's format", run(0, "for tests only", "", correct + " --email=new@example.org"));
+    assertHolds(
+        "this release's format",
+        run(0, "for tests only", "", correct + " --email=new@example.org"));
     assertFalse(Files.readString(secret, ISO_8859_1).contains("example"));
     assertHolds("QUORATE_PASSPHRASE_FILE", run(1, "", "", correct));
     assertHolds("new@example.org", run(0, "for tests only", "", correct));

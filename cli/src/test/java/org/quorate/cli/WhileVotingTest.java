@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.organiser.Database;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -16,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
+import org.quorate.organiser.Database;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Holder;
@@ -63,7 +62,8 @@ class WhileVotingTest {
 
   private boolean secretHolds(String code) throws IOException {
     Credential credential = Credential.parse(ElectionFolder.readManifest(small.election), code);
-    return Files.readString(secret, ISO_8859_1).contains(HexFormat.of().formatHex(credential.secret()));
+    return Files.readString(secret, ISO_8859_1)
+        .contains(HexFormat.of().formatHex(credential.secret()));
   }
 
   private void refusedWithNoChange(String cause, Object... words) throws IOException {
@@ -165,7 +165,10 @@ class WhileVotingTest {
   }
 
   private void edit(String sql) throws IOException {
- try (Database register = new Database(secret)) { register.run(sql); } }
+    try (Database register = new Database(secret)) {
+      register.run(sql);
+    }
+  }
 
   private String extend(int status, String authority, String closes) {
     return small.command(

@@ -61,7 +61,8 @@ class WhoIsMeantTest extends DeskFixture {
   void anyOtherFileGoesThroughTheConverterWhichShowsWhomItNames() throws Exception {
     openByCard();
     for (String foreign :
-        List.of(ADAS_ROW, "ID\n1\n", "No\n1\n", "Member No,Name\n1,Ada Ash\n", "ID,member_id\n1,4\n")) {
+        List.of(
+            ADAS_ROW, "ID\n1\n", "No\n1\n", "Member No,Name\n1,Ada Ash\n", "ID,member_id\n1,4\n")) {
       refused("roll convert", replace(foreign));
       refused("roll convert", "revoke", "--list", file(foreign));
       refused("roll convert", "add", "--list", file(foreign), SITE, "--out", dir.resolve("new"));
@@ -71,13 +72,15 @@ class WhoIsMeantTest extends DeskFixture {
     assertHolds("--id-column", convert(1, ADAS_ROW));
     assertHolds("\"1\", \"Cy Cedar\"", convert(0, ADAS_ROW, "--id-column=ID"));
     assertHolds("Did you mean \"3\"", convert(0, "Card\n03\n", "--id-column=Card"));
-    assertHolds("2 columns", convert(1, "Card,P,P\n3,a,b\n", "--id-column=Card", "--column=Partner=P"));
+    assertHolds(
+        "2 columns", convert(1, "Card,P,P\n3,a,b\n", "--id-column=Card", "--column=Partner=P"));
 
     String calls = "No,Card,Taken by,Now at\n1,3,clerk@example.org,ada@example.net\n";
     assertHolds("\"3\", \"Ada Ash\"", convert(0, calls, "--id-column=Card"));
     assertFalse(Files.readString(dir.resolve("own.csv")).contains("@"));
     letters(0, "--only", dir.resolve("own.csv"));
-    assertEquals(List.of(firstCode(0)), codesIn(Files.readString(dir.resolve("letters/letters-0001.html"))));
+    assertEquals(
+        List.of(firstCode(0)), codesIn(Files.readString(dir.resolve("letters/letters-0001.html"))));
     assertHolds(
         "\"ada@example.org\" to \"ada@example.net\"",
         convert(0, calls, "--id-column=Card", "--email-column=Now at"));
@@ -99,14 +102,17 @@ class WhoIsMeantTest extends DeskFixture {
   @Test
   void noCellIsPassedOver() throws Exception {
     open(1, 10, "id,name,Address,Branch\n1,Ada Ash,1 Old St,N\n2,Bo,,N\n3,Cy,,\n4,Di,,\n5,Ed,,\n");
-    refused("\"New address\" is no column", replace("member_id,Address,New address\n1,1 Old St,2 New St\n"));
+    refused(
+        "\"New address\" is no column",
+        replace("member_id,Address,New address\n1,1 Old St,2 New St\n"));
     refused("\"Street\" is no column", replace("member_id,Street\n1,2 New St\n"));
     refused("\"Now at\" is no column", replace("member_id,Now at\n1,\n2,b@example.net\n"));
     refused("\"Adress now\"", "replace", "1", SITE, "--column=Adress now=2 New St");
     refused("a heading of its own", replace("member_id,Address,Address\n1,,9 Low St\n"));
     refused("a heading of its own", replace("member_id,Address,\n1,,9 Low St\n"));
     List<String> own = Files.readAllLines(dir.resolve("codes-1"));
-    refused("\"New email\"", replace(own.get(0) + ",New email\n" + own.get(1) + ",a@example.net\n"));
+    refused(
+        "\"New email\"", replace(own.get(0) + ",New email\n" + own.get(1) + ",a@example.net\n"));
 
     roll(0, 1, replace("member_id,Language,Branch\n1,en,S\n"));
     assertHolds("\"1 Old St\",\"S\",\"en\"", newCodes());

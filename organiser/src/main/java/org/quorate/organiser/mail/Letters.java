@@ -10,13 +10,11 @@ import com.google.zxing.qrcode.encoder.Encoder;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
@@ -24,7 +22,6 @@ import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.PostalColumns;
-import org.quorate.organiser.registrar.Details;
 
 /** Writes letters to print: HTML files with a page for each member, and her link as a QR code. */
 public final class Letters {

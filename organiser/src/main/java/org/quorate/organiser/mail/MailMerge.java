@@ -1,8 +1,5 @@
 package org.quorate.organiser.mail;
 
-import java.util.stream.IntStream;
-import org.quorate.organiser.registrar.AddressCheck;
-import org.quorate.organiser.registrar.Details;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -16,18 +13,18 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
-import org.quorate.organiser.members.Header;
-import org.quorate.organiser.members.Headings;
-import org.quorate.organiser.registrar.LaterList;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
-import org.quorate.organiser.members.RollColumns;
 import org.quorate.organiser.members.SteadyList;
+import org.quorate.organiser.registrar.AddressCheck;
+import org.quorate.organiser.registrar.Details;
+import org.quorate.organiser.registrar.LaterList;
 import org.quorate.organiser.registrar.Links;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -154,9 +151,13 @@ public final class MailMerge {
           }
         });
     List<String> warnings = new ArrayList<>();
- if (kind() != Kind.REMINDER && !columns.has(AddressCheck.KEY) && definition().registrars() > 0) {
- warnings.add("%s has no %s column, so an edited address would go unnoticed. Correct addresses only with `quorate roll correct`".formatted(list.file(), AddressCheck.HEADING));
-}
+    if (kind() != Kind.REMINDER
+        && !columns.has(AddressCheck.KEY)
+        && definition().registrars() > 0) {
+      warnings.add(
+          "%s has no %s column, so an edited address would go unnoticed. Correct addresses only with `quorate roll correct`"
+              .formatted(list.file(), AddressCheck.HEADING));
+    }
     unserved.entrySet().stream()
         .limit(20)
         .map(
@@ -169,7 +170,7 @@ public final class MailMerge {
                         e.getValue() == 1 ? "gets" : "get",
                         messages.usual().template().source()))
         .forEach(warnings::add);
- return warnings;
+    return warnings;
   }
 
   /** Only the register holds addresses. A mail needs only her e-mail address to be that one. */
@@ -181,7 +182,11 @@ public final class MailMerge {
     String email = DisplayText.fromCell(member.email());
     String check =
         kind() == Kind.LETTER
-            ? AddressCheck.of(code, email, new Details(headings, IntStream.range(0, headings.size()).mapToObj(member::cell).toList()))
+            ? AddressCheck.of(
+                code,
+                email,
+                new Details(
+                    headings, IntStream.range(0, headings.size()).mapToObj(member::cell).toList()))
             : AddressCheck.ofEmail(code, email);
     if (!cell(member, AddressCheck.KEY).startsWith(check)) {
       throw new IllegalArgumentException(

@@ -19,7 +19,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.MailMerge.Use;
-import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.SentLog.State;
 import org.quorate.organiser.mail.SmtpConnection.Attempt;
 import org.quorate.organiser.mail.SmtpConnection.Ending;

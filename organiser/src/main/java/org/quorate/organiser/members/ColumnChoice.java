@@ -2,8 +2,6 @@ package org.quorate.organiser.members;
 
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which headings hold the ids and the addresses: those that the user gave, or else the usual ones.

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.organiser.xlsx.Workbook;
 import org.quorate.tlog.Sha256;

@@ -9,5 +9,4 @@ import java.util.List;
  * @param email empty if it is not known, or the list had no such column
  * @param others as the file of codes has them, where a repeated one ends with a number
  */
-public record RollColumns(String id, String email, List<String> others) {
-}
+public record RollColumns(String id, String email, List<String> others) {}

@@ -1,10 +1,11 @@
 package org.quorate.organiser.registrar;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Locale;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.tlog.Sha256;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * The last cell of a row in a file of codes. It ties the code to the addresses that the register

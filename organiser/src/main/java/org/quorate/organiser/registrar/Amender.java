@@ -10,15 +10,12 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.members.MemberList;
-import org.quorate.organiser.members.TypedWords;
 import org.quorate.organiser.registrar.ChangePlan.Requests;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Manifest;
@@ -147,10 +144,7 @@ public final class Amender {
   }
 
   Report run(
-      Register register,
-      List<Holder> members,
-      Delivery delivery,
-      @Nullable IdChange idChange)
+      Register register, List<Holder> members, Delivery delivery, @Nullable IdChange idChange)
       throws IOException {
     HelpDesk.View view = desk.catchUp(register);
     CredentialStates states = view.states();

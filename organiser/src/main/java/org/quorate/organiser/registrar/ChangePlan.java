@@ -1,28 +1,20 @@
 package org.quorate.organiser.registrar;
 
-import java.util.function.IntPredicate;
-import org.quorate.organiser.members.Banding;
-import java.util.BitSet;
-import org.quorate.base.Require;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.MailAddress;
+import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Problems;
 import org.quorate.organiser.members.TypedWords;
 import org.quorate.organiser.registrar.Amender.Action;
@@ -69,12 +61,16 @@ final class ChangePlan {
   }
 
   /**
- * Journals the changes, and returns a sentence for each member whom the log cannot amend.
- *
- * @param forMail whether the codes go into a file of codes
- */
+   * Journals the changes, and returns a sentence for each member whom the log cannot amend.
+   *
+   * @param forMail whether the codes go into a file of codes
+   */
   List<String> begin(List<Holder> members, boolean forMail) throws IOException {
-    Likeness like = register.likeness(action == Action.ADD ? members.stream().map(asked -> asked.over(standing(asked))) : Stream.empty());
+    Likeness like =
+        register.likeness(
+            action == Action.ADD
+                ? members.stream().map(asked -> asked.over(standing(asked)))
+                : Stream.empty());
     BitSet spares = HelpDesk.sparesLeft(register, states);
     Problems mistakes = new Problems();
     List<String> refusals = new ArrayList<>();
@@ -279,7 +275,8 @@ final class ChangePlan {
   }
 
   private int takeSpare(Holder holder, BitSet spares) {
-    int asked = requests == null ? Amendment.NONE : requested(requests, holder).amendment().activate();
+    int asked =
+        requests == null ? Amendment.NONE : requested(requests, holder).amendment().activate();
     if (action == Action.REVOKE) {
       return Amendment.NONE;
     }
@@ -293,14 +290,16 @@ final class ChangePlan {
       }
       throw new IllegalArgumentException(
           "there are no spare codes left for "
-              + who + (banding.isSingle() ? "" : " in " + banding.describe(band))
+              + who
+              + (banding.isSingle() ? "" : " in " + banding.describe(band))
               + (register.isUnsent(holder.index())
                   ? ". If nobody has seen her last new code, `quorate roll add` hands it out."
                   : "."));
     }
     Require.that(
         banding.bandAt(spare) == band,
-        "the request for %s names a spare of another section or weight.".formatted(DisplayText.quoted(holder.id())));
+        "the request for %s names a spare of another section or weight."
+            .formatted(DisplayText.quoted(holder.id())));
     spares.clear(spare);
     return spare;
   }

@@ -1,6 +1,5 @@
 package org.quorate.organiser.registrar;
 
-import org.quorate.organiser.members.Banding;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.function.Function;
 import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.entries.Amendment;
@@ -127,9 +127,7 @@ record ChangePoster(HelpDesk desk) {
     for (Change change : overLimit) {
       refusals.add(
           "%s keeps her code: %s"
-              .formatted(
-                  DisplayText.quoted(change.holder().id()),
-                  limitFor(change.holder())));
+              .formatted(DisplayText.quoted(change.holder().id()), limitFor(change.holder())));
     }
     if (logged.size() + refused.size() + overLimit.size() < changes.size()) {
       throw new IOException(

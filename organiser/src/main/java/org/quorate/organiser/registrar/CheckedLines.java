@@ -56,8 +56,8 @@ final class CheckedLines {
 
   /** The fields of one line, or none if it is damaged. */
   static List<String> decode(byte[] line) {
- return fields(line, 0, line.length - 1);
-}
+    return fields(line, 0, line.length - 1);
+  }
 
   /** Reads every whole line, and returns where they end. What follows is a torn write. */
   static long read(FileChannel file, Visitor visitor) throws IOException {

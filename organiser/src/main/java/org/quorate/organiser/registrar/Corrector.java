@@ -1,6 +1,5 @@
 package org.quorate.organiser.registrar;
 
-import org.quorate.organiser.members.Banding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.quorate.election.HexFields;
 import org.quorate.election.Progress;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.roll.Credential;

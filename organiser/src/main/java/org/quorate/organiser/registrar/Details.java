@@ -1,7 +1,5 @@
 package org.quorate.organiser.registrar;
 
-import org.quorate.base.Require;
-import org.quorate.organiser.DisplayText;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -14,6 +12,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.quorate.base.Require;
+import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Header;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
@@ -181,7 +181,8 @@ public record Details(List<String> headings, List<String> cells) {
               .formatted(
                   DisplayText.quoted(headings.get(column)),
                   DisplayText.quoted(
-                      Stream.concat(LaterList.FIXED.stream(), earlier.headings.stream()).toList())));
+                      Stream.concat(LaterList.FIXED.stream(), earlier.headings.stream())
+                          .toList())));
     }
   }
 
@@ -189,7 +190,8 @@ public record Details(List<String> headings, List<String> cells) {
   private boolean isWholeAddressAfter(Details earlier) {
     int street = streetColumn();
     if (street < 0
-        || !PostalColumns.streets(earlier.headings).contains(earlier.indexOf(headings.get(street)))) {
+        || !PostalColumns.streets(earlier.headings)
+            .contains(earlier.indexOf(headings.get(street)))) {
       return false;
     }
     Set<String> parts = PostalColumns.placeParts(headings, cells);

@@ -1,18 +1,16 @@
 package org.quorate.organiser.registrar;
 
-import org.quorate.organiser.members.Banding;
-import java.util.ArrayList;
-import java.util.BitSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
@@ -22,8 +20,7 @@ import org.quorate.election.Zones;
 import org.quorate.net.Network;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.MailAddress;
-import org.quorate.organiser.members.Problems;
+import org.quorate.organiser.members.Banding;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
@@ -229,14 +226,14 @@ public record HelpDesk(
   /** How many spares the board shows as given out, and this register does not. */
   static long missedCodes(Register register, CredentialStates states) {
     BitSet missed = register.freeSpares();
- missed.and(states.activated());
- return missed.cardinality();
- }
+    missed.and(states.activated());
+    return missed.cardinality();
+  }
 
- /** The spares that neither the register nor the board shows as taken. */
- static BitSet sparesLeft(Register register, CredentialStates states) {
- BitSet left = register.freeSpares();
- left.andNot(states.activated());
- return left;
+  /** The spares that neither the register nor the board shows as taken. */
+  static BitSet sparesLeft(Register register, CredentialStates states) {
+    BitSet left = register.freeSpares();
+    left.andNot(states.activated());
+    return left;
   }
 }

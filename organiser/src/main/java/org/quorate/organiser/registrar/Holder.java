@@ -1,20 +1,15 @@
 package org.quorate.organiser.registrar;
 
-import org.quorate.organiser.members.Banding;
-import java.io.IOException;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.Header;
+import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Headings;
-import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.Member;
-import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.entries.Amendment;
 
 /**

@@ -79,7 +79,8 @@ public final class LaterList {
         Progress.NONE,
         row -> {
           String hers = onRoll.of(row.id());
-          if (!TypedWords.mayBeOneName(row.name(), hers) && !list.keptLines().contains(row.line())) {
+          if (!TypedWords.mayBeOneName(row.name(), hers)
+              && !list.keptLines().contains(row.line())) {
             strangers.add(
                 row.about(
                     "is %s on the roll, and not %s"

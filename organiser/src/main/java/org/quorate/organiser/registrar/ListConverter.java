@@ -62,7 +62,8 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
             known[0] += register.find(row.id()).isPresent() ? 1 : 0;
             show.accept("line " + row.line() + ": " + match(asked, register));
             csv.row(
-                Stream.concat(Stream.of(asked.id(), asked.name(), asked.email()), cells.cells().stream())
+                Stream.concat(
+                        Stream.of(asked.id(), asked.name(), asked.email()), cells.cells().stream())
                     .toArray());
           });
       csv.flush();
@@ -94,7 +95,8 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
     Require.that(
         count == 1,
         "%s has %d columns headed %s. Its headings are %s."
-            .formatted(list.file(), count, DisplayText.quoted(heading), DisplayText.quoted(headings)));
+            .formatted(
+                list.file(), count, DisplayText.quoted(heading), DisplayText.quoted(headings)));
     return keys.indexOf(Headings.key(heading));
   }
 }

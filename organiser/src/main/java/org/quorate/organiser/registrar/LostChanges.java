@@ -48,12 +48,17 @@ final class LostChanges {
     lost = new LostAmendments(logged.stream().map(Change::amendment).toList(), states);
     Map<Amendment, Holder> named = new HashMap<>();
     if (!lost.chains().isEmpty()) {
- logged.forEach(change -> named.put(change.amendment(), change.holder()));
-}
+      logged.forEach(change -> named.put(change.amendment(), change.holder()));
+    }
     for (Chain chain : lost.chains()) {
       members.put(
           chain,
-          register.journal().holderOf(chain.to()).flatMap(register::find).filter(now -> now.index() == chain.to()).orElse(requireNonNull(named.get(chain.steps().getLast()))));
+          register
+              .journal()
+              .holderOf(chain.to())
+              .flatMap(register::find)
+              .filter(now -> now.index() == chain.to())
+              .orElse(requireNonNull(named.get(chain.steps().getLast()))));
     }
   }
 

@@ -3,11 +3,10 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
-import java.util.List;
-import java.util.function.Predicate;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.TypedWords;
 
@@ -98,8 +97,7 @@ public final class MemberSearch {
             return found.size() <= most && ++read[0] < effort;
           });
     }
-    return new Found(
-        found.stream().limit(most).toList(), found.size() > most || read[0] >= effort);
+    return new Found(found.stream().limit(most).toList(), found.size() > most || read[0] >= effort);
   }
 
   private boolean matches(Holder member) {

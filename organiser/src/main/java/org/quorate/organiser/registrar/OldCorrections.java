@@ -1,5 +1,7 @@
 package org.quorate.organiser.registrar;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -21,7 +23,6 @@ import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Problems;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.tlog.Sha256;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Finds, while a {@link TextRegister} is migrated, the addresses that it has wrong. Up to 0.5.0 an
@@ -141,7 +142,8 @@ final class OldCorrections {
     register.forEachMember(
         standing -> {
           if (isOutdated(Kind.POSTAL, standing.holder(), standing.holder().details().postalWords())
-              || isOutdated(Kind.EMAIL, standing.holder(), AddressCheck.plain(standing.holder().email()))) {
+              || isOutdated(
+                  Kind.EMAIL, standing.holder(), AddressCheck.plain(standing.holder().email()))) {
             doubted.add(standing);
           }
         });

@@ -1,32 +1,24 @@
 package org.quorate.organiser.registrar;
 
-import org.quorate.organiser.members.Banding;
-import java.io.UncheckedIOException;
-import java.util.BitSet;
-import java.util.HexFormat;
-import org.quorate.organiser.Database;
-import org.quorate.protocol.roll.MemberKey;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedSet;
-import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.quorate.client.orders.AmendmentList;
-import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.Database;
+import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.RollColumns;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
 import org.quorate.tlog.TreeHead;
 
 /**
@@ -38,7 +30,9 @@ final class Register implements AutoCloseable {
   /** An amendment for a member. {@code holder} has the index that it revokes. */
   record Change(Holder holder, int activate) {
     /** For a line of the journal that is about her, and changes no code. */
- static Change none(Holder member) { return new Change(member, member.index()); }
+    static Change none(Holder member) {
+      return new Change(member, member.index());
+    }
 
     Amendment amendment() {
       return new Amendment(holder.index(), activate);

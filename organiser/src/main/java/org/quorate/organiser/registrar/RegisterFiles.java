@@ -1,5 +1,7 @@
 package org.quorate.organiser.registrar;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -16,7 +18,6 @@ import org.quorate.election.HexFields;
 import org.quorate.election.Passphrase;
 import org.quorate.organiser.Database;
 import org.quorate.protocol.definition.Manifest;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 /** What is done to a register's file as a whole: knowing it, migrating, locking and copying it. */
 public final class RegisterFiles {
@@ -68,7 +69,9 @@ public final class RegisterFiles {
     try (var _ = RegisterLock.await(path)) {
       if (isText(path)) {
         replace(
-            path, Files.size(path), draft -> TextRegister.convert(path, null, draft, passphrase, tell));
+            path,
+            Files.size(path),
+            draft -> TextRegister.convert(path, null, draft, passphrase, tell));
         return;
       }
       try (RegisterTables old = RegisterTables.open(path, RegisterKey.NONE)) {

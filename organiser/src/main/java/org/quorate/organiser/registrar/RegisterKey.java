@@ -1,5 +1,7 @@
 package org.quorate.organiser.registrar;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
@@ -17,7 +19,6 @@ import org.bouncycastle.crypto.params.KeyParameter;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.PassphraseKey;
 import org.quorate.group.Entropy;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * What a register's passphrase protects it with: a random key that encrypts each row, and another

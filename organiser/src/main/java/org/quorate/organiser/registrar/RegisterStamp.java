@@ -31,8 +31,8 @@ record RegisterStamp(Path register) {
   }
 
   /**
-   * Call it before a write, with the length of the register's journal. Every older copy is shorter, and a copy of
-   * the stamp has another birth time.
+   * Call it before a write, with the length of the register's journal. Every older copy is shorter,
+   * and a copy of the stamp has another birth time.
    */
   void announce(long length) throws IOException {
     try (PendingFile stamp = PendingFile.openSecret(file())) {

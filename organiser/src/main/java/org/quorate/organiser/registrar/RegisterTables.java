@@ -82,7 +82,8 @@ final class RegisterTables implements AutoCloseable {
     try {
       long version = database.number("PRAGMA user_version");
       if (version != VERSION) {
-        throw new IOException("%s has the format %d. Use a newer Quorate.".formatted(path, version));
+        throw new IOException(
+            "%s has the format %d. Use a newer Quorate.".formatted(path, version));
       }
       database.run("PRAGMA secure_delete = ON");
       database.run("PRAGMA synchronous = FULL");
@@ -144,7 +145,8 @@ final class RegisterTables implements AutoCloseable {
     List<Long> places = new ArrayList<>();
     matching(
         List.of(Likeness.idTerm(member.id())),
-        found -> !member(found.getBytes(1)).id().equals(member.id()) || places.add(found.getLong(2)));
+        found ->
+            !member(found.getBytes(1)).id().equals(member.id()) || places.add(found.getLong(2)));
     Row row = row(member);
     if (places.isEmpty()) {
       add(row);

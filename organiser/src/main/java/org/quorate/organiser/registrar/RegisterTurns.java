@@ -7,11 +7,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.definition.Manifest;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /**
  * Opens a {@link Register}, one turn at a time. Between turns it keeps the key and what the journal
@@ -115,8 +115,7 @@ public final class RegisterTurns {
   }
 
   private List<Object> fileState(RegisterTables tables) throws IOException {
-    return List.of(
-        touched(), tables.journalLength());
+    return List.of(touched(), tables.journalLength());
   }
 
   private Map<String, Object> touched() throws IOException {

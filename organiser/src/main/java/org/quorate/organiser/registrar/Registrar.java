@@ -1,8 +1,6 @@
 package org.quorate.organiser.registrar;
 
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -135,7 +133,8 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
     boolean amendable = manifest.definition().registrars() > 0;
     Header header = list.header();
     Details.Columns columns = Details.Columns.of(header, checked.filledColumns(), List.of());
-    RollColumns read = new RollColumns(header.idHeading(), header.emailHeading(), columns.headings());
+    RollColumns read =
+        new RollColumns(header.idHeading(), header.emailHeading(), columns.headings());
     try (SecretDraft file = SecretDraft.open(out);
         SecretDraft successor = SecretDraft.open(real);
         RegisterBuilder register = amendable ? newRegister(manifest, seed, number, read) : null) {
@@ -149,12 +148,17 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
               places,
               (holder, code) -> {
                 codes.add(holder, code, holder.details().cells());
-                if (register != null) { register.member(holder); }
+                if (register != null) {
+                  register.member(holder);
+                }
               });
       steady.forEach("Writing the codes", progress, row -> issue.add(Holder.of(row, columns)));
       issue.finish(checked.digest());
       codes.flush();
-      if (register != null) { register.spares(manifest.definition(), seed); register.writeTo(successor); }
+      if (register != null) {
+        register.spares(manifest.definition(), seed);
+        register.writeTo(successor);
+      }
       // A run that died after this step left the very same file, and the seed.
       file.commitAgain();
       if (amendable) {
@@ -172,7 +176,9 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       Manifest manifest, CredentialSeed seed, int number, RollColumns columns) throws IOException {
     Credential key = seed.credential(manifest.definition().registrarIndex(number));
     return new RegisterBuilder(
-        secret.toRealPath(), RegisterFormat.head(manifest, key, columns), KeyFile.passphraseOf(secret));
+        secret.toRealPath(),
+        RegisterFormat.head(manifest, key, columns),
+        KeyFile.passphraseOf(secret));
   }
 
   private CredentialSeed seedFor(SetUp setUp) throws IOException {

@@ -1,5 +1,9 @@
 package org.quorate.organiser.registrar;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -16,9 +20,6 @@ import org.quorate.election.Passphrase;
 import org.quorate.election.PassphraseKey;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.Manifest;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 /** Migrates a register of formats 1 to 3, which releases 0.3.0 to 0.5.0 wrote as lines of text. */
 final class TextRegister implements AutoCloseable {
@@ -36,7 +37,8 @@ final class TextRegister implements AutoCloseable {
   private long lines;
   private int members;
 
-  private TextRegister(Path path, @Nullable Manifest manifest, Supplier<@Nullable String> newPassphrase) {
+  private TextRegister(
+      Path path, @Nullable Manifest manifest, Supplier<@Nullable String> newPassphrase) {
     this.path = path;
     this.manifest = manifest;
     this.newPassphrase = newPassphrase;
@@ -44,7 +46,11 @@ final class TextRegister implements AutoCloseable {
 
   /** Writes the same register in the current format. Without its manifest, no line may be torn. */
   static void convert(
-      Path path, @Nullable Manifest manifest, SecretDraft out, Supplier<@Nullable String> newPassphrase, Consumer<String> tell)
+      Path path,
+      @Nullable Manifest manifest,
+      SecretDraft out,
+      Supplier<@Nullable String> newPassphrase,
+      Consumer<String> tell)
       throws IOException {
     try (FileChannel file = FileChannel.open(path, READ, WRITE);
         TextRegister old = new TextRegister(path, manifest, newPassphrase)) {
@@ -78,8 +84,8 @@ final class TextRegister implements AutoCloseable {
       }
       head = line;
       if (manifest != null) {
- RegisterFormat.requireElection(path, head, manifest);
-}
+        RegisterFormat.requireElection(path, head, manifest);
+      }
       headings = RegisterFormat.columns(head).others();
       builder = new RegisterBuilder(path.toRealPath(), head, newPassphrase.get());
       return;

@@ -64,7 +64,8 @@ class DetailsTest {
   @Test
   void aRollWithNoPostalColumnsTakesTheUsualOnes() {
     assertEquals(
-        details("Branch,Street,Town", "N,s,t"), details("Street,Town", "s,t").over(details("Branch", "N")));
+        details("Branch,Street,Town", "N,s,t"),
+        details("Street,Town", "s,t").over(details("Branch", "N")));
   }
 
   @Test

@@ -1,42 +1,37 @@
 package org.quorate.organiser.registrar;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.organiser.Database;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Base64;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
-import org.quorate.election.PassphraseKey;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.election.SigningRecord;
+import org.quorate.organiser.Database;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
@@ -237,7 +232,9 @@ class FrozenRegistrarTest {
 
   @Test
   void aTransactionThatFailsLeavesNothing() throws IOException {
-    var turns = new RegisterTurns(folder.resolve("register"), ElectionFolder.readManifest(election), _ -> {});
+    var turns =
+        new RegisterTurns(
+            folder.resolve("register"), ElectionFolder.readManifest(election), _ -> {});
     try (Register register = turns.open()) {
       var replace = new Register.Change(register.find("007").orElseThrow(), 4);
       assertThrows(NullPointerException.class, () -> register.begin(Arrays.asList(replace, null)));
@@ -251,7 +248,9 @@ class FrozenRegistrarTest {
   void anAddressThatAnEarlierReleaseCorrectedInTheCodesIsDropped() throws IOException {
     Files.move(folder.resolve("addresses-of-0.5.0"), folder.resolve("mail.addresses"));
     List<String> notes = new ArrayList<>();
-    var turns = new RegisterTurns(folder.resolve("register"), ElectionFolder.readManifest(election), notes::add);
+    var turns =
+        new RegisterTurns(
+            folder.resolve("register"), ElectionFolder.readManifest(election), notes::add);
     try (Register register = turns.open()) {
       assertEquals(Set.of("007"), register.journal().doubted().keySet());
       assertEquals("", register.find("007").orElseThrow().email());
@@ -264,7 +263,8 @@ class FrozenRegistrarTest {
   void eachReleasesRegisterKeepsItsMembersCodesAndSpares(String release, @TempDir Path old)
       throws Exception {
     String archive = "../testdata/" + release + "/election.tar.gz";
-    assertEquals(0, new ProcessBuilder("tar", "xzf", archive, "-C", old.toString()).start().waitFor());
+    assertEquals(
+        0, new ProcessBuilder("tar", "xzf", archive, "-C", old.toString()).start().waitFor());
     Path file = named(old, "roll.secret");
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
     Map<String, String> members = new HashMap<>();
@@ -273,7 +273,8 @@ class FrozenRegistrarTest {
       String[] fields = line.split("\t", -1);
       switch (fields[0]) {
         case "member" -> members.put(fields[2], fields[1] + fields[3] + fields[4]);
-        case "held", "logged" -> members.put(fields[2], fields[fields.length - 2] + fields[3] + fields[4]);
+        case "held", "logged" ->
+            members.put(fields[2], fields[fields.length - 2] + fields[3] + fields[4]);
         case "spare" -> spares.put(Integer.valueOf(fields[1]), fields[2]);
         default -> {}
       }
@@ -282,11 +283,13 @@ class FrozenRegistrarTest {
     Manifest manifest = Manifest.decode(Files.readAllBytes(named(old, "manifest")));
     try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
       Map<String, String> found = new HashMap<>();
-      register.forEachMember(one -> found.put(one.id(), one.index() + register.nameOf(one.id()) + one.email()));
+      register.forEachMember(
+          one -> found.put(one.id(), one.index() + register.nameOf(one.id()) + one.email()));
       assertEquals(members, found);
       assertEquals(spares.size(), register.unsentSpares().cardinality());
       for (var spare : spares.entrySet()) {
-        assertEquals(spare.getValue(), HexFormat.of().formatHex(register.spare(spare.getKey()).secret()));
+        assertEquals(
+            spare.getValue(), HexFormat.of().formatHex(register.spare(spare.getKey()).secret()));
       }
     }
     assertFalse(RegisterFiles.isText(file));

@@ -85,7 +85,8 @@ class RegistrarTest {
     assertEquals('\uFEFF', text.charAt(0));
     List<CSVRecord> letters = CSVParser.parse(text.substring(1), CSVFormat.RFC4180).getRecords();
     assertEquals(
-        List.of("member_id", "name", "email", "code", "link", "address_check"), letters.getFirst().toList());
+        List.of("member_id", "name", "email", "code", "link", "address_check"),
+        letters.getFirst().toList());
     assertEquals(List.of("'+1", "'=1+1", "'@x"), letters.get(1).toList().subList(0, 3));
     assertEquals("001", letters.get(2).get(0));
 
@@ -125,7 +126,8 @@ class RegistrarTest {
 
     registrar.issueCodes(SITE, codes);
     Manifest manifest = ElectionFolder.open(registrar.election()).manifest();
-    assertRefusedWhileShared(() -> new RegisterTurns(registrar.secret(), manifest, _ -> {}).open().close());
+    assertRefusedWhileShared(
+        () -> new RegisterTurns(registrar.secret(), manifest, _ -> {}).open().close());
     new RegisterTurns(registrar.secret(), manifest, _ -> {}).open().close();
   }
 
