@@ -52,7 +52,7 @@ function answerOf([kind, ...words]: string[]): Answer {
       return { kind, verdict: { kind: first } as Verdict };
     case "greeted": {
       const ticket = { authority: 1, time: Number(first), signature: [] };
-      return { kind, ticket, silent: set(second) };
+      return { kind, ticket, silent: set(second), crowded: third === "true" };
     }
     case "wrong-masks":
       return { kind, liars: set(first) };
@@ -106,7 +106,12 @@ function replay(trace: string): void {
     wakeAt: (time) => act("alarm", time),
     forget: (session) => act("forget", session),
     delayed: (cause, quote) => act("delayed", cause, quote),
-    made: (_, sealer) => act("made", ...peerWords(sealer)),
+    made: (_, { sealer, roundTrip, others }) =>
+      act(
+        "made",
+        roundTrip,
+        ...[sealer, ...others].map(({ number, index }) => `[${number},${index}]`),
+      ),
     settled: ({ kind }) => act("settled", kind),
     notVoted: () => act("not-voted"),
   };
@@ -128,18 +133,15 @@ function replay(trace: string): void {
     else if (kind === "post" || kind === "look-up") {
       errand = new Posting(world, standing(), member, kind, Number(first));
     } else if (kind === "post-through") {
-      errand = new Posting(
-        world,
-        standing(),
-        member,
-        "post",
-        server(Number(rest[0]), Number(rest[1])),
-      );
+      const peers = rest.map((word) => server(at(set(word), 0), at(set(word), 1)));
+      const carriers = { sealer: at(peers, 0), roundTrip: Number(first), others: peers.slice(1) };
+      errand = new Posting(world, standing(), member, "post", carriers);
     } else if (kind === "review" || kind === "cast")
       (errand as BallotMaker)[kind]([first === "true"]);
     else if (kind === "wake") errand?.wake();
     else if (kind === "leave") errand?.end();
     else if (kind === "sent" || kind === "landed") errand?.[kind](ask());
+    else if (kind === "vouched") errand?.vouched(ask(), set(rest[0]));
     else if (kind === "beat") errand?.beat(ask(), beatOf(rest));
     else if (kind === "answer" && live.delete(ask())) errand?.answered(ask(), answerOf(rest));
     else assert.fail(`an unknown event: ${event}`);

@@ -16,7 +16,7 @@ import { patienceOn } from "./member/errand.ts";
 import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
 import { random, shuffled } from "./member/turns.ts";
-import { type Answer, FAILED, type World } from "./member/world.ts";
+import { type Answer, type Carriers, FAILED, type World } from "./member/world.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
@@ -209,8 +209,8 @@ export class Client {
         ? this.freshLookUp(judge)
         : undefined,
     };
-    const sealer = made && equal(made.ballot, ballot) ? made.sealer : undefined;
-    const end = await this.askBoard(judge, "post", visit?.standing, hooks, sealer).result;
+    const carriers = made && equal(made.ballot, ballot) ? made.carriers : undefined;
+    const end = await this.askBoard(judge, "post", visit?.standing, hooks, carriers).result;
     const verdict = verdictOf(end);
     if (verdict === undefined) throw new Error("a post ended without a verdict");
     return verdict;
@@ -268,7 +268,7 @@ export class Client {
     kind: "post" | "look-up",
     standing = new Standing(),
     hooks: Hooks = {},
-    first: Peer | number = 1 + random(this.board.manifest.replicas.length),
+    first: Carriers | number = 1 + random(this.board.manifest.replicas.length),
   ) {
     const errand = (world: World) => new Posting(world, standing, judge.member, kind, first);
     return new ErrandRunner(judge, this.roundTrip, hooks, errand);

@@ -1,12 +1,12 @@
-import { at, type Bytes, unlessInvalid } from "../protocol/bytes.ts";
+import { at, type Bytes } from "../protocol/bytes.ts";
 import { GIVE_UP } from "../protocol/casting-limits.ts";
-import { readBeat } from "../protocol/line.ts";
 import { authorityOf, type Manifest } from "../protocol/manifest.ts";
+import { beatReader } from "./beat-reader.ts";
 import type { Verdict } from "./board.ts";
 import type { Ask, Peer } from "./member/ask.ts";
 import type { Errand } from "./member/errand.ts";
 import { random } from "./member/turns.ts";
-import type { Answer, Cause, Sizes, World } from "./member/world.ts";
+import type { Answer, Carriers, Cause, Sizes, World } from "./member/world.ts";
 import type { Reply } from "./network.ts";
 import type { ReplyJudge } from "./reply-judge.ts";
 import type { Exchange, SessionSteps } from "./session-steps.ts";
@@ -15,7 +15,7 @@ import { onSilence } from "./timing.ts";
 /** The errand gives up first. This only frees a request whose errand is asleep. */
 const TIMEOUT = 2 * GIVE_UP;
 
-export type Made = { readonly kind: "made"; readonly ballot: Bytes; readonly sealer: Peer };
+export type Made = { readonly kind: "made"; readonly ballot: Bytes; readonly carriers: Carriers };
 
 export type End = Made | Verdict | { readonly kind: "not-voted" };
 
@@ -84,10 +84,7 @@ export class ErrandRunner<E extends Errand> implements World {
     if (signal.aborted) return;
     if (verdict) return this.give(verdict);
     const { path, body, read } = this.exchange(ask);
-    const onBeat = (bytes: Bytes) => {
-      const beat = unlessInvalid(() => readBeat(bytes));
-      if (beat) this.errand.beat(ask, beat);
-    };
+    const onBeat = beatReader(this.manifest, ask, this.errand);
     const address = addressOf(this.manifest, ask.to);
     const coming = this.judge.board.network({
       address,
@@ -138,8 +135,8 @@ export class ErrandRunner<E extends Errand> implements World {
     this.hooks.delayed?.(cause, quote);
   }
 
-  made(ballot: Bytes, sealer: Peer): void {
-    this.give({ kind: "made", ballot, sealer });
+  made(ballot: Bytes, carriers: Carriers): void {
+    this.give({ kind: "made", ballot, carriers });
   }
 
   settled(verdict: Verdict): void {

@@ -31,11 +31,11 @@ export class ReplyJudge {
     }
   }
 
-  private proven(asked: Question["kind"], { status, body, isText }: Reply): Answer {
+  private proven(asked: Question["kind"], { status, body, isText, isBusy }: Reply): Answer {
     const { board, ballot } = this;
     switch (status) {
       case 200:
-        if (asked === "hello") return this.greeted(body);
+        if (asked === "hello") return this.greeted(body, isBusy ?? false);
         return this.logged(
           ballot && asked === "post" ? board.logged(ballot, body) : board.proven(body),
         );
@@ -61,11 +61,11 @@ export class ReplyJudge {
     }
   }
 
-  private greeted(body: Bytes): Answer {
+  private greeted(body: Bytes, crowded: boolean): Answer {
     const { ticket, silent, extension } = readGreeting(this.board.manifest, body);
     check(isTicketFor(this.board.manifest, this.member, ticket), "the ticket is not hers");
     if (extension.length > 0) this.board.takeExtension(extension);
-    return { kind: "greeted", ticket, silent };
+    return { kind: "greeted", ticket, silent, crowded };
   }
 
   private logged(logged: Logged): Answer {

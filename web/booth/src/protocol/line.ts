@@ -38,6 +38,38 @@ export function readBeat(bytes: Bytes): Beat {
   return beat;
 }
 
+const KINDS = ["OPENS", "POSTS"] as const;
+
+/** The first byte of a beat that carries statements. No cause has this number. */
+const STATEMENTS = 6;
+const STATEMENT_BYTES = 10 + SIGNATURE_BYTES;
+
+/** One authority's word that it is keeping requests of that kind waiting. */
+export interface Waiting {
+  readonly authority: number;
+  readonly kind: (typeof KINDS)[number];
+  readonly time: number;
+  readonly signature: Bytes;
+}
+
+/** The statements in a beat, unchecked. An ordinary beat has none. */
+export function statementsIn(manifest: Manifest, beat: Bytes): Waiting[] {
+  const input = new Reader(beat);
+  if (input.u8() !== STATEMENTS) return [];
+  check((beat.length - 1) % STATEMENT_BYTES === 0, "not whole statements");
+  return times((beat.length - 1) / STATEMENT_BYTES, () => {
+    const [authority, kind, time] = [input.u8(), KINDS[input.u8()], input.u64()];
+    checkSet(manifest, [authority]);
+    check(kind !== undefined, "not a statement");
+    return { authority, kind, time, signature: input.raw(SIGNATURE_BYTES) };
+  });
+}
+
+export function isSigned(manifest: Manifest, { authority, kind, time, signature }: Waiting) {
+  const statement = concat(manifest.id, u8(KINDS.indexOf(kind)), u64(time));
+  return isSignedBy(manifest, authority, "waiting", statement, signature);
+}
+
 /** One authority's word on when she arrived. It is plain data, which the tab stores as JSON. */
 export interface Ticket {
   readonly authority: number;
@@ -50,10 +82,20 @@ export const encodeTicket = ({ authority, time, signature }: Ticket): Bytes =>
 
 export function isTicketFor(manifest: Manifest, member: number, ticket: Ticket): boolean {
   const statement = concat(manifest.id, u32(member), u64(ticket.time));
-  const { signingKey } = authorityOf(manifest, ticket.authority);
   const signature = Uint8Array.from(ticket.signature);
+  return isSignedBy(manifest, ticket.authority, "ticket", statement, signature);
+}
+
+function isSignedBy(
+  manifest: Manifest,
+  authority: number,
+  label: string,
+  statement: Bytes,
+  signature: Bytes,
+): boolean {
+  const { signingKey } = authorityOf(manifest, authority);
   const verify = () => {
-    checkSignature(signingKey, "ticket", statement, signature);
+    checkSignature(signingKey, label, statement, signature);
     return true;
   };
   return unlessInvalid(verify) ?? false;

@@ -1,8 +1,9 @@
-import { type Ask, type Peer, worker } from "./ask.ts";
-import { Errand, Place } from "./errand.ts";
+import { BEAT_SLACK, GIVE_UP } from "../../protocol/casting-limits.ts";
+import { type Ask, NEVER, type Peer, worker } from "./ask.ts";
+import { beatsWithin, Errand, Place } from "./errand.ts";
 import type { Standing } from "./standing.ts";
 import { Turns } from "./turns.ts";
-import type { Answer, World } from "./world.ts";
+import type { Answer, Carriers, World } from "./world.ts";
 
 /**
  * A member's way to the board's verdict on her ballot, or on whether she has one. A certified entry
@@ -13,22 +14,28 @@ export class Posting extends Errand {
   private readonly replicas: Turns;
   /** The kind of word that each replica has given. It is not asked again. */
   private readonly said = new Map<number, string>();
+  /** The other carriers, until her sealer lets her down. */
+  private others: Peer[] = [];
   private sealer: Peer | undefined;
+  private readonly roundTrip: number = 0;
 
-  /** She begins with the sealer that she is still connected to, or with the replica of that number. */
+  /** She begins with the carriers of a new ballot, or with the replica of that number. */
   constructor(
     world: World,
     standing: Standing,
     member: number,
     private readonly kind: "post" | "look-up",
-    first: Peer | number,
+    first: Carriers | number,
   ) {
     super(world, standing, member);
     this.replicas = new Turns(this.sizes.replicas, world);
     for (const replica of standing.sayClosed) this.said.set(replica, "closed");
     this.replicas.putLast(standing.askedReplicas);
-    if (typeof first !== "number") this.sealer = first;
-    else if (!standing.askedReplicas.includes(first)) this.replicas.putFirst(first);
+    if (typeof first !== "number") {
+      this.sealer = first.sealer;
+      this.others = first.others;
+      this.roundTrip = this.allowFor(first.roundTrip);
+    } else if (!standing.askedReplicas.includes(first)) this.replicas.putFirst(first);
   }
 
   protected enoughNodes(): number {
@@ -43,7 +50,7 @@ export class Posting extends Errand {
     const { kind, sealer, replicas, world } = this;
     if (sealer) {
       this.standing.waiveGap(world.now());
-      this.enter(new Place(sealer), { kind });
+      this.postThrough(new Place(sealer), beatsWithin(this.roundTrip));
       this.sealer = undefined;
       return;
     }
@@ -55,7 +62,43 @@ export class Posting extends Errand {
     this.enter(new Place(worker(replica, index)), { kind });
   }
 
-  /** Either of two places may bring her receipt, so she keeps both. */
+  protected hedgeAt(): number {
+    if (this.sealer || (this.others.length === 0 && !this.reserves.isOneReady)) return NEVER;
+    // A carrier that she dialled together with the reserves should answer when they do.
+    const within = this.reserves.firstTook + BEAT_SLACK;
+    const letDownAt = (place: Place) =>
+      Math.min(place.ask?.missedAt(within) ?? NEVER, this.letDownAt(place));
+    const allLetHerDownAt = Math.max(0, ...this.places.map(letDownAt));
+    return Math.min(allLetHerDownAt, this.oneIsUnprovenAt());
+  }
+
+  /**
+   * A greeting shows which carriers are alive, so after silence she sends the board one copy at a
+   * time. Nothing shows which would hold her post, so once one has done that she posts to all.
+   */
+  protected hedge(): void {
+    const ready = this.reserves.take();
+    if (ready) this.postThrough(ready.place, beatsWithin(this.roundTrip));
+    const toAll = this.world.now() >= this.oneIsUnprovenAt();
+    for (const [i, other] of this.others.entries()) {
+      if (toAll || i === 0) this.postThrough(new Place(other), GIVE_UP);
+      else this.reserves.sayHello(new Place(other));
+    }
+    this.others = [];
+  }
+
+  private postThrough(place: Place, within: number): void {
+    place.owesProof = true;
+    place.beatsWithin = within;
+    this.places = [...this.places, place];
+    this.ask(place, place.peer, { kind: this.kind });
+  }
+
+  private oneIsUnprovenAt(): number {
+    return Math.min(...this.places.map((place) => this.unprovenAt(place)));
+  }
+
+  /** Any of her places may bring her receipt, so she keeps them all. */
   protected held(): void {}
 
   protected take(place: Place, _: Ask, answer: Answer): void {

@@ -16,6 +16,8 @@ export const Stage = {
 /** A member's place at one sealer, with her session there. */
 export class Sitting extends Place {
   stage: number = Stage.nothing;
+  /** What she allows for a round trip to this server. */
+  roundTrip = 0;
   /** Her number for the session, or 0 before she opens one. */
   session = 0;
   /** Whom she can ask, while the stage is someMasks. */

@@ -29,6 +29,11 @@ export class Turns {
     return this.takeFirst();
   }
 
+  /** All of them, in the order in which their turns will come. */
+  get upcoming(): number[] {
+    return [...this.left, ...this.had];
+  }
+
   /** Moves these to the end of this round. */
   putLast(numbers: number[]): void {
     for (const number of numbers) {

@@ -48,10 +48,25 @@ export type Answer =
   | { readonly kind: "failed" | "unrecognised" | "no-ballot" | "sealer-lied" | "committed" }
   | { readonly kind: "come-back"; readonly beat: Beat }
   | { readonly kind: "settled" | "refused"; readonly verdict: Verdict }
-  | { readonly kind: "greeted"; readonly ticket: Ticket; readonly silent: number[] }
+  | {
+      readonly kind: "greeted";
+      readonly ticket: Ticket;
+      readonly silent: number[];
+      readonly crowded: boolean;
+    }
   | { readonly kind: "wrong-masks"; readonly liars: number[] }
   | { readonly kind: "sealed"; readonly ballot: Bytes }
   | Masks;
+
+/** The servers that can carry a new ballot to the board. One of them is honest. */
+export interface Carriers {
+  /** The one that she is still connected to. */
+  readonly sealer: Peer;
+  /** What she allows for a round trip to it. */
+  readonly roundTrip: number;
+  /** Those that she turns to if it lets her down, the likeliest first. */
+  readonly others: Peer[];
+}
 
 export const FAILED: Answer = { kind: "failed" };
 
@@ -80,7 +95,7 @@ export interface World {
   /** `quote` is the wait to expect, or NOT_MOVING. */
   delayed(cause: Cause, quote: number): void;
   /** The errand has ended with a ballot that she has checked and signed. */
-  made(ballot: Bytes, sealer: Peer): void;
+  made(ballot: Bytes, carriers: Carriers): void;
   settled(verdict: Verdict): void;
   /** The errand has ended: f + 1 replicas have no ballot of hers, and the board is open. */
   notVoted(): void;

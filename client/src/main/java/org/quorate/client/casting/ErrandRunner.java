@@ -23,6 +23,7 @@ import org.quorate.client.casting.ClientTotals.Event;
 import org.quorate.client.casting.SessionSteps.Exchange;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
+import org.quorate.client.member.Carriers;
 import org.quorate.client.member.Errand;
 import org.quorate.client.member.Observer;
 import org.quorate.client.member.Peer;
@@ -35,7 +36,6 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Parameters;
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
@@ -124,7 +124,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
     return this;
   }
 
-  void tell(Consumer<E> news) {
+  void tell(Consumer<? super E> news) {
     mailbox.put(() -> news.accept(errand));
   }
 
@@ -157,7 +157,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
 
   @Override
   public void send(Ask ask) {
-    Hold hold = new Hold(bytes -> beat(ask, bytes));
+    Hold hold = new Hold(new BeatReader(parts, ask, this::now, this::tell)::read);
     holds.put(ask, hold);
     var earlier = ask.question instanceof Ask.Post ? beforePost.get() : noVerdict();
     if (!earlier.isDone()) {
@@ -247,22 +247,12 @@ final class ErrandRunner<E extends Errand<?>> implements World {
         .run(() -> judge.judge(ask.question, reply), false)
         .thenCompose(
             answer ->
-                answer instanceof Answer.Greeted(Ticket ticket, var _)
+                answer instanceof Answer.Greeted(Ticket ticket, var _, var _)
                     ? curve
                         .verify
                         .run(ticket.claim(parts.manifest(), judge.member()), false)
                         .thenApply(hers -> hers ? answer : new Answer.Failed())
                     : completedFuture(answer));
-  }
-
-  private void beat(Ask ask, byte[] bytes) {
-    Beat beat;
-    try {
-      beat = Beat.decode(bytes);
-    } catch (IllegalArgumentException noSignOfLife) {
-      return;
-    }
-    tell(hers -> hers.beat(ask, beat));
   }
 
   private void answered(Ask ask, @Nullable Answer answer, @Nullable Throwable failure) {
@@ -276,7 +266,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
     }
     errand.answered(ask, known);
     switch (known) {
-      case Answer.Greeted(Ticket ticket, var _) -> {
+      case Answer.Greeted(Ticket ticket, var _, var _) -> {
         observer.greeted(ticket);
         greeted.complete(Instant.ofEpochMilli(ticket.time()));
       }
@@ -304,8 +294,8 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   }
 
   @Override
-  public void made(byte[] ballot, Peer sealer) {
-    result.complete(Optional.of(new Prepared.Ballot(ballot, sealer)));
+  public void made(byte[] ballot, Carriers carriers) {
+    result.complete(Optional.of(new Prepared.Ballot(ballot, carriers)));
   }
 
   @Override

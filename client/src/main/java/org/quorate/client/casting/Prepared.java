@@ -1,16 +1,12 @@
 package org.quorate.client.casting;
 
-import org.quorate.client.member.Peer;
+import org.quorate.client.member.Carriers;
 import org.quorate.client.member.Verdict;
 
 /** What a member holds once her ballot is made. */
 public sealed interface Prepared {
-  /**
-   * A finished ballot that she has verified herself. It is not cast until it has a receipt.
-   *
-   * @param sealer the server that will carry it to the board, once
-   */
-  record Ballot(byte[] bytes, Peer sealer) implements Prepared {}
+  /** A finished ballot that she has verified herself. It is not cast until it has a receipt. */
+  record Ballot(byte[] bytes, Carriers carriers) implements Prepared {}
 
   /** The log shows that she needs no ballot, or can have none. */
   record Refused(Verdict verdict) implements Prepared {}

@@ -71,7 +71,7 @@ record ReplyJudge(ClientParts parts, int member, byte @Nullable [] ballot) {
       }
     }
     parts.silent().set(greeting.silent());
-    return new Answer.Greeted(greeting.ticket(), greeting.silent());
+    return new Answer.Greeted(greeting.ticket(), greeting.silent(), !reply.retryAfter().isZero());
   }
 
   private Verdict logged(Proven proven) {

@@ -26,7 +26,12 @@ public sealed interface Answer {
   /** One replica's word that it has no ballot of hers, and that the board is open. */
   record NoBallot() implements Answer {}
 
-  record Greeted(Ticket ticket, List<Integer> silent) implements Answer {}
+  /** A {@code crowded} server has a line, or is short of sockets. */
+  record Greeted(Ticket ticket, List<Integer> silent, boolean crowded) implements Answer {
+    public Greeted(Ticket ticket, List<Integer> silent) {
+      this(ticket, silent, false);
+    }
+  }
 
   /**
    * The notes in the answer to an open or a fetch.

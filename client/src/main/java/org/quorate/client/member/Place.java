@@ -1,6 +1,7 @@
 package org.quorate.client.member;
 
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.line.CastingLimits;
 
 /** Where a member stands with one node. */
 class Place {
@@ -14,6 +15,12 @@ class Place {
 
   /** When she is to ask the same again, if the server sent her away. */
   long returnAt = Ask.NEVER;
+
+  /** Whether the server must prove a line if it holds her request. */
+  boolean owesProof;
+
+  /** How long after a held request she expects its first beat, in milliseconds. */
+  int beatsWithin = CastingLimits.GIVE_UP;
 
   Place(Peer peer) {
     this.peer = peer;

@@ -21,6 +21,9 @@ final class Sitting extends Place {
 
   Stage stage = Stage.NOTHING;
 
+  /** What she allows for a round trip to this server, in milliseconds. */
+  int roundTrip;
+
   /** Her number for the session, or 0 before she opens one. */
   int session;
 

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Goes round some organisations in a random order. Each round repeats the last one's order, so she
@@ -35,6 +36,11 @@ public final class Turns {
       refill();
     }
     return takeFirst();
+  }
+
+  /** All of them, in the order in which their turns will come. */
+  Stream<Integer> upcoming() {
+    return Stream.concat(left.stream(), had.stream());
   }
 
   /** Moves these to the end of this round. */

@@ -50,7 +50,7 @@ public interface World extends Observer {
   void forget(int session);
 
   /** The errand has ended with a ballot that she has checked and signed. */
-  void made(byte[] ballot, Peer sealer);
+  void made(byte[] ballot, Carriers carriers);
 
   /** The errand has ended with this verdict. */
   void settled(Verdict verdict);

@@ -93,6 +93,7 @@ final class ErrandTest {
   @Test
   void noServerCanCallHerBackAtOnce() {
     var _ = world.open(maker);
+    world.proveLine(maker);
     world.answer(maker, COME_BACK);
     world.pass(CastingLimits.SHORTEST_ABSENCE - 1, maker);
     assertEquals(2, world.asks.size());
@@ -102,16 +103,16 @@ final class ErrandTest {
 
   @Test
   void aPostIsNeverToldToComeBack() {
-    Posting posting = Posting.throughSealer(world, standing, 0, Peer.server(1, 0));
+    Posting posting = Posting.through(world, standing, 0, ScriptedWorld.CARRIERS);
     posting.wake();
     world.answer(posting, COME_BACK);
-    assertEquals(
-        List.of(true, false), world.asks.stream().map(ask -> ask.to.isAuthority()).toList());
+    assertEquals(List.of(1, 2, 3, 4), world.asks.stream().map(ask -> ask.to.number()).toList());
   }
 
   @Test
   void afterALongWaitSheIsSlowerToDoubt() {
     var _ = world.open(maker);
+    world.proveLine(maker);
     for (int beat = 0; beat < 8; beat++) {
       maker.beat(world.asks.getLast(), new Beat(Beat.Cause.CROWD, 9_000));
       world.pass(400, maker);
@@ -164,11 +165,12 @@ final class ErrandTest {
     world.answer(maker, ScriptedWorld.notes(1, 2, 3, 4, 5, 6, 7));
     world.answer(maker, new Answer.Committed());
     world.answer(maker, new Answer.Sealed(new byte[1]));
-    Posting posting = Posting.throughSealer(world, standing, 0, (Peer) world.ends.getFirst());
+    Posting posting = Posting.through(world, standing, 0, (Carriers) world.ends.getFirst());
     int before = world.asks.size();
     posting.wake();
     world.pass(13_000, posting);
-    assertTrue(world.asks.size() - before >= 5, world.asks.size() - before + " posts");
+    long replicas = world.asks.stream().skip(before).filter(ask -> !ask.to.isAuthority()).count();
+    assertTrue(replicas >= 4, replicas + " posts");
   }
 
   @Test

@@ -19,6 +19,7 @@ final class PlacesTest {
     int sealer = world.asks.getLast().to.number();
     world.answer(maker, new Answer.Greeted(new Ticket(sealer, 0, new byte[0]), List.of()));
     Ask open = world.asks.getLast();
+    world.proveLine(maker);
     long most = 0;
     for (int second = 0; second < 600; second++) {
       maker.beat(open, new Beat(Beat.Cause.CROWD, Beat.NOT_MOVING));

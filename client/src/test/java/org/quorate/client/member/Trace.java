@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -161,6 +162,11 @@ final class Trace implements World {
     errand.beat(ask, beat);
   }
 
+  void vouch(Ask ask, Set<Integer> authorities) {
+    event("vouched", number(ask), set(authorities));
+    errand.vouched(ask, authorities);
+  }
+
   void answer(Ask ask, Answer answer) {
     event("landed", number(ask));
     errand.landed(ask);
@@ -244,14 +250,14 @@ final class Trace implements World {
   }
 
   @Override
-  public void made(byte[] ballot, Peer sealer) {
-    act("made", words(sealer));
+  public void made(byte[] ballot, Carriers carriers) {
+    act("made", words(carriers));
     due.clear();
     after(
         10,
         () -> {
-          event("post-through", words(sealer));
-          errand = Posting.throughSealer(this, standing, member, sealer);
+          event("post-through", words(carriers));
+          errand = Posting.through(this, standing, member, carriers);
           wake();
         });
   }
@@ -328,6 +334,13 @@ final class Trace implements World {
   private static String words(Object value) {
     return switch (value) {
       case Peer peer -> line(peer.isAuthority() ? "server" : "worker", peer.number(), peer.index());
+      case Carriers(Peer sealer, int roundTrip, List<Peer> others) ->
+          line(
+              roundTrip,
+              line(
+                  Stream.concat(Stream.of(sealer), others.stream())
+                      .map(peer -> "[" + peer.number() + "," + peer.index() + "]")
+                      .toArray()));
       case Beat beat -> line(beat.cause(), beat.quote(), beat.returnIn());
       default -> line(name(value), fields(value));
     };
@@ -344,7 +357,8 @@ final class Trace implements World {
       case Answer.ComeBack away -> words(away.beat());
       case Answer.Settled settled -> name(settled.verdict());
       case Answer.Refused refused -> name(refused.verdict());
-      case Answer.Greeted greeted -> line(greeted.ticket().time(), set(greeted.silent()));
+      case Answer.Greeted greeted ->
+          line(greeted.ticket().time(), set(greeted.silent()), greeted.crowded());
       case Answer.WrongMasks wrong -> set(wrong.liars());
       case Answer.Masks masks ->
           line(

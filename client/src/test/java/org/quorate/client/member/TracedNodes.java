@@ -49,14 +49,25 @@ final class TracedNodes {
     } else if (held && has(Fault.LINE, 25)) {
       int quote = dice.nextBoolean() ? Beat.NOT_MOVING : dice.nextInt(40_000);
       Beat beat = new Beat(Beat.Cause.CROWD, quote, dice.nextInt(70_000));
+      begin(ask);
       trace.whileLive(ask, 30, () -> trace.answer(ask, new Answer.ComeBack(beat)));
     } else if (has(Fault.LINE, held ? 80 : 10)) {
       int wait = dice.nextInt(dice.nextBoolean() ? 10_000 : 90_000);
       int quote = List.of(Beat.NOT_MOVING, wait, wait, wait / 10).get(dice.nextInt(4));
+      begin(ask);
       hold(ask, 0, wait, new Beat(List.of(Beat.Cause.values()).get(dice.nextInt(6)), quote));
     } else {
       int wait = has(Fault.SLOWNESS, 50) ? dice.nextInt(1500) : 40;
       trace.whileLive(ask, wait, () -> trace.answer(ask, answer(ask)));
+    }
+  }
+
+  /** Most servers beat at once, and show some other authorities' word, in time or not. */
+  private void begin(Ask ask) {
+    if (dice.nextInt(4) > 0) {
+      trace.whileLive(ask, 10, () -> trace.beat(ask, Beat.WORKING));
+      int wait = dice.nextBoolean() ? 20 : dice.nextInt(700);
+      trace.whileLive(ask, wait, () -> trace.vouch(ask, some(60)));
     }
   }
 
@@ -109,7 +120,8 @@ final class TracedNodes {
       trace.addServer();
     }
     long time = has(Fault.LIES, 50) ? dice.nextInt(2_000_000) : trace.now();
-    return new Answer.Greeted(new Ticket(sealer, time, NONE), sorted(some(25)));
+    return new Answer.Greeted(
+        new Ticket(sealer, time, NONE), sorted(some(25)), has(Fault.LINE, 30));
   }
 
   private Answer opened(int sealer, Set<Integer> without) {

@@ -21,6 +21,9 @@ final class Board {
   private final Queue<Post> queue = new ArrayDeque<>();
   private double credit;
 
+  /** A replica answers these members' later posts from its log. */
+  private final BitSet receipted = new BitSet();
+
   /** The members whose ballots are in the log. */
   final BitSet counted = new BitSet();
 
@@ -56,7 +59,12 @@ final class Board {
       int least = crowd.setting.boardLatency;
       long latency =
           least + Math.round(crowd.random.nextExponential() * least * crowd.setting.boardSpread);
-      crowd.time.after(latency, () -> post.then.accept(answer));
+      crowd.time.after(
+          receipted.get(member) ? crowd.setting.siteDelay : latency,
+          () -> {
+            receipted.set(member, counted.get(member));
+            post.then.accept(answer);
+          });
     }
   }
 }

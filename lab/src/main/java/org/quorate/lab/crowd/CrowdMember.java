@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.BallotMaker;
+import org.quorate.client.member.Carriers;
 import org.quorate.client.member.Errand;
 import org.quorate.client.member.Peer;
 import org.quorate.client.member.Posting;
@@ -176,13 +177,13 @@ final class CrowdMember implements World {
   }
 
   @Override
-  public void made(byte[] ballot, Peer sealer) {
+  public void made(byte[] ballot, Carriers carriers) {
     hasBallot = true;
     crowd.counts.add(Count.BALLOTS_MADE, 1);
     crowd.counts.add(Count.ABSENT_SLOTS, absent.size());
     crowd.counts.add(
         Count.HEALTHY_ABSENT_SLOTS, (int) absent.stream().filter(crowd::isHealthy).count());
-    begin(Posting.throughSealer(this, standing, member, sealer));
+    begin(Posting.through(this, standing, member, carriers));
     if (crowd.has(Variant.HEDGES_POSTS)) {
       at(now() + IMPATIENT_AFTER, this::postEverywhere);
     }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.quorate.client.casting.Prepared;
+import org.quorate.client.member.Carriers;
 import org.quorate.client.member.Peer;
 import org.quorate.client.member.Verdict;
 import org.quorate.lab.drill.LoadClock;
@@ -18,7 +19,8 @@ import org.quorate.lab.drill.LoadClock;
 /** Her Cast lies so far in the past that the reloads that are due all happen at once. */
 class ReloaderTest {
   private static final byte[] BALLOT = {1, 2, 3};
-  private static final Prepared MADE = new Prepared.Ballot(BALLOT, Peer.server(1, 0));
+  private static final Prepared MADE =
+      new Prepared.Ballot(BALLOT, new Carriers(Peer.server(1, 0), 0, List.of()));
 
   private final List<String> events = new ArrayList<>();
   private final List<CompletableFuture<Prepared>> making = new ArrayList<>();

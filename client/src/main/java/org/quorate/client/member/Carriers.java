@@ -1,0 +1,12 @@
+package org.quorate.client.member;
+
+import java.util.List;
+
+/**
+ * The servers that can carry a new ballot to the board. One of them is honest.
+ *
+ * @param sealer the one that she is still connected to
+ * @param roundTrip what she allows for a round trip to it, in milliseconds
+ * @param others those that she turns to if it lets her down, the likeliest first
+ */
+public record Carriers(Peer sealer, int roundTrip, List<Peer> others) {}
