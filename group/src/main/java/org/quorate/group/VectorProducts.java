@@ -36,68 +36,93 @@ import jdk.incubator.vector.DoubleVector;
  * not inline becomes an object, and the code runs a hundred times slower.
  */
 final class VectorProducts {
-  /** Each column's pivot, then half of each, in every lane. */
-  private static final double[] PIVOTS = new double[2 * SLOTS];
-
-  static {
-    double[] pivots = {0x1.8p96, 0x1.8p138, 0x1.8p181, 0x1.8p223, 0x1.8p266, 0x1.8p308};
-    for (int at = 0; at < SLOTS; at++) {
-      PIVOTS[at] = pivots[at / LANES];
-      PIVOTS[SLOTS + at] = pivots[at / LANES] / 2;
-    }
-  }
-
   private VectorProducts() {}
 
+  /** It takes a limb of a at a time, so that six chains of multiply-adds are in flight. */
   static void multiply(double[] out, double[] a, double[] b) {
     DoubleVector wrap = DoubleVector.broadcast(SPECIES, WRAP);
-    DoubleVector a0 = DoubleVector.fromArray(SPECIES, a, 0);
-    DoubleVector a1 = DoubleVector.fromArray(SPECIES, a, LANES);
-    DoubleVector a2 = DoubleVector.fromArray(SPECIES, a, 2 * LANES);
-    DoubleVector a3 = DoubleVector.fromArray(SPECIES, a, 3 * LANES);
-    DoubleVector a4 = DoubleVector.fromArray(SPECIES, a, 4 * LANES);
-    DoubleVector a5 = DoubleVector.fromArray(SPECIES, a, 5 * LANES);
-    // In each column, b(i) is the limb of b that meets a(i).
-    DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, 5 * LANES).mul(wrap);
-    DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, 4 * LANES).mul(wrap);
-    DoubleVector b3 = DoubleVector.fromArray(SPECIES, b, 3 * LANES).mul(wrap);
-    DoubleVector b4 = DoubleVector.fromArray(SPECIES, b, 2 * LANES).mul(wrap);
-    DoubleVector b5 = DoubleVector.fromArray(SPECIES, b, LANES).mul(wrap);
-    DoubleVector high = DoubleVector.zero(SPECIES);
-    DoubleVector carry = high;
-    for (int at = 0; at < SLOTS; at += LANES) {
-      DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, at);
-      DoubleVector pivot = DoubleVector.fromArray(SPECIES, PIVOTS, at);
-      DoubleVector s0 = a0.fma(b0, pivot);
-      DoubleVector s1 = a1.fma(b1, s0);
-      DoubleVector s2 = a2.fma(b2, s1);
-      DoubleVector s3 = a3.fma(b3, s2);
-      DoubleVector s4 = a4.fma(b4, s3);
-      DoubleVector s5 = a5.fma(b5, s4);
-      DoubleVector limb =
-          a0.fma(b0, pivot.sub(s0))
-              .add(a1.fma(b1, s0.sub(s1)))
-              .add(a2.fma(b2, s1.sub(s2)))
-              .add(a3.fma(b3, s2.sub(s3)))
-              .add(high)
-              .add(a4.fma(b4, s3.sub(s4)))
-              .add(a5.fma(b5, s4.sub(s5)));
-      high = s5.sub(pivot);
-      DoubleVector half = DoubleVector.fromArray(SPECIES, PIVOTS, SLOTS + at);
-      DoubleVector excess = limb.add(half).sub(half);
-      limb.sub(excess).add(carry).intoArray(out, at);
-      carry = excess;
+    // In column k, b(k) meets the limb of a, s(k) is the rounded sum, and t(k) the errors.
+    DoubleVector b5 = DoubleVector.fromArray(SPECIES, b, 5 * LANES);
+    DoubleVector b4 = DoubleVector.fromArray(SPECIES, b, 4 * LANES);
+    DoubleVector b3 = DoubleVector.fromArray(SPECIES, b, 3 * LANES);
+    DoubleVector b2 = DoubleVector.fromArray(SPECIES, b, 2 * LANES);
+    DoubleVector b1 = DoubleVector.fromArray(SPECIES, b, LANES);
+    DoubleVector b0 = DoubleVector.fromArray(SPECIES, b, 0);
+    DoubleVector limb = DoubleVector.fromArray(SPECIES, a, 0);
+    DoubleVector p = DoubleVector.broadcast(SPECIES, 0x1.8p96);
+    DoubleVector s0 = limb.fma(b0, p);
+    DoubleVector t0 = limb.fma(b0, p.sub(s0));
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p138);
+    DoubleVector s1 = limb.fma(b1, p);
+    DoubleVector t1 = limb.fma(b1, p.sub(s1));
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p181);
+    DoubleVector s2 = limb.fma(b2, p);
+    DoubleVector t2 = limb.fma(b2, p.sub(s2));
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p223);
+    DoubleVector s3 = limb.fma(b3, p);
+    DoubleVector t3 = limb.fma(b3, p.sub(s3));
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p266);
+    DoubleVector s4 = limb.fma(b4, p);
+    DoubleVector t4 = limb.fma(b4, p.sub(s4));
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p308);
+    DoubleVector s5 = limb.fma(b5, p);
+    DoubleVector t5 = limb.fma(b5, p.sub(s5));
+
+    for (int at = LANES; at < SLOTS; at += LANES) {
+      limb = DoubleVector.fromArray(SPECIES, a, at);
+      DoubleVector wrapped = b5.mul(wrap);
       b5 = b4;
       b4 = b3;
       b3 = b2;
       b2 = b1;
       b1 = b0;
+      b0 = wrapped;
+
+      p = limb.fma(b5, s5);
+      t5 = limb.fma(b5, s5.sub(p)).add(t5);
+      s5 = p;
+      p = limb.fma(b4, s4);
+      t4 = limb.fma(b4, s4.sub(p)).add(t4);
+      s4 = p;
+      p = limb.fma(b3, s3);
+      t3 = limb.fma(b3, s3.sub(p)).add(t3);
+      s3 = p;
+      p = limb.fma(b2, s2);
+      t2 = limb.fma(b2, s2.sub(p)).add(t2);
+      s2 = p;
+      p = limb.fma(b1, s1);
+      t1 = limb.fma(b1, s1.sub(p)).add(t1);
+      s1 = p;
+      p = limb.fma(b0, s0);
+      t0 = limb.fma(b0, s0.sub(p)).add(t0);
+      s0 = p;
     }
-    DoubleVector lowest = high.add(carry).fma(wrap, DoubleVector.fromArray(SPECIES, out, 0));
-    DoubleVector half = DoubleVector.fromArray(SPECIES, PIVOTS, SLOTS);
-    DoubleVector excess = lowest.add(half).sub(half);
-    lowest.sub(excess).intoArray(out, 0);
-    DoubleVector.fromArray(SPECIES, out, LANES).add(excess).intoArray(out, LANES);
+
+    t1 = t1.add(s0.sub(DoubleVector.broadcast(SPECIES, 0x1.8p96)));
+    t2 = t2.add(s1.sub(DoubleVector.broadcast(SPECIES, 0x1.8p138)));
+    t3 = t3.add(s2.sub(DoubleVector.broadcast(SPECIES, 0x1.8p181)));
+    t4 = t4.add(s3.sub(DoubleVector.broadcast(SPECIES, 0x1.8p223)));
+    t5 = t5.add(s4.sub(DoubleVector.broadcast(SPECIES, 0x1.8p266)));
+    t0 = s5.sub(DoubleVector.broadcast(SPECIES, 0x1.8p308)).fma(wrap, t0);
+
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p95);
+    DoubleVector c0 = t0.add(p).sub(p);
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p137);
+    DoubleVector c1 = t1.add(p).sub(p);
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p180);
+    DoubleVector c2 = t2.add(p).sub(p);
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p222);
+    DoubleVector c3 = t3.add(p).sub(p);
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p265);
+    DoubleVector c4 = t4.add(p).sub(p);
+    p = DoubleVector.broadcast(SPECIES, 0x1.8p307);
+    DoubleVector c5 = t5.add(p).sub(p);
+    t5.sub(c5).add(c4).intoArray(out, 5 * LANES);
+    t4.sub(c4).add(c3).intoArray(out, 4 * LANES);
+    t3.sub(c3).add(c2).intoArray(out, 3 * LANES);
+    t2.sub(c2).add(c1).intoArray(out, 2 * LANES);
+    t1.sub(c1).add(c0).intoArray(out, LANES);
+    c5.fma(wrap, t0.sub(c0)).intoArray(out, 0);
   }
 
   /** As {@link #multiply}, with each pair of equal products taken once, doubled. */
