@@ -2,6 +2,9 @@ package org.quorate.authority.issuing;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quorate.authority.identity.Authority;
@@ -31,6 +34,7 @@ public final class CloseWatch {
   private final Supplier<AddressBook> books;
   private final VotingHours hours;
   private final BoardQuery board;
+  private final List<WorkerChoice> choices;
   private int turn;
 
   public CloseWatch(Authority self, Network network, VotingHours hours) {
@@ -40,6 +44,8 @@ public final class CloseWatch {
     this.hours = hours;
     this.board = new BoardQuery(self.manifest(), network);
     this.turn = self.number();
+    int seat = ThreadLocalRandom.current().nextInt();
+    choices = self.definition().replicas().stream().map(_ -> new WorkerChoice(seat)).toList();
   }
 
   public void addTo(Routes routes) {
@@ -59,25 +65,48 @@ public final class CloseWatch {
   }
 
   /**
-   * Asks the next f + 1 replicas, of which one is honest, without waiting. It asks all their
-   * workers, since any may be gone. Call it from one timer.
+   * Asks the next f + 1 replicas, of which one is honest, without waiting. Call it from one timer.
    */
   public void poll() {
     for (int i = 0; i <= self.definition().faults() && hours.closed() == null; i++) {
       turn = 1 + turn % self.definition().replicas().size();
-      books.get().publicPorts(turn).forEach(this::ask);
+      ask(turn);
     }
   }
 
-  private void ask(Endpoint worker) {
-    ask(worker, "/extension", this::takeExtension);
-    ask(
-        worker,
-        "/close",
-        reply -> {
-          board.readClose(reply);
-          hours.boardClosed(reply.body());
+  private void ask(int replica) {
+    WorkerChoice choice = choices.get(replica - 1);
+    long chosen = choice.turn();
+    Endpoint worker = books.get().publicPort(replica, chosen);
+    var _ = ask(worker, "/extension", this::takeExtension);
+    Futures.then(
+        ask(worker, "/close", this::takeClose),
+        (reply, _) -> {
+          if (reply != null && (reply.status() == 200 || reply.status() == 404)) {
+            choice.answered();
+          } else if (choice.failed(chosen, books.get().publicPorts(replica).size())
+              && reply == null) {
+            // A refusal is no cause for hurry: all workers give one while the board has no quorum.
+            ask(replica);
+          }
         });
+  }
+
+  private CompletableFuture<Response> ask(Endpoint worker, String path, Consumer<Response> take) {
+    return network
+        .send(worker, Request.get(path), TIMEOUT)
+        .thenApply(
+            reply -> {
+              if (reply.status() == 200) {
+                Thread.startVirtualThread(() -> check(reply, take));
+              }
+              return reply;
+            });
+  }
+
+  private void takeClose(Response reply) {
+    board.readClose(reply);
+    hours.boardClosed(reply.body());
   }
 
   /** Every worker repeats the latest one, which is verified only once. */
@@ -87,16 +116,6 @@ public final class CloseWatch {
         || !Arrays.equals(Proven.decode(known).entry(), Proven.decode(reply.body()).entry())) {
       hours.extendTo(board.readExtension(reply), reply.body());
     }
-  }
-
-  private void ask(Endpoint worker, String path, Consumer<Response> take) {
-    Futures.then(
-        network.send(worker, Request.get(path), TIMEOUT),
-        (reply, _) -> {
-          if (reply != null && reply.status() == 200) {
-            Thread.startVirtualThread(() -> check(reply, take));
-          }
-        });
   }
 
   private static void check(Response reply, Consumer<Response> take) {

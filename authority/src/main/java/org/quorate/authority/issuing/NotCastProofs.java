@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.AddressBook;
@@ -28,6 +29,9 @@ final class NotCastProofs {
   private final Network network;
   private final Supplier<AddressBook> books;
 
+  /** It asks one worker of each replica, so that its links do not grow with the workers. */
+  private final int seat = ThreadLocalRandom.current().nextInt();
+
   NotCastProofs(Manifest manifest, Network network) {
     this.policy = manifest.policy();
     this.network = network;
@@ -45,10 +49,10 @@ final class NotCastProofs {
     CompletableFuture<Response> answer = new CompletableFuture<>();
     for (int r = 1; r <= policy.replicas(); r++) {
       int replica = r;
-      var workers = books.get().publicPorts(replica);
+
       Futures.then(
           network.send(
-              workers.get(member % workers.size()), Request.get(NotCast.PATH + member), TIMEOUT),
+              books.get().publicPort(replica, seat), Request.get(NotCast.PATH + member), TIMEOUT),
           (reply, _) -> {
             if (reply == null
                 || answer.isDone()

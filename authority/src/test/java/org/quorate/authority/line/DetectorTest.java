@@ -2,9 +2,11 @@ package org.quorate.authority.line;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.quorate.protocol.line.CastingLimits.SILENT;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -129,6 +131,35 @@ final class DetectorTest {
     assertEquals(List.of(3), detector.reported());
     probe(2_000, false, _ -> true);
     assertEquals(List.of(), detector.reported());
+  }
+
+  /** Authority 7 fails every frame for ten seconds. */
+  @Test
+  void itsProbesAndLinksDoNotGrowWithTheServers() {
+    List<String> few = new DetectorTest(3).probedAmong(64);
+    List<String> many = new DetectorTest(3).probedAmong(512);
+    assertEquals(few.size(), many.size());
+    assertEquals(Set.copyOf(few).size(), Set.copyOf(many).size());
+  }
+
+  @Test
+  void aServerThatTooFewAnswerNamesItselfUntilTheyDo() {
+    list(1);
+    probe(silent - 100, true, link -> link.authority <= 3);
+    assertEquals(List.of(), detector.reportedTo(1));
+    probeOrFail(200, link -> link.authority <= 3);
+    assertEquals(List.of(1), detector.reportedTo(1));
+    probeOrFail(200, link -> link.authority <= 4);
+    assertFalse(detector.isCutOff());
+  }
+
+  private List<String> probedAmong(int servers) {
+    list(servers);
+    detector.standAt(5, servers);
+    List<String> probed = new ArrayList<>();
+    probeOrFail(10_000, link -> probed.add(link.server) && link.authority != 7);
+    assertEquals(List.of(7), detector.reported());
+    return probed;
   }
 
   private void list(int servers) {
