@@ -379,6 +379,7 @@ public final class AuthorityNode implements AutoCloseable {
       String address, ProbeWatch board, Routes routes, Metrics metrics) {
     BallotPoster poster = new BallotPoster(self.manifest(), network);
     relayed.follow(poster::highestHead);
+    int sessions = SessionTable.capacity(self.parameters(), Runtime.getRuntime().maxMemory());
     // The other sockets are for members who are reading, or are past the gate.
     int places = Sockets.limit() * 3 / 4;
     CastingServer casting =
@@ -390,8 +391,7 @@ public final class AuthorityNode implements AutoCloseable {
                 network.over(
                     new MovingServers(sockets, self.parameters().authorities(), network::book)),
                 new BoardRelay(poster::post, poster::lookUp, board::reachesReplica),
-                new CastingServer.Capacity(
-                    config.threads(), SessionTable.capacityForHeap(), places),
+                new CastingServer.Capacity(config.threads(), sessions, places),
                 () -> System.nanoTime() - startedAt,
                 metrics));
     casting.addTo(routes);

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.definition.BallotShape;
+import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.masking.SealerSession;
 
 /**
@@ -24,8 +26,11 @@ public final class SessionTable {
 
   static final int PER_MEMBER = 4;
 
-  /** Heap allowed for a session: over twice what one takes. */
+  /** Heap allowed for a session, without its lanes: over twice what one takes. */
   private static final long HEAP_BYTES_PER_SESSION = 4 * 1024;
+
+  /** Twice the scalar that a session with an escrow slot keeps for each lane after its commit. */
+  private static final long HEAP_BYTES_PER_LANE = 120;
 
   private static final int MAX_CAPACITY = 2_000_000;
 
@@ -51,8 +56,11 @@ public final class SessionTable {
     this.uptime = uptime;
   }
 
-  public static int capacityForHeap() {
-    return (int) Math.min(MAX_CAPACITY, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SESSION);
+  /** How many of the election's largest sessions a heap of so many bytes may hold. */
+  public static int capacity(Parameters parameters, long heap) {
+    int lanes = parameters.shapes().stream().mapToInt(BallotShape::lanes).max().orElseThrow();
+    return (int)
+        Math.min(MAX_CAPACITY, heap / (HEAP_BYTES_PER_SESSION + lanes * HEAP_BYTES_PER_LANE));
   }
 
   /** False for a copy of a live session's open, and for one that would displace a later one. */
