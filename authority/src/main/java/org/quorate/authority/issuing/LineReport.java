@@ -21,6 +21,7 @@ final class LineReport {
   private final VotingHours hours;
   private final LongSupplier uptime;
   private volatile LineStatus latest = new LineStatus(0, 0, 0, 0, "", false, List.of(), List.of());
+  private volatile boolean hasBacklog;
   private long loggedAt = -LOG_EVERY;
   private boolean logged;
 
@@ -61,6 +62,10 @@ final class LineReport {
     return !latest.shortOf().isEmpty();
   }
 
+  boolean hasBacklog() {
+    return hasBacklog;
+  }
+
   /** The line in words, or nothing if there is none. */
   String describe() {
     LineStatus line = latest;
@@ -87,6 +92,7 @@ final class LineReport {
   void refresh() {
     long now = uptime.getAsLong();
     latest = work.askGate(gate -> read(gate, now));
+    hasBacklog = work.askGate(gate -> gate.hasBacklog(now));
     if (now - loggedAt >= LOG_EVERY && (hasLine() || logged)) {
       loggedAt = now;
       logged = hasLine();

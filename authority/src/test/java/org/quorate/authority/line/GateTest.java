@@ -29,12 +29,12 @@ final class GateTest {
 
   @Test
   void aCredentialHasOnePlaceWhichGoesToItsLatestOpen() {
-    Gate.Spot<Integer> first = new Gate.Spot<>(7, 5, 0, 0, 1);
+    Gate.Spot<Integer> first = new Gate.Spot<>(7, 5, 0, 0, 0, 1);
     assertEquals(List.of(), gate.enter(first, 0));
     assertEquals(
-        List.of(new Gate.Displaced<>(2, null)), gate.enter(new Gate.Spot<>(7, 4, 0, 0, 2), 0));
+        List.of(new Gate.Displaced<>(2, null)), gate.enter(new Gate.Spot<>(7, 4, 0, 0, 0, 2), 0));
     assertEquals(
-        List.of(new Gate.Displaced<>(1, null)), gate.enter(new Gate.Spot<>(7, 6, 0, 0, 3), 0));
+        List.of(new Gate.Displaced<>(1, null)), gate.enter(new Gate.Spot<>(7, 6, 0, 0, 0, 3), 0));
     gate.leave(first);
     assertEquals(List.of(3), gate.admit(10, 0));
   }
@@ -96,7 +96,7 @@ final class GateTest {
       gate.masked();
     }
     fill(PLACES, 4_000);
-    assertEquals(1_000, gate.beat(100, 4_000).quote(), 20);
+    assertEquals(1_000, gate.beat(spot(100, 100, 4_000), 4_000).quote(), 20);
   }
 
   @Test
@@ -105,8 +105,50 @@ final class GateTest {
     enter(1, 49, 100);
     enter(2, 50, 100);
     assertEquals(List.of(1), gate.admit(10, 100));
-    assertEquals(new Beat(Cause.LATE, Beat.NOT_MOVING), gate.beat(50, 100));
+    assertEquals(new Beat(Cause.LATE, Beat.NOT_MOVING), gate.beat(spot(2, 50, 100), 100));
     assertEquals(List.of(2), gate.drain());
+  }
+
+  /** The line stays a second long. All but one have read for 30 s. */
+  @Test
+  void aQuickReaderWaitsAtMostTwiceTheLineHoweverLongThatLasts() {
+    int quick = 10_000;
+    int letInAt = Integer.MAX_VALUE;
+    IntStream.range(-100, 0).forEach(member -> enterRanked(member, -30_000, true, 0));
+    for (int now = 0; now < 50_000; now += 10) {
+      enterRanked(now, now == quick ? now : now - 30_000, true, now);
+      letInAt = gate.admit(1, now).equals(List.of(quick)) ? now : letInAt;
+      gate.masked();
+    }
+    assertEquals(2_000, letInAt - quick, 50);
+  }
+
+  @Test
+  void oneWhoHasPressedCastPassesReviewersOfTheLastFourSeconds() {
+    enterRanked(1, 0, true, 0);
+    enterRanked(2, 2_000, true, 2_000);
+    enterRanked(3, 5_000, false, 5_000);
+    assertEquals(List.of(1, 3, 2), gate.admit(10, 5_000));
+  }
+
+  @Test
+  void aLatecomerWhoHasPressedCastHoldsUpNoReviewerWhoCameInTime() {
+    enterRanked(1, 49, true, 49);
+    enterRanked(2, 50, false, 50);
+    gate.admitBefore(50, Cause.LATE);
+    assertEquals(List.of(1), gate.admit(10, 100));
+    gate.admitBefore(Long.MAX_VALUE, Cause.LATE);
+    assertEquals(List.of(2), gate.admit(10, 100));
+  }
+
+  @Test
+  void aPostThatALaterOneHasPassedIsNoSignOfASlowBoard() {
+    gate.posting(0);
+    gate.posting(10);
+    assertEquals(1_000, gate.boardDelay(1_000));
+    assertTrue(gate.isBoardStalled(1_000));
+    gate.posted(10, true, 1_000);
+    assertEquals(0, gate.boardDelay(5_000));
   }
 
   private void fill(int members, long now) {
@@ -114,6 +156,16 @@ final class GateTest {
   }
 
   private List<Gate.Displaced<Integer>> enter(int member, long ticket, long now) {
-    return gate.enter(new Gate.Spot<>(member, now, ticket, now, member), now);
+    return gate.enter(spot(member, ticket, now), now);
+  }
+
+  private static Gate.Spot<Integer> spot(int member, long ticket, long now) {
+    return new Gate.Spot<>(member, now, ticket, ticket, now, member);
+  }
+
+  private void enterRanked(int member, long ticket, boolean ahead, long now) {
+    long rank = gate.rank(ticket, ahead, now, now);
+    assertEquals(
+        List.of(), gate.enter(new Gate.Spot<>(member, now, ticket, rank, now, member), now));
   }
 }

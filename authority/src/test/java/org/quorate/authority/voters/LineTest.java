@@ -32,6 +32,7 @@ import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.line.Waiting;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.protocol.masking.WrapKey;
@@ -441,7 +442,13 @@ class LineTest extends ClusterFixture {
 
   private Sent send(String path, byte[] body) {
     Deque<Beat> beats = new ConcurrentLinkedDeque<>();
-    Hold hold = new Hold(bytes -> beats.add(Beat.decode(bytes)));
+    Hold hold =
+        new Hold(
+            bytes -> {
+              if (Waiting.inBeat(parameters, bytes).isEmpty()) {
+                beats.add(Beat.decode(bytes));
+              }
+            });
     return new Sent(hold, cluster.handle(1, Request.post(path, body).withHold(hold)), beats);
   }
 

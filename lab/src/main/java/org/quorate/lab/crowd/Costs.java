@@ -24,6 +24,14 @@ final class Costs {
   static final int RESPOND = 170;
   static final int MASK = 115;
 
+  /**
+   * What any escrow adds to a commit, and what each slot adds. One slot makes a seal 1.6 times as
+   * dear, and three 1.9.
+   */
+  static final int ESCROW = 400;
+
+  static final int ESCROW_SLOT = 110;
+
   /** Waking a thread, and a batch's fixed arithmetic. */
   static final int ROUND = 100;
 

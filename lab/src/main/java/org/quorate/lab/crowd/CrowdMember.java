@@ -22,6 +22,7 @@ import org.quorate.client.member.World;
 import org.quorate.client.member.escrow.EscrowRule;
 import org.quorate.client.member.standby.StandbyRule;
 import org.quorate.lab.crowd.Counts.Count;
+import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.line.Beat;
 
 /** One member at home: her device and her connections, around the product's errands. */
@@ -96,6 +97,11 @@ final class CrowdMember implements World {
 
   void opened(int session, Server at) {
     sessions.put(session, at);
+  }
+
+  /** How many slots of that session are not fresh. */
+  int absentIn(int session) {
+    return absentFrom.getOrDefault(session, Set.of()).size();
   }
 
   boolean hasSession(int session, Server at) {

@@ -14,6 +14,8 @@ public enum Variant {
   ACCEPTS_ALL,
   /** A bug: after two seconds of waiting she starts afresh, with no memory of her tries. */
   NO_BUDGET,
+  /** A bug: the oldest ticket goes first, however long its member spent reading. */
+  ORDERS_BY_TICKET,
   /** A bug: a server does every handshake, at once. */
   PAYS_FOR_EVERY_HANDSHAKE,
   /** A bug: when her post is slow, she posts to every replica. */
