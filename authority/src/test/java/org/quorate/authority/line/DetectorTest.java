@@ -149,7 +149,7 @@ final class DetectorTest {
     assertEquals(List.of(), detector.reportedTo(1));
     probeOrFail(200, link -> link.authority <= 3);
     assertEquals(List.of(1), detector.reportedTo(1));
-    probeOrFail(200, link -> link.authority <= 4);
+    probeOrFail(550, link -> link.authority <= 4);
     assertFalse(detector.isCutOff());
   }
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.line.escrow.LingerRule.LONG;
 import static org.quorate.authority.line.escrow.LingerRule.SHORT;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -79,6 +80,22 @@ final class LingerRuleTest extends RelayFixture {
       relay.tick(false, now);
     }
     assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
+  }
+
+  /** Its frames are lost, and never fail. */
+  @Test
+  void aSealerThatWasCutOffHoldsNobodyOnceItsLinksReturn() {
+    pass(LAG, _ -> true);
+    order();
+    pass(3_000, j -> j == 1);
+    sent.removeIf(frame -> frame.link.authority != 1);
+    for (int members = 1; members <= 80; members++) {
+      order();
+      pass(100, _ -> true);
+      assertTrue(delivered.size() >= members, "member " + members + " is held");
+    }
+    assertEquals(Collections.nCopies(81, ALL), notes());
+    assertEquals(List.of(), detector.reported());
   }
 
   @Test
