@@ -11,7 +11,10 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.counting.Shard;
@@ -21,6 +24,7 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.Outcome;
 import org.quorate.net.Endpoint;
+import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Hold;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
@@ -77,6 +81,40 @@ class SocketsTest extends OnSockets {
     eventually(
         "the server learning of the close",
         () -> send(server, Request.post("/open", attempt(15, 7).openRequest())).status() == 410);
+  }
+
+  /** The guard against snapshots would be silently idle if the transport dropped its header. */
+  @Test
+  void peersAnswerFramesWithTheSealersEarlierMark() throws IOException {
+    serveBoard();
+    Set<String> sent = ConcurrentHashMap.newKeySet();
+    Set<String> returned = ConcurrentHashMap.newKeySet();
+    for (int authority = 2; authority <= 4; authority++) {
+      start(config(authority, "data"));
+    }
+    var config = config(1, "data");
+    Network watched =
+        new ForwardingNetwork(keep(HttpNetwork.node(config.keys().tls(), 1))) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            sent.add(request.headers().getOrDefault(Request.MARK, ""));
+            return super.send(to, request, timeout)
+                .thenApply(
+                    reply -> {
+                      returned.add(reply.headers().getOrDefault(Request.MARK, ""));
+                      return reply;
+                    });
+          }
+        };
+    keep(AuthorityNode.start(config, watched));
+    Endpoint server = new AddressBook(fixture.definition).server(1, 0);
+    eventually("its health", () -> send(server, Request.get("/health")).status() == 200);
+
+    for (int member = 0; member < 2; member++) {
+      assertEquals(
+          200, send(server, Request.post("/open", attempt(member, 1).openRequest())).status());
+    }
+    assertTrue(returned.stream().anyMatch(mark -> !mark.isEmpty() && sent.contains(mark)));
   }
 
   @Test

@@ -125,7 +125,7 @@ final class Http1Server extends SimpleChannelInboundHandler<HttpObject>
           Http1Server.this.connection,
           request.method().name(),
           request.uri(),
-          request.headers().get("range"));
+          request.headers()::get);
       takesChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
     }
 

@@ -14,7 +14,6 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -135,7 +134,7 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
           Http2Server.this.connection,
           headers.method().toString(),
           headers.path().toString(),
-          Objects.toString(headers.get(HttpHeaderNames.RANGE), null));
+          headers::get);
       this.id = id;
     }
 

@@ -2,6 +2,7 @@ package org.quorate.net;
 
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,14 @@ public record Request(
     Hold hold) {
   /** With the value 1, it tells a server to keep the connection, which serves many members. */
   public static final String SHARED = "shared";
+
+  /** A short text that one node has another remember. */
+  public static final String MARK = "mark";
+
+  static final String RANGE = "range";
+
+  /** The only headers that a server gives to its handler. */
+  static final List<String> HANDED_ON = List.of(RANGE, MARK);
 
   /**
    * The bytes of answer that a request takes unless it asks for more: enough for any proof or

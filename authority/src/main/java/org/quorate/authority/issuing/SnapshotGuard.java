@@ -38,8 +38,6 @@ import org.slf4j.LoggerFactory;
 final class SnapshotGuard {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotGuard.class);
 
-  static final String HEADER = "mark";
-
   /** A server opens far fewer rounds than this while no peer answers. */
   private static final int MARKS_KEPT = 16_384;
 
@@ -133,10 +131,10 @@ final class SnapshotGuard {
         if (!request.path().contains(AuthorityLinks.PATH)) {
           return super.send(to, request, timeout);
         }
-        return super.send(to, request.withHeader(HEADER, mark()), timeout)
+        return super.send(to, request.withHeader(Request.MARK, mark()), timeout)
             .thenApply(
                 reply -> {
-                  check(reply.headers().get(HEADER));
+                  check(reply.headers().get(Request.MARK));
                   return reply;
                 });
       }
@@ -146,9 +144,11 @@ final class SnapshotGuard {
   /** The witness's side, around the handler of frames. */
   Handler witnessing(Handler frames) {
     return request -> {
-      String earlier = witness(request.caller().pin(), request.headers().get(HEADER));
+      String earlier = witness(request.caller().pin(), request.headers().get(Request.MARK));
       CompletableFuture<Response> reply = frames.handle(request);
-      return earlier == null ? reply : reply.thenApply(one -> one.withHeader(HEADER, earlier));
+      return earlier == null
+          ? reply
+          : reply.thenApply(one -> one.withHeader(Request.MARK, earlier));
     };
   }
 

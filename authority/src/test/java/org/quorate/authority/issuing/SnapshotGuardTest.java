@@ -111,13 +111,13 @@ class SnapshotGuardTest {
     sealer.openRounds(
         2000,
         request -> {
-          String sent = request.headers().getOrDefault(SnapshotGuard.HEADER, "");
+          String sent = request.headers().getOrDefault(Request.MARK, "");
           byte[] mark = Base64.getDecoder().decode(sent);
           mark[random.nextInt(mark.length)] ^= (byte) (1 << random.nextInt(8));
           String text = Base64.getEncoder().encodeToString(mark);
           String cut =
               text.substring(0, random.nextInt(text.length())) + "=?".charAt(random.nextInt(2));
-          return NOTES.withHeader(SnapshotGuard.HEADER, random.nextBoolean() ? text : cut).now();
+          return NOTES.withHeader(Request.MARK, random.nextBoolean() ? text : cut).now();
         });
     assertEquals(0, sealer.forgotten);
   }
