@@ -40,7 +40,7 @@ final class HelpDeskCommands {
         required = true,
         paramLabel = "FILE",
         description = "The registrar's private file, as `roll issue` left it.")
-    private Path secret;
+    Path secret;
 
     @Option(
         names = "--wait",

@@ -47,9 +47,7 @@ final class MailCommand {
     T on(MailMerge merge) throws IOException;
   }
 
-  static final class MergeOptions {
-    @Mixin private RollCommand.ListOptions members;
-    @Mixin private ElectionCommand.Folder folder;
+  static final class WordOptions {
     @Mixin private ExplanationOptions about;
 
     @Option(
@@ -65,6 +63,22 @@ final class MailCommand {
         description =
             "For members whose row names no language that has words. Default: the first template's, or the election's first.")
     private String language = "";
+
+    Messages messages(Definition definition, Kind kind) throws IOException {
+      Messages messages =
+          new Messages(definition, about.read(definition), kind, templates, language);
+      if (!about.isGiven()) {
+        System.err.println(
+            "note: for the election's description, link and contact, give --election-file.");
+      }
+      return messages;
+    }
+  }
+
+  static final class MergeOptions {
+    @Mixin private RollCommand.ListOptions members;
+    @Mixin private ElectionCommand.Folder folder;
+    @Mixin private WordOptions words;
 
     @Option(
         names = "--only",
@@ -92,12 +106,7 @@ final class MailCommand {
     <T> T with(Kind kind, Work<T> work) throws IOException {
       Manifest manifest = ElectionFolder.readManifest(folder.dir);
       Definition definition = manifest.definition();
-      Messages messages =
-          new Messages(definition, about.read(definition), kind, templates, language);
-      if (!about.isGiven()) {
-        System.err.println(
-            "note: for the election's description, link and contact, give --election-file.");
-      }
+      Messages messages = words.messages(definition, kind);
       try (Network network = Directory.open(manifest, folder.dir);
           VotingWatch watch =
               VotingWatch.start(new BoardQuery(manifest, network), MailCommand::warn)) {
@@ -137,9 +146,7 @@ final class MailCommand {
     return merge;
   }
 
-  static final class SendOptions {
-    @Mixin private MergeOptions merge;
-
+  static final class ServerOptions {
     @Option(
         names = "--smtp",
         required = true,
@@ -176,6 +183,27 @@ final class MailCommand {
         description =
             "A file that holds its OAuth 2 access token, for XOAUTH2. Each new connection reads it again.")
     private @Nullable Path tokenFile;
+
+    MailServer smtp() throws IOException {
+      Path secret = tokenFile == null ? passwordFile : tokenFile;
+      if ((user == null) != (secret == null) || (tokenFile != null && passwordFile != null)) {
+        throw new IllegalArgumentException(
+            "--user goes with either --password-file or --token-file.");
+      }
+      return new MailServer(
+          server,
+          from,
+          replyTo,
+          user == null || secret == null
+              ? null
+              : new MailServer.Login(user, secret, tokenFile != null));
+    }
+  }
+
+  static final class SendOptions {
+    @Mixin private MergeOptions merge;
+
+    @Mixin private ServerOptions server;
 
     @Option(
         names = "--trial",
@@ -215,21 +243,6 @@ final class MailCommand {
         description = "The log of what was sent. Default: mail.sent, beside the list.")
     private @Nullable Path log;
 
-    private MailServer smtp() throws IOException {
-      Path secret = tokenFile == null ? passwordFile : tokenFile;
-      if ((user == null) != (secret == null) || (tokenFile != null && passwordFile != null)) {
-        throw new IllegalArgumentException(
-            "--user goes with either --password-file or --token-file.");
-      }
-      return new MailServer(
-          server,
-          from,
-          replyTo,
-          user == null || secret == null
-              ? null
-              : new MailServer.Login(user, secret, tokenFile != null));
-    }
-
     private Path list() {
       return merge.members.list().file();
     }
@@ -243,7 +256,7 @@ final class MailCommand {
         throw new IllegalArgumentException(
             "with --again, say to whom: --member ID or --only FILE.");
       }
-      MailServer smtp = smtp();
+      MailServer smtp = server.smtp();
       Resend resend = again ? Resend.ALL : resendUnknown ? Resend.UNKNOWN : Resend.NONE;
       var settings =
           new Mailing.Settings(

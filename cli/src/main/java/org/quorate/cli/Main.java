@@ -25,6 +25,7 @@ public final class Main {
           ElectionCommand.class,
           RollCommand.class,
           MailCommand.class,
+          DeskCommand.class,
           PreviewCommand.class,
           SiteCommand.class,
           AuthorityCommand.class,

@@ -1,12 +1,14 @@
 package org.quorate.net;
 
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +35,17 @@ public final class PublicCertificate {
 
   CertifiedKey current() {
     return current;
+  }
+
+  /** For a server of the JDK's. It shows the present certificate, and follows no renewal. */
+  public SSLContext jdkContext() {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(Tls.keyManagers(current).getKeyManagers(), null, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot set up TLS: " + e.getMessage(), e);
+    }
   }
 
   /** Reads the files again if either has changed. */

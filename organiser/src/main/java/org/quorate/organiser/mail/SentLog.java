@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +99,23 @@ public final class SentLog implements AutoCloseable {
       var _ = log.read(file, (_, _) -> {});
       return Optional.of(log.site).filter(site -> !site.isEmpty());
     }
+  }
+
+  /** How many messages stand in each state. */
+  public record Counts(long sent, long failed, long unknown) {}
+
+  /** It needs no lock. All are 0 if there is no such file. */
+  public static Counts countsIn(Path file) throws IOException {
+    Map<UUID, State> last = new HashMap<>();
+    if (Files.isRegularFile(file)) {
+      try (FileChannel channel = FileChannel.open(file, READ)) {
+        var _ = new SentLog(channel).read(file, last::put);
+      }
+    }
+    return new Counts(
+        Collections.frequency(last.values(), State.SENT),
+        Collections.frequency(last.values(), State.FAILED),
+        Collections.frequency(last.values(), State.UNKNOWN));
   }
 
   private record End(long bytes, String version) {}

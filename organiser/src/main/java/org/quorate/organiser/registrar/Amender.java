@@ -71,6 +71,11 @@ public final class Amender {
       deliver(codes);
     }
 
+    /** False if the codes have further to go, and the caller erases them once they have. */
+    default boolean isFinal() {
+      return true;
+    }
+
     /** The file of codes that it writes, which the mailer takes. */
     default Optional<Path> file() {
       return Optional.empty();
@@ -115,7 +120,7 @@ public final class Amender {
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
     try (Register register = desk.open()) {
-      return run(register, members, delivery, null);
+      return run(register, desk.catchUp(register), members, delivery, null);
     }
   }
 
@@ -124,7 +129,7 @@ public final class Amender {
     Holder before = Holder.named(former, "", "");
     try (Register register = desk.open()) {
       IdChange change = new IdChange(before.id(), member.id());
-      return run(register, List.of(member), delivery, change);
+      return run(register, desk.catchUp(register), List.of(member), delivery, change);
     }
   }
 
@@ -139,14 +144,17 @@ public final class Amender {
           action == Action.REVOKE
               ? later.ids().stream().map(register::newcomer).toList()
               : later.members(register);
-      return run(register, members, delivery, null);
+      return run(register, desk.catchUp(register), members, delivery, null);
     }
   }
 
   Report run(
-      Register register, List<Holder> members, Delivery delivery, @Nullable IdChange idChange)
+      Register register,
+      HelpDesk.View view,
+      List<Holder> members,
+      Delivery delivery,
+      @Nullable IdChange idChange)
       throws IOException {
-    HelpDesk.View view = desk.catchUp(register);
     CredentialStates states = view.states();
     List<String> ids = new ArrayList<>(members.stream().map(Holder::id).toList());
     if (idChange != null) {
@@ -219,7 +227,9 @@ public final class Amender {
     }
     warnOfEmptyColumns(codes);
     delivery.deliver(codes, () -> register.handing(members));
-    register.erase(members.stream().map(Holder::index).toList());
+    if (delivery.isFinal()) {
+      register.erase(members.stream().map(Holder::index).toList());
+    }
     return members;
   }
 

@@ -53,7 +53,7 @@ final class ChangeJournal {
   /** By id, the members whose addresses were corrected where the register could not see. */
   private final Map<String, Holder> doubted = new HashMap<>();
 
-  private final Map<String, Proposal> proposals = new LinkedHashMap<>();
+  private final Map<String, DeskProposal> proposals = new LinkedHashMap<>();
 
   /** By the index of each code that a change has given or moved, the id that it went to. */
   private final Map<Integer, String> holders = new HashMap<>();
@@ -81,7 +81,7 @@ final class ChangeJournal {
           rename(Holder.read(fields.subList(1, fields.size() - 1)), fields.getFirst(), standing);
       case SETTLED -> doubted.remove(fields.getFirst());
       case PROPOSED -> {
-        Proposal proposal = Proposal.read(fields);
+        DeskProposal proposal = DeskProposal.read(fields);
         proposals.put(proposal.member().id(), proposal);
       }
       case DECIDED -> proposals.remove(fields.getFirst());
@@ -160,6 +160,10 @@ final class ChangeJournal {
     standing.accept(member.withId(id));
   }
 
+  Set<String> givenUp() {
+    return Set.copyOf(renamed.keySet());
+  }
+
   /** The ids that members have given up, and that are like this one. */
   Stream<String> givenUpLike(String id) {
     String likeness = MemberIds.likeness(id);
@@ -215,7 +219,7 @@ final class ChangeJournal {
   }
 
   /** By member id, the oldest first. */
-  Map<String, Proposal> proposals() {
+  Map<String, DeskProposal> proposals() {
     return Collections.unmodifiableMap(proposals);
   }
 

@@ -77,7 +77,7 @@ public record Details(List<String> headings, List<String> cells) {
   }
 
   /** Empty if there is no such column. */
-  String get(String heading) {
+  public String get(String heading) {
     int column = indexOf(heading);
     return column < 0 ? "" : cells.get(column);
   }

@@ -86,9 +86,7 @@ public record HelpDesk(
       int[] count = {0};
       register.forEachMember(
           holder -> {
-            if (holder.hasCode()
-                && !states.voted().get(holder.index())
-                && !states.revoked().get(holder.index())) {
+            if (CodeState.of(holder, states) == CodeState.NOT_VOTED) {
               csv.row(
                   holder.id(),
                   holder.name(),
@@ -139,10 +137,11 @@ public record HelpDesk(
     if (renamed.isPresent()) {
       return who + " has the id " + DisplayText.quoted(renamed.get()) + " now.";
     }
-    if (!holder.hasCode() || states.revoked().get(holder.index())) {
+    CodeState state = CodeState.of(holder, states);
+    if (state == CodeState.REVOKED) {
       return who + " has no code: it was revoked.";
     }
-    if (states.voted().get(holder.index())) {
+    if (state == CodeState.VOTED) {
       return who + " has voted.";
     }
     if (register.journal().isHeld(holder.index())) {

@@ -81,6 +81,11 @@ final class LostChanges {
         .map(this::about);
   }
 
+  /** The members whom the board does not yet show as the register does. */
+  List<String> openIds() {
+    return members.keySet().stream().filter(this::isOpen).map(chain -> member(chain).id()).toList();
+  }
+
   private boolean isOpen(Chain chain) {
     return lost.fate(chain) == Fate.DUE || lost.fate(chain) == Fate.IN_DOUBT;
   }

@@ -100,7 +100,7 @@ public final class MemberSearch {
     return new Found(found.stream().limit(most).toList(), found.size() > most || read[0] >= effort);
   }
 
-  private boolean matches(Holder member) {
+  boolean matches(Holder member) {
     if (!email.isEmpty()) {
       return member.email().equalsIgnoreCase(email)
           || member.details().cells().stream().anyMatch(email::equalsIgnoreCase);

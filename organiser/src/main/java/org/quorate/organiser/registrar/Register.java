@@ -210,6 +210,10 @@ final class Register implements AutoCloseable {
         found.members().stream().map(this::current).toList(), found.hasMore());
   }
 
+  Map<String, Holder> unsaved() {
+    return Map.copyOf(unsaved);
+  }
+
   private Holder current(Holder stored) {
     return unsaved.getOrDefault(stored.id(), stored);
   }
@@ -273,7 +277,7 @@ final class Register implements AutoCloseable {
   }
 
   /** It takes the place of any other proposal for that member. */
-  void propose(Proposal proposal) throws IOException {
+  void propose(DeskProposal proposal) throws IOException {
     atOnce(() -> appendLine(ChangeJournal.PROPOSED, proposal.fields()));
   }
 

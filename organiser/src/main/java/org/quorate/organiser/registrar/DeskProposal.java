@@ -11,7 +11,7 @@ import org.quorate.tlog.Sha256;
  * @param by the name of who asked
  * @param member as she is to stand
  */
-public record Proposal(String by, Kind kind, Holder member) {
+public record DeskProposal(String by, Kind kind, Holder member) {
   /** What is asked for. */
   public enum Kind {
     CORRECTION,
@@ -24,8 +24,8 @@ public record Proposal(String by, Kind kind, Holder member) {
     return Stream.concat(Stream.of(by, kind.name()), member.fields(true).stream()).toList();
   }
 
-  static Proposal read(List<String> fields) {
-    return new Proposal(
+  static DeskProposal read(List<String> fields) {
+    return new DeskProposal(
         fields.get(0), Kind.valueOf(fields.get(1)), Holder.read(fields.subList(2, fields.size())));
   }
 

@@ -1,0 +1,409 @@
+package org.quorate.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.election.ElectionFolder;
+import org.quorate.lab.fixture.Cli;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.protocol.roll.Credential;
+import org.subethamail.smtp.RejectException;
+import org.subethamail.smtp.server.SMTPServer;
+
+/** {@code quorate desk serve}, in a process of its own, against running nodes and a mail server. */
+@Timeout(300)
+class DeskPagesTest extends DeskFixture {
+  private record Mail(String to, String text) {}
+
+  private final BlockingQueue<Mail> mails = new LinkedBlockingQueue<>();
+  private final Map<String, String> passwords = new HashMap<>();
+  private final SMTPServer relay =
+      SMTPServer.port(0)
+          .bindAddress(InetAddress.getLoopbackAddress())
+          .messageHandler((_, _, to, data) -> take(to, data))
+          .build();
+  private volatile boolean deferring;
+  private volatile Runnable onMail = () -> {};
+  private @Nullable Process desk;
+  private URI address = URI.create("");
+
+  private void take(String to, byte[] data) throws RejectException {
+    if (deferring) {
+      throw new RejectException(451, "later");
+    }
+    mails.add(new Mail(to, new String(data, UTF_8)));
+    onMail.run();
+  }
+
+  @BeforeEach
+  void openWithStaff() throws Exception {
+    relay.start();
+    open(1, 1000, "");
+    addStaff("olive", "--officer", "--limit=9999");
+    addStaff("carl", "--limit=9999");
+  }
+
+  @AfterEach
+  void stopDesk() {
+    kill();
+    relay.stop();
+  }
+
+  private void addStaff(String name, Object... options) {
+    String said = Cli.run(0, with(options, "desk", "add", name, "--secret", secret(1))).strip();
+    passwords.put(name, said.substring(said.lastIndexOf(' ') + 1));
+  }
+
+  private Object[] serve(Object... more) {
+    String smtp = "--smtp=smtp://127.0.0.1:" + relay.getPortAllocated();
+    return with(
+        more,
+        "desk",
+        "serve",
+        "--election",
+        small.election,
+        "--secret",
+        secret(1),
+        SITE,
+        smtp,
+        "--from=vote@example.org");
+  }
+
+  private void start(Object... more) throws IOException {
+    ProcessBuilder command =
+        new ProcessBuilder(
+            ProcessHandle.current().info().command().orElseThrow(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-XX:TieredStopAtLevel=1",
+            "-Djava.io.tmpdir=" + dir,
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName());
+    Stream.of(serve(with(more, "--listen=127.0.0.1:0")))
+        .map(Object::toString)
+        .forEach(command.command()::add);
+    desk =
+        command
+            .redirectError(ProcessBuilder.Redirect.appendTo(dir.resolve("desk.log").toFile()))
+            .start();
+    String line = desk.inputReader(UTF_8).readLine();
+    assertNotNull(line, Files.readString(dir.resolve("desk.log")));
+    address = URI.create(line.substring(line.indexOf("http")));
+  }
+
+  private void kill() {
+    if (desk != null) {
+      desk.destroyForcibly().onExit().join();
+    }
+  }
+
+  private DeskVisitor as(String name) throws IOException, InterruptedException {
+    return new DeskVisitor(address).signIn(name, requireNonNull(passwords.get(name)));
+  }
+
+  private String mailedCode(String to) throws InterruptedException {
+    Mail mail = mails.take();
+    assertEquals(to, mail.to);
+    return codesIn(mail.text).getFirst();
+  }
+
+  private static void await(DeskVisitor visitor, String path, String wanted) throws Exception {
+    while (!visitor.get(path).contains(wanted)) {
+      Thread.sleep(100);
+    }
+  }
+
+  private Credential credential(String code) throws IOException {
+    return Credential.parse(ElectionFolder.readManifest(small.election), code);
+  }
+
+  @Test
+  void clerksHandleALostCodeANewAddressAndALateMember() throws Exception {
+    small.vote(0, firstCode(4));
+    start();
+    DeskVisitor carl = as("carl");
+    DeskVisitor olive = as("olive");
+    assertHolds("/member?id=01", carl.post("/", "q", "ADA"));
+    carl.get("/member?id=01");
+    assertHolds("has been sent", carl.post("/new-code"));
+    assertEquals(List.of(), codesIn(carl.page));
+    String adas = mailedCode("ada@example.org");
+    small.vote(5, firstCode(0));
+
+    carl.get("/member?id=02");
+    assertHolds("Give one e-mail", carl.post("/correct", "email", "Bo <bo@example.net>"));
+    assertHolds("second person", carl.post("/correct", "email", "bo@example.net"));
+    carl.post("/new-code");
+    mailedCode("bo@example.org");
+    carl.get("/approvals");
+    assertHolds("someone else must approve", carl.post("/approve"));
+    olive.get("/approvals");
+    deferring = true;
+    assertHolds("nothing was changed", olive.post("/approve"));
+    assertHolds("bo@example.org", roll(0, 1, "lookup", "02"));
+    carl.get("/member?id=03");
+    assertHolds("may not have gone out", carl.post("/new-code"));
+    deferring = false;
+    olive.get("/approvals");
+    assertHolds("are corrected", olive.post("/approve"));
+    Mail warning = mails.take();
+    assertEquals("bo@example.org", warning.to);
+    assertHolds("being changed", warning.text);
+    olive.post("/new-code");
+    small.vote(0, mailedCode("bo@example.net"));
+
+    carl.get("/add");
+    assertHolds(
+        "another person", carl.post("/add", "id", "77", "name", "Di", "email", "di@example.org"));
+    assertHolds("&lt;b&gt;Flo", carl.post("/add", "name", "<b>Flo", "email", "flo@example.org"));
+    olive.get("/approvals");
+    carl.get("/add");
+    carl.post("/add", "id", "77", "name", "Flo", "email", "flo@example.net");
+    assertHolds("has changed", olive.post("/approve"));
+    olive.get("/approvals");
+    olive.post("/approve");
+    small.vote(0, mailedCode("flo@example.net"));
+
+    carl.get("/member?id=05");
+    assertHolds("that ballot stands", carl.post("/new-code"));
+    roll(0, 1, "revoke", "04");
+    assertHolds("Taken off", carl.get("/member?id=04"));
+    await(olive, "/overview", "<td>3<td>5<td>");
+    assertHolds("<td>carl<td>Approve<td>02<td>Failed", olive.get("/log?q=02"));
+    assertFalse(
+        Files.readString(secret(1), ISO_8859_1)
+            .contains(HexFormat.of().formatHex(credential(adas).secret())));
+    assertEquals(List.of(), List.copyOf(mails));
+  }
+
+  @Test
+  void nobodyGoesBeyondHerRole() throws Exception {
+    assertHolds("--certificate", Cli.run(1, serve("--listen=0.0.0.0:0")));
+    start();
+    DeskVisitor stranger = new DeskVisitor(address);
+    for (String path : List.of("/member?id=01", "/approvals", "/add", "/log", "/overview")) {
+      assertFalse(stranger.get(path).contains("ada"));
+      assertEquals(403, stranger.status);
+    }
+    DeskVisitor carl = as("carl");
+    for (String path : List.of("/log", "/overview")) {
+      carl.get(path);
+      assertEquals(404, carl.status);
+    }
+    carl.get("/member?id=01");
+    stranger.fields.putAll(carl.fields);
+    assertHolds("Nothing was done", stranger.post("/new-code"));
+    assertHolds("Nothing was done", carl.post("/new-code", "token", ""));
+    carl.get("/member?id=01");
+    carl.origin = "https://elsewhere.example";
+    assertHolds("another site", carl.post("/new-code"));
+    assertHolds("over 64 KiB", as("carl").post("/", "q", "x".repeat(66_000)));
+    try (Socket socket = new Socket(address.getHost(), address.getPort())) {
+      socket
+          .getOutputStream()
+          .write("GET / HTTP/1.0\r\nHost: elsewhere.example\r\n\r\n".getBytes(UTF_8));
+      assertHolds(" 421", new String(socket.getInputStream().readAllBytes(), UTF_8));
+    }
+    assertEquals(0, small.states().revoked().cardinality());
+
+    addStaff("carl", "--limit=1");
+    carl.get("/member?id=01");
+    assertEquals(403, carl.status);
+    carl = as("carl");
+    carl.get("/member?id=01");
+    assertHolds("has been sent", carl.post("/new-code"));
+    assertHolds("your limit", carl.post("/new-code"));
+    assertHolds("Chwilio", carl.get("/?lang=cy"));
+    Cli.run(0, "desk", "remove", "carl", "--secret", secret(1));
+    carl.get("/member?id=01");
+    assertEquals(403, carl.status);
+
+    for (int guess = 0; guess < 10; guess++) {
+      assertEquals(403, stranger.signIn("olive", "guess" + guess).status);
+    }
+    assertEquals(403, as("olive").status);
+  }
+
+  @Test
+  void aMemberHelpsHerselfAndNobodyCanCancelHerCode() throws Exception {
+    try (PortBlock ports = PortBlock.reserve()) {
+      String listen = ports.nextAddress();
+      start("--members-listen", listen, "--members-url", "http://" + listen);
+      DeskVisitor member = new DeskVisitor(URI.create("http://" + listen + "/"));
+      String answer = member.post("/", "who", "nobody@example.org");
+      assertEquals(answer, member.post("/", "who", "Bo"));
+      assertEquals(answer, member.post("/", "who", "Ada@example.org"));
+      Mail mail = mails.take();
+      assertEquals("ada@example.org", mail.to);
+      String link = mail.text.substring(mail.text.indexOf("/confirm")).strip();
+      assertHolds("too old", member.get(link.replace("id=01", "id=02")));
+      assertHolds("too old", member.get(link.replace("until=", "until=9")));
+      member.get(link);
+      assertEquals(0, small.states().revoked().cardinality());
+      assertHolds("has been sent", member.post("/confirm"));
+      small.vote(0, mailedCode("ada@example.org"));
+      assertHolds("has been used", member.get(link));
+
+      for (int tries = 3; tries <= 20; tries++) {
+        member.post("/", "who", "2");
+        assertEquals(tries < 20 ? 200 : 429, member.status);
+      }
+      requireNonNull(desk).destroy();
+      desk.waitFor();
+      assertEquals(Collections.nCopies(3, "bo@example.org"), mails.stream().map(Mail::to).toList());
+      assertEquals(1, small.states().revoked().cardinality());
+    }
+  }
+
+  @Test
+  void ofClerksWhoActOnOneMemberOneSucceeds() throws Exception {
+    start();
+    List<Callable<String>> presses = new ArrayList<>();
+    for (int i = 0; i < 8; i++) {
+      DeskVisitor clerk = as(i % 2 == 0 ? "carl" : "olive");
+      clerk.get("/member?id=01");
+      presses.add(() -> clerk.post("/new-code"));
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<String> pages = threads.invokeAll(presses).stream().map(Future::resultNow).toList();
+      assertEquals(1, pages.stream().filter(page -> page.contains("has been sent")).count());
+      assertEquals(7, pages.stream().filter(page -> page.contains("has changed")).count());
+    }
+    assertEquals(1, small.states().activated().cardinality());
+    small.vote(0, mailedCode("ada@example.org"));
+  }
+
+  /** -Dkills=N runs more rounds. */
+  @Test
+  void aKillGivesNobodyTwoCodesAndLosesNothingConfirmed() throws Exception {
+    Random random = new Random(42);
+    Map<String, Integer> confirmed = new ConcurrentHashMap<>();
+    AtomicInteger versions = new AtomicInteger();
+    List<String> ids = List.of("01", "02", "03", "04", "05");
+    for (int round = 0; round < Integer.getInteger("kills", 4); round++) {
+      start();
+      CountDownLatch busy = new CountDownLatch(ids.size());
+      // The first kill comes when a code has arrived, and the desk has not heard so.
+      onMail = round == 0 ? this::kill : busy::countDown;
+      try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        List<Future<IOException>> shifts =
+            ids.stream()
+                .map(
+                    id ->
+                        threads.submit(
+                            () ->
+                                assertThrows(
+                                    IOException.class, () -> workOn(id, versions, confirmed))))
+                .toList();
+        if (round > 0) {
+          busy.await();
+          Thread.sleep(random.nextInt(500));
+          kill();
+        }
+        for (Future<IOException> shift : shifts) {
+          assertNotNull(shift.get());
+        }
+      }
+      CredentialStates states = small.states();
+      assertEquals(states.revoked().cardinality(), states.activated().cardinality());
+      liveCodes().values().forEach(codes -> assertEquals(1, codes.size()));
+      for (var change : confirmed.entrySet()) {
+        String name =
+            roll(0, 1, "lookup", change.getKey()).replaceAll("(?s).*\"Name (\\d+)\".*", "$1");
+        assertTrue(Integer.parseInt(name) >= change.getValue());
+      }
+    }
+    start();
+    DeskVisitor carl = as("carl");
+    for (String id : ids) {
+      carl.get("/member?id=" + id);
+      while (!carl.post("/new-code").contains("has been sent")) {
+        assertHolds("has changed", carl.page);
+      }
+    }
+    Map<String, Set<String>> live = liveCodes();
+    assertEquals(ids.size(), live.size());
+    for (Set<String> codes : live.values()) {
+      assertEquals(1, codes.size());
+      small.vote(0, codes.iterator().next());
+    }
+  }
+
+  /** Renames a member and replaces her code, until the desk is gone. */
+  private void workOn(String id, AtomicInteger versions, Map<String, Integer> confirmed)
+      throws Exception {
+    DeskVisitor carl = as("carl");
+    DeskVisitor olive = as("olive");
+    Pattern hers = Pattern.compile("value=\"(\\w+)\">\\s*<h2>[^<]*: " + id + "<");
+    while (true) {
+      int version = versions.incrementAndGet();
+      carl.get("/member?id=" + id);
+      carl.post("/correct", "name", "Name " + version);
+      Matcher proposal = hers.matcher(olive.get("/approvals"));
+      if (carl.status == 200
+          && proposal.find()
+          && olive.post("/approve", "proposal", proposal.group(1)).contains("are corrected")) {
+        confirmed.put(id, version);
+      }
+      carl.get("/member?id=" + id);
+      carl.post("/new-code");
+    }
+  }
+
+  /** By address, the codes that have arrived and can vote. */
+  private Map<String, Set<String>> liveCodes() throws IOException {
+    List<Mail> arrived = List.copyOf(mails);
+    CredentialStates states = small.states();
+    Map<String, Set<String>> live = new HashMap<>();
+    for (Mail mail : arrived) {
+      String code = codesIn(mail.text).getFirst();
+      int index = credential(code).member();
+      assertTrue(states.activated().get(index));
+      if (!states.revoked().get(index)) {
+        live.computeIfAbsent(mail.to, _ -> new HashSet<>()).add(code);
+      }
+    }
+    return live;
+  }
+}

@@ -1,0 +1,80 @@
+package org.quorate.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Uses the desk as a browser does: it keeps cookies, follows redirects and sends hidden fields. */
+final class DeskVisitor {
+  private static final Pattern FIELD =
+      Pattern.compile("<input [^>]*name=\"(\\w+)\" value=\"([^\"]*)\"");
+  private static final HttpClient PLAIN =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  /** The fields of all the forms on the last page. */
+  final Map<String, String> fields = new HashMap<>();
+
+  HttpClient client = PLAIN;
+  String origin;
+  String page = "";
+  int status;
+  private final URI desk;
+  private final Map<String, String> cookies = new HashMap<>();
+
+  DeskVisitor(URI desk) {
+    this.desk = desk;
+    origin = desk.getScheme() + "://" + desk.getAuthority();
+  }
+
+  DeskVisitor signIn(String name, String password) throws IOException, InterruptedException {
+    post("/sign-in", "name", name, "password", password);
+    return this;
+  }
+
+  String get(String path) throws IOException, InterruptedException {
+    return send(HttpRequest.newBuilder(desk.resolve(path)));
+  }
+
+  /** Takes what is typed as names and values in turn. */
+  String post(String path, String... typed) throws IOException, InterruptedException {
+    for (int i = 0; i < typed.length; i += 2) {
+      fields.put(typed[i], typed[i + 1]);
+    }
+    String form =
+        fields.entrySet().stream()
+            .map(field -> field.getKey() + "=" + URLEncoder.encode(field.getValue(), UTF_8))
+            .collect(Collectors.joining("&"));
+    return send(
+        HttpRequest.newBuilder(desk.resolve(path))
+            .header("Origin", origin)
+            .POST(HttpRequest.BodyPublishers.ofString(form)));
+  }
+
+  private String send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    HttpResponse<String> answer =
+        client.send(
+            request.header("Cookie", String.join("; ", cookies.values())).build(),
+            HttpResponse.BodyHandlers.ofString());
+    for (String cookie : answer.headers().allValues("Set-Cookie")) {
+      cookies.put(
+          cookie.substring(0, cookie.indexOf('=')), cookie.substring(0, cookie.indexOf(';')));
+    }
+    status = answer.statusCode();
+    if (status == 303) {
+      return get(answer.headers().firstValue("Location").orElseThrow());
+    }
+    page = answer.body().replace("&#x3D;", "=");
+    fields.clear();
+    FIELD.matcher(page).results().forEach(field -> fields.put(field.group(1), field.group(2)));
+    return page;
+  }
+}

@@ -1,0 +1,140 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.quorate.organiser.Database;
+import org.quorate.organiser.desk.DeskBook.Act;
+import org.quorate.organiser.desk.DeskBook.Allowance;
+import org.quorate.organiser.mail.SingleMails;
+import org.quorate.organiser.members.MailAddress;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.DeskProposal;
+import org.quorate.organiser.registrar.DeskRefusal;
+import org.quorate.organiser.registrar.DeskRefusal.Reason;
+import org.quorate.organiser.registrar.Holder;
+import org.quorate.organiser.registrar.LiveDesk;
+import org.quorate.organiser.registrar.MemberSearch;
+
+/**
+ * All that staff may do about a member, each within her limit and in the log. A code goes from the
+ * register to the mail server, and no method returns one.
+ *
+ * @param deadline the one in force
+ */
+record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instant> deadline) {
+  /** Searches and views have a limit too, so that nobody copies the list. */
+  private static final int LOOKS_FOR_A_CHANGE = 10;
+
+  private static final int LEAST_LOOKS = 2000;
+
+  private static Allowance looks(Staff staff) {
+    return new Allowance(
+        "looks " + staff.name(), Math.max(LEAST_LOOKS, (long) LOOKS_FOR_A_CHANGE * staff.limit()));
+  }
+
+  private void change(Staff staff, Act act, Holder member, Database.Work work) throws IOException {
+    book.change(
+        staff.name(),
+        act,
+        member.id(),
+        new Allowance("changes " + staff.name(), staff.limit()),
+        work);
+  }
+
+  MemberSearch.Found search(Staff staff, String query) throws IOException {
+    book.look(staff.name(), Act.SEARCH, "", looks(staff));
+    return live.search(query);
+  }
+
+  Holder view(Staff staff, String id) throws IOException {
+    Holder member = member(id);
+    book.look(staff.name(), Act.VIEW, id, looks(staff));
+    return member;
+  }
+
+  Holder member(String id) throws IOException {
+    return live.find(id).orElseThrow(() -> new DeskRefusal(Reason.NO_MEMBER));
+  }
+
+  void sendNewCode(Staff staff, Holder seen) throws IOException {
+    change(staff, Act.NEW_CODE, seen, () -> replaceAndMail(seen));
+  }
+
+  void replaceAndMail(Holder seen) throws IOException {
+    DeskRefusal.unless(SingleMails.canReach(seen.email()), Reason.NO_EMAIL);
+    mails.requireServer();
+    mail(live.replace(seen));
+  }
+
+  private void mail(Amender.NewCode code) {
+    mails.sendCode(code, deadline.get());
+    live.mailed(code);
+  }
+
+  void askCorrection(Staff staff, Holder seen, Holder wanted) throws IOException {
+    DeskRefusal.unless(!wanted.equals(seen), Reason.NOTHING_NEW);
+    DeskRefusal.unless(
+        wanted.email().isEmpty() || wanted.email().equals(seen.email()) || isBare(wanted.email()),
+        Reason.BAD_EMAIL);
+    var proposal = new DeskProposal(staff.name(), DeskProposal.Kind.CORRECTION, wanted);
+    change(staff, Act.ASK_CORRECTION, wanted, () -> live.propose(proposal));
+  }
+
+  void askAddition(Staff staff, Holder newcomer, boolean anotherPerson) throws IOException {
+    DeskRefusal.unless(isBare(newcomer.email()), Reason.BAD_EMAIL);
+    var kind = anotherPerson ? DeskProposal.Kind.ADDITION_OF_ANOTHER : DeskProposal.Kind.ADDITION;
+    change(
+        staff,
+        Act.ASK_ADDITION,
+        newcomer,
+        () -> live.propose(new DeskProposal(staff.name(), kind, newcomer)));
+  }
+
+  /** A name before the address, or a hidden character in it, could mislead whoever approves. */
+  private static boolean isBare(String email) {
+    return SingleMails.canReach(email) && MailAddress.in(email).equals(Optional.of(email));
+  }
+
+  /** Returns false if her addresses changed, and no mail could tell the old one. */
+  boolean approve(Staff staff, DeskProposal proposal) throws IOException {
+    AtomicBoolean told = new AtomicBoolean(true);
+    change(
+        staff,
+        Act.APPROVE,
+        proposal.member(),
+        () -> {
+          DeskRefusal.unless(!staff.name().equals(proposal.by()), Reason.OWN_PROPOSAL);
+          if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
+            Holder old = member(proposal.member().id());
+            // First, so that no kill leaves an address changed and its owner untold.
+            told.set(old.hasAddressesOf(proposal.member()) || tellOldAddress(old));
+            live.correct(proposal, old);
+          } else {
+            mails.requireServer();
+            mail(live.add(proposal));
+          }
+        });
+    return told.get();
+  }
+
+  private boolean tellOldAddress(Holder old) {
+    return SingleMails.canReach(old.email()) && tell(old, "moved_mail", "");
+  }
+
+  /** Mails her the words with this key, in her language, and then {@code more}. */
+  boolean tell(Holder member, String key, String more) {
+    DeskWords words = DeskWords.of(member, live.definition());
+    return mails.tell(
+        member,
+        words.language(),
+        words.get(key + "_subject") + ": " + words.title(live.definition()),
+        (words.get(key) + "\n\n" + more).strip() + "\n");
+  }
+
+  void decline(Staff staff, DeskProposal proposal) throws IOException {
+    change(staff, Act.DECLINE, proposal.member(), () -> live.decline(proposal));
+  }
+}

@@ -1,0 +1,231 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.quorate.organiser.mail.SingleMails;
+import org.quorate.organiser.members.Headings;
+import org.quorate.organiser.registrar.CodeState;
+import org.quorate.organiser.registrar.DeskProposal;
+import org.quorate.organiser.registrar.DeskRefusal;
+import org.quorate.organiser.registrar.DeskRefusal.Reason;
+import org.quorate.organiser.registrar.Details;
+import org.quorate.organiser.registrar.Holder;
+import org.quorate.organiser.registrar.MemberSearch;
+import org.quorate.protocol.entries.Amendment;
+
+/** The pages about members, which all staff have. */
+record ClerkPages(Casework work, FormSeal seal) {
+  /** After this long with no answer from the board, every page says so. */
+  private static final Duration STALE = Duration.ofSeconds(30);
+
+  void fillFrame(PageCall call) {
+    Instant since = work.live().desk.clock().instant().minus(STALE);
+    call.model.put("waiting", work.live().proposals().size());
+    call.model.put(
+        "isStale", work.live().heard().filter(last -> last.at().isAfter(since)).isEmpty());
+  }
+
+  void search(PageCall call, Staff staff) throws IOException {
+    String query = call.field("q");
+    call.model.put("q", query);
+    if (!query.isEmpty()) {
+      MemberSearch.Found found = work.search(staff, query);
+      call.model.put("members", found.members().stream().map(one -> summary(call, one)).toList());
+      call.model.put("hasAny", !found.members().isEmpty());
+      call.model.put("hasMore", found.hasMore());
+    }
+    call.show("search");
+  }
+
+  private Map<String, Object> summary(PageCall call, Holder member) {
+    return Map.of(
+        "id", member.id(),
+        "link", link(member),
+        "name", member.name(),
+        "email", member.email(),
+        "rest",
+            member.details().cells().stream()
+                .filter(cell -> !cell.isEmpty())
+                .collect(Collectors.joining(", ")),
+        "state",
+            work.live().stateOf(member).map(call.words::get).orElse(call.words.get("unknown")));
+  }
+
+  private static String link(Holder member) {
+    return "/member?id=" + PageCall.encoded(member.id());
+  }
+
+  void member(PageCall call, Staff staff, int status) throws IOException {
+    Holder member = work.view(staff, call.field("id"));
+    call.model.putAll(summary(call, member));
+    call.model.put("heading", member.name().isEmpty() ? member.id() : member.name());
+    call.model.put("seen", seal.of("seen", member));
+    call.model.put(
+        "isAsked",
+        work.live().proposals().stream().anyMatch(one -> one.member().id().equals(member.id())));
+    call.model.put("obstacle", obstacle(member).map(call.words::get).orElse(""));
+    call.model.putIfAbsent("form", form(member));
+    call.show(status, "member");
+  }
+
+  /** Why her page has no button for a new code. */
+  private Optional<Reason> obstacle(Holder member) {
+    if (work.live().stateOf(member).equals(Optional.of(CodeState.VOTED))) {
+      return Optional.of(Reason.HAS_VOTED);
+    }
+    if (!member.hasCode()) {
+      return Optional.of(Reason.NO_CODE);
+    }
+    if (work.live().definition().registrars() == 2) {
+      return Optional.of(Reason.TWO_REGISTRARS);
+    }
+    return SingleMails.canReach(member.email()) ? Optional.empty() : Optional.of(Reason.NO_EMAIL);
+  }
+
+  private static Map<String, Object> form(Holder member) {
+    Details details = member.details();
+    return Map.of(
+        "name", member.name(),
+        "email", member.email(),
+        "cells",
+            IntStream.range(0, details.headings().size())
+                .mapToObj(
+                    c ->
+                        Map.of(
+                            "field", "cell" + c,
+                            "label", details.headings().get(c),
+                            "value", details.cells().get(c),
+                            "hasLines", details.cells().get(c).contains("\n")))
+                .toList());
+  }
+
+  /** The details in the form, whole: an empty field is an empty cell. */
+  private static Holder typed(PageCall call, int index, String id, List<String> headings) {
+    List<String> cells =
+        IntStream.range(0, headings.size()).mapToObj(c -> call.field("cell" + c)).toList();
+    int language = Headings.surest(Headings.LANGUAGE, headings);
+    return new Holder(
+        index,
+        id,
+        call.field("name"),
+        call.field("email"),
+        language < 0 ? "" : cells.get(language),
+        new Details(headings, cells));
+  }
+
+  /** The member of a form, if she is still as its page showed her. */
+  private Holder seen(PageCall call) throws IOException {
+    Holder member = work.member(call.field("id"));
+    DeskRefusal.unless(
+        FormSeal.same(seal.of("seen", member), call.field("seen")), Reason.CHANGED_MEANWHILE);
+    return member;
+  }
+
+  void sendNewCode(PageCall call, Staff staff) throws IOException {
+    try {
+      Holder member = seen(call);
+      work.sendNewCode(staff, member);
+      call.redirect(link(member) + "&news=code_sent");
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      member(call, staff, call.explain(e));
+    }
+  }
+
+  void askCorrection(PageCall call, Staff staff) throws IOException {
+    try {
+      Holder member = seen(call);
+      Holder wanted = typed(call, member.index(), member.id(), member.details().headings());
+      call.model.put("form", form(wanted));
+      work.askCorrection(staff, member, wanted);
+      call.redirect(link(member) + "&news=asked");
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      member(call, staff, call.explain(e));
+    }
+  }
+
+  void newcomer(PageCall call, int status) throws IOException {
+    call.model.put("id", call.field("id"));
+    call.model.put("form", form(typed(call, Amendment.NONE, "", work.live().headings())));
+    call.show(status, "add_member");
+  }
+
+  void askAddition(PageCall call, Staff staff) throws IOException {
+    try {
+      String id = Holder.named(call.field("id"), "", "").id();
+      work.askAddition(
+          staff,
+          typed(call, Amendment.NONE, id, work.live().headings()),
+          !call.field("another").isEmpty());
+      call.redirect("/approvals?news=asked");
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      call.model.put(
+          "hasTwin", e instanceof DeskRefusal refusal && refusal.reason == Reason.LIKE_A_MEMBER);
+      newcomer(call, call.explain(e));
+    }
+  }
+
+  void approvals(PageCall call, Staff staff) throws IOException {
+    List<Map<String, Object>> all = new ArrayList<>();
+    for (DeskProposal proposal : work.live().proposals()) {
+      boolean corrects = proposal.kind() == DeskProposal.Kind.CORRECTION;
+      String id = proposal.member().id();
+      Optional<Holder> known = work.live().find(id);
+      all.add(
+          Map.of(
+              "id", id,
+              "kind", call.words.get(corrects ? "correct_details" : "add_member"),
+              "by", proposal.by(),
+              "isOwn", proposal.by().equals(staff.name()),
+              "hasTwin", proposal.kind() == DeskProposal.Kind.ADDITION_OF_ANOTHER,
+              "wasRevoked", !corrects && known.filter(one -> !one.hasCode()).isPresent(),
+              "proposal", seal.of("proposal", proposal.fingerprint()),
+              "rows",
+                  comparison(
+                      call.words, known.orElse(Holder.named(id, "", "")), proposal.member())));
+    }
+    call.model.put("proposals", all);
+    call.show("approvals");
+  }
+
+  private static List<Map<String, Object>> comparison(DeskWords words, Holder now, Holder wanted) {
+    List<Map<String, Object>> rows = new ArrayList<>();
+    rows.add(row(words.get("name"), now.name(), wanted.name()));
+    rows.add(row(words.get("email"), now.email(), wanted.email()));
+    for (String heading : wanted.details().headings()) {
+      rows.add(row(heading, now.details().get(heading), wanted.details().get(heading)));
+    }
+    return rows;
+  }
+
+  private static Map<String, Object> row(String label, String now, String wanted) {
+    return Map.of("label", label, "now", now, "wanted", wanted, "differs", !now.equals(wanted));
+  }
+
+  private DeskProposal proposal(PageCall call) {
+    return work.live().proposals().stream()
+        .filter(one -> seal.of("proposal", one.fingerprint()).equals(call.field("proposal")))
+        .findFirst()
+        .orElseThrow(() -> new DeskRefusal(Reason.CHANGED_MEANWHILE));
+  }
+
+  void approve(PageCall call, Staff staff) throws IOException {
+    DeskProposal proposal = proposal(call);
+    String corrected = work.approve(staff, proposal) ? "corrected" : "corrected_untold";
+    call.redirect(
+        link(proposal.member())
+            + "&news="
+            + (proposal.kind() == DeskProposal.Kind.CORRECTION ? corrected : "code_sent"));
+  }
+
+  void decline(PageCall call, Staff staff) throws IOException {
+    work.decline(staff, proposal(call));
+    call.redirect("/approvals?news=declined");
+  }
+}

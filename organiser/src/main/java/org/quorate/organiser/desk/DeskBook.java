@@ -1,0 +1,229 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.base.Require;
+import org.quorate.election.KeyFile;
+import org.quorate.organiser.Database;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.registrar.DeskRefusal;
+
+/**
+ * The help desk's own file, beside the register: its staff, the log of what they did, and the
+ * turnout over time. It names members by id alone. Any thread or process may use it.
+ */
+public final class DeskBook implements AutoCloseable {
+  private static final int VERSION = 1;
+  private static final Duration LIMITS_SPAN = Duration.ofHours(24);
+
+  private static final List<String> SCHEMA =
+      List.of(
+          "CREATE TABLE staff (name TEXT PRIMARY KEY, officer INTEGER NOT NULL,"
+              + " most INTEGER NOT NULL, password_hash TEXT NOT NULL)",
+          "CREATE TABLE log (number INTEGER PRIMARY KEY, millis INTEGER NOT NULL, who TEXT NOT NULL,"
+              + " act TEXT NOT NULL, member TEXT NOT NULL, outcome TEXT NOT NULL, allowance TEXT NOT NULL)",
+          "CREATE INDEX spent ON log (allowance, millis)",
+          "CREATE TABLE turnout (election TEXT, hour INTEGER, ballots INTEGER NOT NULL, PRIMARY KEY (election, hour))",
+          "PRAGMA user_version = " + VERSION);
+
+  /** What is logged. Each is the key of its words. */
+  enum Act {
+    SIGN_IN,
+    SIGN_OUT,
+    SEARCH,
+    VIEW,
+    NEW_CODE,
+    ASK_CORRECTION,
+    ASK_ADDITION,
+    APPROVE,
+    DECLINE,
+    SEND_LINK,
+    ADD_STAFF,
+    REMOVE_STAFF
+  }
+
+  /** How an act ended. One that a kill cut short stays begun. */
+  enum Ending {
+    BEGUN,
+    DONE,
+    FAILED
+  }
+
+  /** The acts that count towards one limit. */
+  record Allowance(String name, long most) {}
+
+  record Line(long number, Instant at, String who, Act act, String member, Ending ending) {}
+
+  record Hour(Instant start, long ballots) {}
+
+  private final Database database;
+  private final InstantSource clock;
+
+  public DeskBook(Path secret, InstantSource clock) throws IOException {
+    this.clock = clock;
+    Path file = Path.of(secret.toRealPath() + ".desk");
+    if (!Files.exists(file)) {
+      Database.openPrivate(file).close();
+    }
+    KeyFile.requirePrivate(file, "the help desk's file");
+    database = new Database(file);
+    database.run("PRAGMA journal_mode = WAL");
+    database.transaction(
+        () -> {
+          long version = database.number("PRAGMA user_version");
+          if (version > VERSION) {
+            throw new IOException(
+                "%s has the format %d. Use a newer Quorate.".formatted(file, version));
+          }
+          for (String statement : version == 0 ? SCHEMA : List.<String>of()) {
+            database.run(statement);
+          }
+        });
+    database.run("PRAGMA synchronous = NORMAL");
+  }
+
+  /** A power cut may take the last searches from the log, but nothing that was written so. */
+  private void durably(Database.Work work) throws IOException {
+    database.run("PRAGMA synchronous = FULL");
+    try {
+      database.transaction(work);
+    } finally {
+      database.run("PRAGMA synchronous = NORMAL");
+    }
+  }
+
+  /** It takes the place of anyone with her name. */
+  public synchronized void add(Staff staff) throws IOException {
+    durably(
+        () -> {
+          database.run(
+              "INSERT OR REPLACE INTO staff VALUES (?, ?, ?, ?)",
+              staff.name(),
+              staff.isOfficer(),
+              staff.limit(),
+              staff.passwordHash());
+          note(staff.name(), Act.ADD_STAFF, Ending.DONE);
+        });
+  }
+
+  public synchronized void remove(String name) throws IOException {
+    Require.that(find(name).isPresent(), "nobody is named " + DisplayText.quoted(name) + ".");
+    durably(
+        () -> {
+          database.run("DELETE FROM staff WHERE name = ?", Staff.plain(name));
+          note(Staff.plain(name), Act.REMOVE_STAFF, Ending.DONE);
+        });
+  }
+
+  public synchronized List<Staff> staff() throws IOException {
+    return database.list("SELECT * FROM staff ORDER BY name", DeskBook::staffIn);
+  }
+
+  synchronized Optional<Staff> find(String name) throws IOException {
+    return database
+        .list("SELECT * FROM staff WHERE name = ?", DeskBook::staffIn, Staff.plain(name))
+        .stream()
+        .findFirst();
+  }
+
+  private static Staff staffIn(ResultSet row) throws SQLException {
+    return new Staff(row.getString(1), row.getBoolean(2), row.getInt(3), row.getString(4));
+  }
+
+  synchronized void note(String who, Act act, Ending ending) throws IOException {
+    insert(who, act, "", ending, "");
+  }
+
+  /** Logs a search or a view, or refuses it if the allowance is spent. */
+  synchronized void look(String who, Act act, String member, Allowance allowance)
+      throws IOException {
+    spend(who, act, member, Ending.DONE, allowance);
+  }
+
+  /** Makes a change within an allowance. It is in the log on disk before any of it is done. */
+  void change(String who, Act act, String member, Allowance allowance, Database.Work work)
+      throws IOException {
+    long number;
+    synchronized (this) {
+      durably(() -> spend(who, act, member, Ending.BEGUN, allowance));
+      number = database.number("SELECT last_insert_rowid()");
+    }
+    Ending ending = Ending.FAILED;
+    try {
+      work.run();
+      ending = Ending.DONE;
+    } finally {
+      synchronized (this) {
+        database.run("UPDATE log SET outcome = ? WHERE number = ?", ending.name(), number);
+      }
+    }
+  }
+
+  private void spend(String who, Act act, String member, Ending ending, Allowance allowance)
+      throws IOException {
+    long spent =
+        database.number(
+            "SELECT count(*) FROM log WHERE allowance = ? AND millis > ?",
+            allowance.name,
+            clock.millis() - LIMITS_SPAN.toMillis());
+    DeskRefusal.unless(spent < allowance.most, DeskRefusal.Reason.OVER_LIMIT);
+    insert(who, act, member, ending, allowance.name);
+  }
+
+  private void insert(String who, Act act, String member, Ending ending, String allowance)
+      throws IOException {
+    database.run(
+        "INSERT INTO log VALUES (NULL, ?, ?, ?, ?, ?, ?)",
+        clock.millis(),
+        who,
+        act.name(),
+        member,
+        ending.name(),
+        allowance);
+  }
+
+  /** The newest lines before this number: all, or those of one name or member's id. */
+  synchronized List<Line> lines(String about, long before, int most) throws IOException {
+    return database.list(
+        "SELECT * FROM log WHERE number < ?1 AND (?2 = '' OR who = ?3 OR member = ?2) ORDER BY number DESC LIMIT ?4",
+        row ->
+            new Line(
+                row.getLong(1),
+                Instant.ofEpochMilli(row.getLong(2)),
+                row.getString(3),
+                Act.valueOf(row.getString(4)),
+                row.getString(5),
+                Ending.valueOf(row.getString(6))),
+        before,
+        about,
+        Staff.plain(about),
+        most);
+  }
+
+  synchronized void noteTurnout(String election, long ballots) throws IOException {
+    long hour = clock.instant().truncatedTo(ChronoUnit.HOURS).toEpochMilli();
+    database.run("INSERT OR REPLACE INTO turnout VALUES (?, ?, ?)", election, hour, ballots);
+  }
+
+  /** The last count in each hour in which the desk ran. */
+  synchronized List<Hour> turnout(String election) throws IOException {
+    return database.list(
+        "SELECT hour, ballots FROM turnout WHERE election = ? ORDER BY hour",
+        row -> new Hour(Instant.ofEpochMilli(row.getLong(1)), row.getLong(2)),
+        election);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    database.close();
+  }
+}

@@ -1,0 +1,158 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.quorate.election.Zones;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.mail.SentLog;
+import org.quorate.organiser.members.Banding;
+import org.quorate.organiser.operators.ClusterStatus;
+import org.quorate.organiser.registrar.LiveDesk;
+import org.quorate.protocol.definition.Sections;
+
+/**
+ * The pages that only an officer has.
+ *
+ * @param status what the nodes last said
+ * @param mailing how far {@code mail send} had got when its log was last read
+ */
+record OfficerPages(
+    LiveDesk live,
+    DeskBook book,
+    Supplier<Optional<ClusterStatus>> status,
+    Supplier<SentLog.Counts> mailing) {
+  private static final int LINES_ON_A_PAGE = 100;
+
+  void overview(PageCall call) throws IOException {
+    DeskWords words = call.words;
+    Optional<LiveDesk.Heard> heard = live.heard();
+    if (heard.isPresent()) {
+      turnout(call, heard.get());
+    }
+    status.get().ifPresent(nodes -> health(call, nodes));
+    SentLog.Counts mail = mailing.get();
+    call.model.put(
+        "mail",
+        Map.of(
+            "sent",
+            words.count(mail.sent()),
+            "failed",
+            words.count(mail.failed()),
+            "unknown",
+            words.count(mail.unknown())));
+    call.show("overview");
+  }
+
+  private void turnout(PageCall call, LiveDesk.Heard heard) throws IOException {
+    Sections sections = live.definition().sections();
+    Banding banding = Banding.of(live.definition());
+    long[] members = new long[sections.sections().size()];
+    long[] ballots = new long[members.length];
+    sections.bands().forEach(band -> members[band.section()] += band.members());
+    heard.states().activated().stream().forEach(index -> members[banding.sectionAt(index)]++);
+    heard.states().revoked().stream().forEach(index -> members[banding.sectionAt(index)]--);
+    heard.states().voted().stream().forEach(index -> ballots[banding.sectionAt(index)]++);
+    long everyone = LongStream.of(members).sum();
+    List<Map<String, Object>> rows = new ArrayList<>();
+    rows.add(
+        share(call.words, call.words.get("all_members"), LongStream.of(ballots).sum(), everyone));
+    for (int s = 0; members.length > 1 && s < members.length; s++) {
+      rows.add(share(call.words, sections.name(s), ballots[s], members[s]));
+    }
+    call.model.put("sections", rows);
+    call.model.put(
+        "hours",
+        book.turnout(live.desk.board().manifest().idHex()).stream()
+            .map(
+                hour ->
+                    share(
+                        call.words,
+                        time(
+                            Collections.min(
+                                List.of(hour.start().plus(Duration.ofHours(1)), heard.at()))),
+                        hour.ballots(),
+                        everyone))
+            .toList());
+    call.model.put("spares", call.words.count(heard.sparesLeft()));
+  }
+
+  private static Map<String, Object> share(
+      DeskWords words, String label, long ballots, long members) {
+    return Map.of(
+        "label",
+        label,
+        "ballots",
+        words.count(ballots),
+        "members",
+        words.count(members),
+        "percent",
+        DisplayText.percent(ballots, members));
+  }
+
+  private void health(PageCall call, ClusterStatus nodes) {
+    List<Map<String, Object>> rows = new ArrayList<>();
+    for (boolean authorities : List.of(true, false)) {
+      for (ClusterStatus.Node node : authorities ? nodes.authorities() : nodes.replicas()) {
+        for (ClusterStatus.Part part : node.parts()) {
+          rows.add(
+              Map.of(
+                  "kind", call.words.get(authorities ? "authority" : "replica"),
+                  "name", node.name(),
+                  "address", part.address(),
+                  "isUp", part.state() == ClusterStatus.State.UP,
+                  "cause", Objects.requireNonNullElse(part.cause(), "")));
+        }
+      }
+    }
+    call.model.put("nodes", rows);
+    call.model.put("problems", nodes.problems());
+    call.model.put("isClosed", nodes.phase() == ClusterStatus.Phase.CLOSED);
+    call.model.put("deadline", time(nodes.deadline()) + " " + live.definition().zone().getId());
+  }
+
+  void log(PageCall call) throws IOException {
+    String about = call.field("q");
+    long before =
+        call.field("before").matches("\\d{1,18}")
+            ? Long.parseLong(call.field("before"))
+            : Long.MAX_VALUE;
+    List<DeskBook.Line> lines = book.lines(about, before, LINES_ON_A_PAGE);
+    call.model.put("q", about);
+    call.model.put(
+        "lines",
+        lines.stream()
+            .map(
+                line ->
+                    Map.of(
+                        "time", time(line.at()),
+                        "who",
+                            line.who().isEmpty()
+                                ? "(" + call.words.get("member") + ")"
+                                : line.who(),
+                        "act", call.words.get(line.act()),
+                        "id", line.member(),
+                        "ending", call.words.get(line.ending())))
+            .toList());
+    if (lines.size() == LINES_ON_A_PAGE) {
+      call.model.put(
+          "older",
+          "/log?q=%s&before=%d".formatted(PageCall.encoded(about), lines.getLast().number()));
+    }
+    call.show("log");
+  }
+
+  private String time(Instant at) {
+    return DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss")
+        .format(Zones.at(at, live.definition().zone()));
+  }
+}

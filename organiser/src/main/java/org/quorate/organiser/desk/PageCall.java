@@ -1,0 +1,165 @@
+package org.quorate.organiser.desk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.samskivert.mustache.Mustache;
+import com.samskivert.mustache.Template;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsExchange;
+import java.io.IOException;
+import java.io.StringReader;
+import java.net.InetAddress;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.quorate.base.Require;
+import org.quorate.organiser.registrar.DeskRefusal;
+import org.quorate.protocol.definition.Definition;
+
+/** One request for a page, and its answer. */
+final class PageCall {
+  static final int MAX_FORM_BYTES = 64 << 10;
+  private static final int MAX_FIELD_CHARS = 2000;
+
+  private static final Map<String, Template> TEMPLATES = new ConcurrentHashMap<>();
+  private static final String LANGUAGE_COOKIE = "language";
+
+  final DeskWords words;
+
+  /** What the page's template is filled from. */
+  final Map<String, Object> model = new HashMap<>();
+
+  private final HttpExchange exchange;
+  private final Map<String, String> fields;
+
+  PageCall(HttpExchange exchange, Map<String, String> fields, Definition definition) {
+    this.exchange = exchange;
+    this.fields = fields;
+    words =
+        DeskWords.in(
+            Stream.concat(
+                Stream.of(field("lang"), cookie(LANGUAGE_COOKIE)),
+                Arrays.stream(header("Accept-Language").split(",", 10))
+                    .map(range -> range.replaceFirst("[-;].*", "").strip())));
+    if (!field("lang").isEmpty()) {
+      setCookie(LANGUAGE_COOKIE, words.language().toLanguageTag());
+    }
+    model.put("t", words.all());
+    model.put("lang", words.language().toLanguageTag());
+    model.put("election", words.title(definition));
+    model.put(
+        "languages",
+        DeskWords.LANGUAGES.stream()
+            .map(one -> Map.of("tag", one.language().toLanguageTag(), "label", one.get("language")))
+            .toList());
+  }
+
+  /** Reads a query or a form. Anything malformed or too long is an IllegalArgumentException. */
+  static Map<String, String> parse(String form) {
+    Require.that(form.length() <= MAX_FORM_BYTES, "the form is over 64 KiB.");
+    Map<String, String> fields = new HashMap<>();
+    for (String pair : form.split("&", -1)) {
+      String[] parts = pair.split("=", 2);
+      String value = parts.length < 2 ? "" : URLDecoder.decode(parts[1], UTF_8);
+      Require.that(value.length() <= MAX_FIELD_CHARS, "a field has over 2,000 characters.");
+      fields.putIfAbsent(parts[0], value.replace("\r\n", "\n").strip());
+    }
+    return fields;
+  }
+
+  /** As in {@code GET /member}. */
+  String route() {
+    return exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath();
+  }
+
+  /** Empty if there is none. */
+  String field(String name) {
+    return fields.getOrDefault(name, "");
+  }
+
+  InetAddress from() {
+    return exchange.getRemoteAddress().getAddress();
+  }
+
+  private String header(String name) {
+    return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
+  }
+
+  private boolean isSecure() {
+    return exchange instanceof HttpsExchange;
+  }
+
+  /** Cookies do not tell ports apart, and two desks may share a host. */
+  private String cookieName(String name) {
+    return (isSecure() ? "__Host-" : "")
+        + "quorate-"
+        + exchange.getLocalAddress().getPort()
+        + "-"
+        + name;
+  }
+
+  String cookie(String name) {
+    String start = cookieName(name) + "=";
+    return Arrays.stream(header("Cookie").split(";", -1))
+        .map(String::strip)
+        .filter(pair -> pair.startsWith(start))
+        .map(pair -> pair.substring(start.length()))
+        .findFirst()
+        .orElse("");
+  }
+
+  void setCookie(String name, String value) {
+    exchange
+        .getResponseHeaders()
+        .add(
+            "Set-Cookie",
+            "%s=%s; Path=/; HttpOnly; SameSite=Strict%s"
+                .formatted(cookieName(name), value, isSecure() ? "; Secure" : ""));
+  }
+
+  void show(String page) throws IOException {
+    show(200, page);
+  }
+
+  /** {@code page} names its template, and the words of its heading. */
+  void show(int status, String page) throws IOException {
+    model.putIfAbsent("heading", words.get(page));
+    model.put("content", render(page));
+    WebFront.send(exchange, status, "text/html", render("frame"));
+  }
+
+  private String render(String template) {
+    return TEMPLATES
+        .computeIfAbsent(
+            template,
+            name ->
+                Mustache.compiler()
+                    .emptyStringIsFalse(true)
+                    .withLoader(part -> new StringReader(DeskWords.resource(part + ".html")))
+                    .compile(DeskWords.resource(name + ".html")))
+        .execute(model);
+  }
+
+  /** Puts a failure above the page that is shown next, and returns that page's status. */
+  int explain(Exception failure) {
+    model.put(
+        "problem",
+        failure instanceof DeskRefusal known ? words.get(known.reason) : words.get("not_finished"));
+    model.put("detail", Objects.requireNonNullElse(failure.getMessage(), ""));
+    return failure instanceof IOException ? 503 : 409;
+  }
+
+  void redirect(String path) throws IOException {
+    exchange.getResponseHeaders().set("Location", path);
+    exchange.sendResponseHeaders(303, -1);
+  }
+
+  static String encoded(String text) {
+    return URLEncoder.encode(text, UTF_8);
+  }
+}

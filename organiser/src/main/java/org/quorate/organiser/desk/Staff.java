@@ -1,0 +1,47 @@
+package org.quorate.organiser.desk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.text.Normalizer;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.quorate.base.Require;
+import org.quorate.group.Entropy;
+import org.quorate.tlog.Sha256;
+
+/**
+ * Someone who may sign in to the help desk.
+ *
+ * @param isOfficer whether she also sees the overview and the log
+ * @param limit how many changes she may ask for, approve or make in any 24 hours
+ * @param passwordHash the SHA-256, in hex, of a password that is too random to need a slower hash
+ */
+public record Staff(String name, boolean isOfficer, int limit, String passwordHash) {
+  private static final String LETTERS = "abcdefghjkmnpqrstvwxyz0123456789";
+
+  /** 100 random bits. */
+  public static String newPassword() {
+    StringBuilder password = new StringBuilder();
+    for (byte random : Entropy.bytes(20)) {
+      password.append(password.length() % 5 == 4 ? "-" : "").append(LETTERS.charAt(random & 31));
+    }
+    return password.toString();
+  }
+
+  public static Staff of(String name, boolean isOfficer, int limit, String password) {
+    Require.that(
+        plain(name).matches("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}"),
+        "a name is up to 64 letters, digits and . _ @ -, and starts with a letter or a digit.");
+    Require.that(limit >= 0, "--limit must be at least 0.");
+    return new Staff(plain(name), isOfficer, limit, hash(password));
+  }
+
+  /** A name as it is stored, however it was typed. */
+  static String plain(String name) {
+    return Normalizer.normalize(name.strip(), Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+  }
+
+  static String hash(String password) {
+    return HexFormat.of().formatHex(Sha256.of(plain(password).getBytes(UTF_8)));
+  }
+}

@@ -1,0 +1,166 @@
+package org.quorate.organiser.desk;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
+import org.quorate.net.PublicCertificate;
+import org.quorate.protocol.definition.Definition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A port that serves pages. It is on loopback unless it has TLS. It answers only under its own
+ * name, takes forms only from its own pages, and lets no page run a script or fetch anything.
+ */
+final class WebFront implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WebFront.class);
+  private static final Pattern LOOPBACK =
+      Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
+  private static final String STYLE = DeskWords.resource("desk.css");
+
+  interface Pages {
+    void serve(PageCall call) throws IOException;
+  }
+
+  private final HttpServer server;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final boolean secure;
+  private final Definition definition;
+
+  WebFront(
+      InetSocketAddress address,
+      @Nullable PublicCertificate certificate,
+      Definition definition,
+      Pages pages)
+      throws IOException {
+    Require.that(
+        !address.isUnresolved(), address.getHostString() + " is no address of this machine.");
+    Require.that(
+        certificate != null || address.getAddress().isLoopbackAddress(),
+        "without --certificate and --certificate-key, the desk listens only on this machine, as at 127.0.0.1.");
+    // The JDK's server has no other way to be given limits.
+    Map.of(
+            "sun.net.httpserver.nodelay", "true",
+            "sun.net.httpserver.maxReqTime", "20",
+            "jdk.httpserver.maxConnections", "1000")
+        .forEach(System.getProperties()::putIfAbsent);
+    this.definition = definition;
+    secure = certificate != null;
+    try {
+      server =
+          certificate == null ? HttpServer.create(address, 256) : withTls(address, certificate);
+    } catch (BindException e) {
+      throw new IOException(
+          "cannot listen at %s:%d: %s"
+              .formatted(address.getHostString(), address.getPort(), e.getMessage()),
+          e);
+    }
+    server.setExecutor(threads);
+    server.createContext("/", exchange -> handle(exchange, pages));
+    server.start();
+  }
+
+  private static HttpsServer withTls(InetSocketAddress address, PublicCertificate certificate)
+      throws IOException {
+    HttpsServer server = HttpsServer.create(address, 256);
+    server.setHttpsConfigurator(new HttpsConfigurator(certificate.jdkContext()));
+    return server;
+  }
+
+  URI address() {
+    String host = server.getAddress().getHostString();
+    return URI.create(
+        "%s://%s:%d/"
+            .formatted(
+                scheme(),
+                host.contains(":") ? "[" + host + "]" : host,
+                server.getAddress().getPort()));
+  }
+
+  private String scheme() {
+    return secure ? "https" : "http";
+  }
+
+  private void handle(HttpExchange exchange, Pages pages) throws IOException {
+    try (exchange) {
+      Headers answer = exchange.getResponseHeaders();
+      answer.set(
+          "Content-Security-Policy",
+          "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'");
+      answer.set("X-Content-Type-Options", "nosniff");
+      answer.set("Referrer-Policy", "same-origin");
+      answer.set("Cache-Control", "no-store");
+      boolean posts = exchange.getRequestMethod().equals("POST");
+      String host = String.valueOf(exchange.getRequestHeaders().getFirst("Host"));
+      String origin = exchange.getRequestHeaders().getFirst("Origin");
+      // Without TLS, another site could point its own name at this port and read the pages.
+      if (!secure && !LOOPBACK.matcher(host).matches()) {
+        send(exchange, 421, "text/plain", "Open this page as localhost.");
+      } else if (posts && origin != null && !origin.equals(scheme() + "://" + host)) {
+        send(exchange, 403, "text/plain", "This form came from another site.");
+      } else if ("/desk.css".equals(exchange.getRequestURI().getRawPath())) {
+        send(exchange, 200, "text/css", STYLE);
+      } else {
+        serve(exchange, posts, pages);
+      }
+    }
+  }
+
+  private void serve(HttpExchange exchange, boolean posts, Pages pages) throws IOException {
+    Map<String, String> fields;
+    try {
+      fields =
+          PageCall.parse(
+              posts
+                  ? new String(
+                      exchange.getRequestBody().readNBytes(PageCall.MAX_FORM_BYTES + 1), ISO_8859_1)
+                  : Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), ""));
+    } catch (IllegalArgumentException e) {
+      send(exchange, 400, "text/plain", "This request cannot be read: " + e.getMessage());
+      return;
+    }
+    try {
+      pages.serve(new PageCall(exchange, fields, definition));
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("a page failed", e);
+      if (exchange.getResponseCode() < 0) {
+        send(
+            exchange, 500, "text/plain", "The desk could not make this page. Its output says why.");
+      }
+    }
+  }
+
+  static void send(HttpExchange exchange, int status, String type, String text) throws IOException {
+    byte[] body = text.getBytes(UTF_8);
+    exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(status, -1);
+      return;
+    }
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+  }
+
+  /** Lets the requests under way finish, so that a code that was made is mailed. */
+  @Override
+  public void close() {
+    server.stop(0);
+    threads.close();
+  }
+}

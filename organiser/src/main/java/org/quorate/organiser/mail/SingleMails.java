@@ -1,0 +1,106 @@
+package org.quorate.organiser.mail;
+
+import jakarta.mail.MessagingException;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.DeskRefusal;
+import org.quorate.organiser.registrar.DeskRefusal.Reason;
+import org.quorate.organiser.registrar.Holder;
+import org.quorate.organiser.registrar.Links;
+
+/** Mails one member at a time, for the help desk. Any thread may use it. */
+public final class SingleMails {
+  /** Mail servers turn a sender away who opens many more. */
+  private static final int CONNECTIONS = 8;
+
+  private final MailServer server;
+  private final Messages messages;
+  private final URI site;
+  private final Semaphore room = new Semaphore(CONNECTIONS, true);
+
+  /**
+   * Checks the site, and the templates against the {@code headings} of the list's other columns.
+   */
+  public SingleMails(MailServer server, Messages messages, URI site, List<String> headings) {
+    this.server = server;
+    this.messages = messages;
+    this.site = site;
+    var _ = links();
+    Set<String> keys = new Columns(headings).keys();
+    keys.addAll(List.of("email", "code", "link"));
+    messages.requireOnly(keys);
+  }
+
+  private Links links() {
+    return new Links(site, messages.definition.wordings());
+  }
+
+  public static boolean canReach(String address) {
+    return MailServer.fault(address).isEmpty();
+  }
+
+  /** Call it before a code is revoked, so that a server that is down costs nobody hers. */
+  public void requireServer() {
+    room.acquireUninterruptibly();
+    try (SmtpConnection connection = new SmtpConnection(server)) {
+      connection.connect();
+    } catch (IOException | IllegalStateException e) {
+      throw new DeskRefusal(Reason.MAIL_DOWN, String.valueOf(e.getMessage()));
+    } finally {
+      room.release();
+    }
+  }
+
+  /** Sends the message that {@code mail send} would. */
+  public void sendCode(Amender.NewCode fresh, Instant deadline) {
+    Holder member = fresh.holder();
+    String link = links().to(fresh.code(), member.language());
+    MessageText words =
+        messages.words(
+            messages.find(member.language()).orElse(messages.usual()),
+            deadline,
+            key ->
+                switch (key) {
+                  case "code" -> fresh.code();
+                  case "link" -> link;
+                  case "site" -> link.substring(0, link.indexOf('#'));
+                  case "memberid" -> member.id();
+                  case "name" -> member.name();
+                  case "email" -> member.email();
+                  default -> member.details().get(key);
+                });
+    SmtpConnection.Attempt attempt = attempt(member, words);
+    if (attempt.ending() != SmtpConnection.Ending.SENT) {
+      throw new DeskRefusal(Reason.NOT_MAILED, attempt.reason());
+    }
+  }
+
+  /** Sends a message with no code. Returns false if the server will never take mail for her. */
+  public boolean tell(Holder member, Locale language, String subject, String body) {
+    SmtpConnection.Attempt attempt = attempt(member, new MessageText(language, subject, body));
+    return switch (attempt.ending()) {
+      case SENT -> true;
+      case REFUSED -> false;
+      case DEFERRED, UNKNOWN -> throw new DeskRefusal(Reason.MAIL_DOWN, attempt.reason());
+    };
+  }
+
+  private SmtpConnection.Attempt attempt(Holder member, MessageText words) {
+    room.acquireUninterruptibly();
+    try (SmtpConnection connection = new SmtpConnection(server)) {
+      return connection.send(
+          server.message(MailServer.mailbox(member.name(), member.email()), words), () -> {});
+    } catch (IOException | MessagingException | IllegalStateException e) {
+      return new SmtpConnection.Attempt(
+          SmtpConnection.Ending.DEFERRED, String.valueOf(e.getMessage()));
+    } finally {
+      room.release();
+    }
+  }
+}

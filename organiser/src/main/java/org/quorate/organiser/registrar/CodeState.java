@@ -1,0 +1,24 @@
+package org.quorate.organiser.registrar;
+
+import org.quorate.client.reading.CredentialStates;
+
+/** Where a member's code stands. */
+public enum CodeState {
+  /** She has another id now. */
+  RENAMED,
+  REVOKED,
+  VOTED,
+  /** A change was begun, or the board has lost one. */
+  CHANGING,
+  /** She has a new code that may not have gone out. */
+  UNSENT,
+  NOT_VOTED;
+
+  /** By the board alone. */
+  static CodeState of(Holder member, CredentialStates states) {
+    if (!member.hasCode() || states.revoked().get(member.index())) {
+      return REVOKED;
+    }
+    return states.voted().get(member.index()) ? VOTED : NOT_VOTED;
+  }
+}

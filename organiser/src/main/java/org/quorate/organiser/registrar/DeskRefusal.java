@@ -1,0 +1,39 @@
+package org.quorate.organiser.registrar;
+
+/** A request that the help desk turns down, for a reason that its pages have words for. */
+public final class DeskRefusal extends IllegalStateException {
+  /** Each is the key of its words. */
+  public enum Reason {
+    NO_MEMBER,
+    CHANGED_MEANWHILE,
+    HAS_VOTED,
+    NO_CODE,
+    NO_EMAIL,
+    BAD_EMAIL,
+    NOTHING_NEW,
+    IS_MEMBER,
+    LIKE_A_MEMBER,
+    OWN_PROPOSAL,
+    OVER_LIMIT,
+    TWO_REGISTRARS,
+    MAIL_DOWN,
+    NOT_MAILED
+  }
+
+  public final Reason reason;
+
+  public DeskRefusal(Reason reason) {
+    this(reason, "");
+  }
+
+  public DeskRefusal(Reason reason, String detail) {
+    super(detail);
+    this.reason = reason;
+  }
+
+  public static void unless(boolean fine, Reason reason) {
+    if (!fine) {
+      throw new DeskRefusal(reason);
+    }
+  }
+}

@@ -1,0 +1,342 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.base.Require;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.organiser.members.Banding;
+import org.quorate.organiser.registrar.DeskRefusal.Reason;
+import org.quorate.protocol.definition.Definition;
+
+/**
+ * A {@link HelpDesk} that stays open for many clerks. Searches go straight to the index. New codes
+ * are made by the commands' {@link Amender}, for all who are waiting in one turn at the register,
+ * so the commands still work beside it. Any thread may use it.
+ */
+public final class LiveDesk implements AutoCloseable {
+  /**
+   * What the board and the register showed at the end of a turn.
+   *
+   * @param olderCodes the members who stand at an older code, since the board lost their change
+   */
+  private record Snapshot(
+      Instant at,
+      CredentialStates states,
+      BitSet unsent,
+      Set<String> changing,
+      Set<String> renamed,
+      Map<String, Holder> olderCodes,
+      int sparesLeft) {}
+
+  private record Order(Holder seen, CompletableFuture<Amender.NewCode> code) {}
+
+  /** Keeps the codes for the caller, who has them erased once they are mailed. */
+  private static final class Collected implements Amender.Delivery {
+    final Map<String, Amender.NewCode> codes = new HashMap<>();
+
+    @Override
+    public void deliver(List<Amender.NewCode> fresh) {
+      fresh.forEach(code -> codes.put(code.holder().id(), code));
+    }
+
+    @Override
+    public boolean isFinal() {
+      return false;
+    }
+  }
+
+  private interface Step {
+    void take(Register register) throws IOException;
+  }
+
+  public final HelpDesk desk;
+  private final RegisterReaders readers;
+  private final Banding banding;
+  private final Queue<Order> orders = new ConcurrentLinkedQueue<>();
+
+  /** The new codes that have been mailed, and that the next turn erases. */
+  private final Set<Integer> mailed = ConcurrentHashMap.newKeySet();
+
+  private final ExecutorService amending = Executors.newSingleThreadExecutor();
+  private volatile @Nullable Snapshot snapshot;
+  private volatile List<DeskProposal> proposals = List.of();
+
+  public LiveDesk(HelpDesk desk) throws IOException {
+    this.desk = desk;
+    readers = new RegisterReaders(desk.turns());
+    banding = Banding.of(definition());
+    turn(_ -> {});
+  }
+
+  public Definition definition() {
+    return desk.board().manifest().definition();
+  }
+
+  private void turn(Step step) throws IOException {
+    try (Register register = desk.open()) {
+      register.erase(List.copyOf(mailed));
+      step.take(register);
+      proposals = List.copyOf(register.journal().proposals().values());
+    }
+  }
+
+  /** Asks the board afresh, and takes in what commands have done. */
+  public void refresh() throws IOException {
+    turn(_ -> {});
+    // Outside a turn, so that a board that is down keeps nobody from the register.
+    var _ = desk.board().highestHead(desk.patience());
+    turn(register -> remember(register, desk.catchUp(register)));
+  }
+
+  private void remember(Register register, HelpDesk.View view) {
+    Set<String> changing = new HashSet<>(register.journal().pending().keySet());
+    changing.addAll(view.lost().openIds());
+    snapshot =
+        new Snapshot(
+            desk.clock().instant(),
+            view.states(),
+            register.unsentSpares(),
+            changing,
+            register.journal().givenUp(),
+            register.unsaved(),
+            HelpDesk.sparesLeft(register, view.states()).cardinality());
+    mailed.removeIf(index -> !register.isUnsent(index));
+  }
+
+  /** What the board last showed. */
+  public record Heard(Instant at, CredentialStates states, int sparesLeft) {}
+
+  public Optional<Heard> heard() {
+    return Optional.ofNullable(snapshot)
+        .map(last -> new Heard(last.at, last.states, last.sparesLeft));
+  }
+
+  public MemberSearch.Found search(String query) throws IOException {
+    return readers.search(query);
+  }
+
+  public Optional<Holder> find(String id) throws IOException {
+    return readers.find(id);
+  }
+
+  /** Empty until the board has answered. */
+  public Optional<CodeState> stateOf(Holder stored) {
+    Snapshot last = snapshot;
+    if (last == null) {
+      return Optional.empty();
+    }
+    Holder member = last.olderCodes.getOrDefault(stored.id(), stored);
+    CodeState state = CodeState.of(member, last.states);
+    if (last.changing.contains(member.id())) {
+      state = CodeState.CHANGING;
+    } else if (last.renamed.contains(member.id())) {
+      state = CodeState.RENAMED;
+    } else if (state == CodeState.NOT_VOTED
+        && last.unsent.get(member.index())
+        && !mailed.contains(member.index())) {
+      state = CodeState.UNSENT;
+    }
+    return Optional.of(state);
+  }
+
+  /**
+   * Revokes her code for a new one, unless her record is no longer as it was seen. So of two clerks
+   * who act on one member, one is refused.
+   */
+  public Amender.NewCode replace(Holder seen) throws IOException {
+    DeskRefusal.unless(definition().registrars() == 1, Reason.TWO_REGISTRARS);
+    Order order = new Order(seen, new CompletableFuture<>());
+    orders.add(order);
+    amending.execute(this::serveOrders);
+    try {
+      return Futures.join(order.code, desk.patience().multipliedBy(8));
+    } catch (CompletionException e) {
+      orders.remove(order);
+      if (e.getCause() instanceof RuntimeException refusal) {
+        throw refusal;
+      }
+      throw new IOException(String.valueOf(Futures.cause(e).getMessage()), e);
+    }
+  }
+
+  /** Call it once a new code has gone out. */
+  public void mailed(Amender.NewCode code) {
+    mailed.add(code.holder().index());
+  }
+
+  private void serveOrders() {
+    if (orders.isEmpty()) {
+      return;
+    }
+    List<Order> taken = new ArrayList<>();
+    try {
+      turn(
+          register -> {
+            HelpDesk.View view = desk.catchUp(register);
+            takeOrders(taken);
+            Map<String, Order> good = new LinkedHashMap<>();
+            for (Order order : taken) {
+              try {
+                requireReplaceable(order.seen, register, view.states());
+                DeskRefusal.unless(
+                    good.putIfAbsent(order.seen.id(), order) == null, Reason.CHANGED_MEANWHILE);
+              } catch (DeskRefusal refusal) {
+                order.code.completeExceptionally(refusal);
+              }
+            }
+            serve(register, view, List.copyOf(good.values()));
+          });
+    } catch (IOException | RuntimeException e) {
+      takeOrders(taken);
+      taken.forEach(order -> order.code.completeExceptionally(e));
+    }
+  }
+
+  private void takeOrders(List<Order> taken) {
+    for (Order order = orders.poll(); order != null; order = orders.poll()) {
+      taken.add(order);
+    }
+  }
+
+  private static void requireReplaceable(Holder seen, Register register, CredentialStates states) {
+    Holder now = register.find(seen.id()).orElseThrow(() -> new DeskRefusal(Reason.NO_MEMBER));
+    CodeState state = CodeState.of(now, states);
+    DeskRefusal.unless(state != CodeState.VOTED, Reason.HAS_VOTED);
+    DeskRefusal.unless(state != CodeState.REVOKED, Reason.NO_CODE);
+    DeskRefusal.unless(now.equals(seen), Reason.CHANGED_MEANWHILE);
+  }
+
+  private void serve(Register register, HelpDesk.View view, List<Order> batch) throws IOException {
+    Collected fresh = new Collected();
+    List<String> refusals;
+    try {
+      refusals =
+          new Amender(desk, Amender.Action.REPLACE, false, null)
+              .run(register, view, batch.stream().map(Order::seen).toList(), fresh, null)
+              .refusals();
+    } catch (IllegalArgumentException | IllegalStateException mistake) {
+      // A mistake about one member has changed nothing for any, so each half gets its own try.
+      if (batch.size() > 1) {
+        serve(register, view, batch.subList(0, batch.size() / 2));
+        serve(register, view, batch.subList(batch.size() / 2, batch.size()));
+      } else {
+        batch.forEach(order -> order.code.completeExceptionally(mistake));
+      }
+      return;
+    }
+    remember(register, view);
+    for (Order order : batch) {
+      Amender.NewCode code = fresh.codes.get(order.seen.id());
+      if (code != null) {
+        order.code.complete(code);
+      } else {
+        order.code.completeExceptionally(new DeskRefusal(Reason.CHANGED_MEANWHILE));
+      }
+    }
+    refusals.forEach(desk.warn());
+  }
+
+  /** The oldest first. */
+  public List<DeskProposal> proposals() {
+    return proposals;
+  }
+
+  public void propose(DeskProposal proposal) throws IOException {
+    Holder member = proposal.member();
+    turn(
+        register -> {
+          if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
+            IdChange.requireCurrent(register, member.id());
+          } else {
+            DeskRefusal.unless(definition().registrars() == 1, Reason.TWO_REGISTRARS);
+            DeskRefusal.unless(
+                register.find(member.id()).filter(Holder::hasCode).isEmpty(), Reason.IS_MEMBER);
+          }
+          if (proposal.kind() == DeskProposal.Kind.ADDITION) {
+            Likeness like = register.likeness(Stream.of(member));
+            Optional<Holder> twin =
+                like.withLikeId(member.id()).or(() -> like.withNameAndAddressOf(member));
+            if (twin.isPresent()) {
+              throw new DeskRefusal(Reason.LIKE_A_MEMBER, twin.get().describe());
+            }
+          }
+          register.requireSameBand(member, banding);
+          register.propose(proposal);
+        });
+  }
+
+  public void decline(DeskProposal proposal) throws IOException {
+    decide(proposal, _ -> {});
+  }
+
+  /** Carries out a correction, unless her record is no longer {@code seen}. */
+  public void correct(DeskProposal proposal, Holder seen) throws IOException {
+    decide(
+        proposal,
+        register -> {
+          DeskRefusal.unless(
+              register.correctable(seen.id()).equals(seen), Reason.CHANGED_MEANWHILE);
+          register.correct(List.of(proposal.member().at(seen.index())));
+        });
+  }
+
+  /** Carries out an addition. After a kill the proposal is still there, and gives the same code. */
+  public Amender.NewCode add(DeskProposal proposal) throws IOException {
+    Collected fresh = new Collected();
+    boolean another = proposal.kind() == DeskProposal.Kind.ADDITION_OF_ANOTHER;
+    decide(
+        proposal,
+        register -> {
+          HelpDesk.View view = desk.catchUp(register);
+          Amender.Report report =
+              new Amender(desk, Amender.Action.ADD, another, null)
+                  .run(register, view, List.of(proposal.member()), fresh, null);
+          remember(register, view);
+          Require.that(!fresh.codes.isEmpty(), String.join(" ", report.refusals()));
+        });
+    return fresh.codes.values().iterator().next();
+  }
+
+  private void decide(DeskProposal proposal, Step carryOut) throws IOException {
+    String id = proposal.member().id();
+    turn(
+        register -> {
+          DeskRefusal.unless(
+              proposal.equals(register.journal().proposals().get(id)), Reason.CHANGED_MEANWHILE);
+          carryOut.take(register);
+          register.decide(id);
+        });
+  }
+
+  /** The headings of the list's other columns. */
+  public List<String> headings() throws IOException {
+    return readers.headings();
+  }
+
+  @Override
+  public void close() throws IOException {
+    amending.close();
+    try (readers) {
+      turn(_ -> {});
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package org.quorate.organiser.desk;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.Arrays;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.quorate.organiser.registrar.CodeState;
+import org.quorate.organiser.registrar.DeskRefusal;
+
+class DeskWordsTest {
+  @Test
+  void everyLanguageHasWordsForEverything() {
+    for (DeskWords words : DeskWords.LANGUAGES) {
+      assertEquals(DeskWords.LANGUAGES.getFirst().all().keySet(), words.all().keySet());
+      Stream.<Enum<?>[]>of(
+              CodeState.values(),
+              DeskRefusal.Reason.values(),
+              DeskBook.Act.values(),
+              DeskBook.Ending.values())
+          .flatMap(Arrays::stream)
+          .forEach(key -> assertFalse(words.get(key).isEmpty()));
+    }
+  }
+}

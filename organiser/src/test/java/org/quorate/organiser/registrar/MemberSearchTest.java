@@ -1,0 +1,56 @@
+package org.quorate.organiser.registrar;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.organiser.Database;
+
+class MemberSearchTest {
+  private final Random random = new Random(7);
+
+  private String word() {
+    StringBuilder word = new StringBuilder();
+    random.ints(1 + random.nextInt(10), 0, 7).forEach(i -> word.append("abÉł1'0".charAt(i)));
+    return word.toString();
+  }
+
+  @Test
+  void theIndexOfALockedRegisterFindsWhomAScanFinds(@TempDir Path dir) throws IOException {
+    List<String> head = List.of(RegisterFormat.HEADS.getLast(), "", "", "", "id", "email", "Town");
+    Path file = Files.createFile(dir.resolve("a ?file#%20é"));
+    try (RegisterTables tables =
+        RegisterTables.create(
+            file, new Database(file), RegisterKey.generate("for tests only"), head)) {
+      Map<String, Holder> members = new LinkedHashMap<>();
+      tables.database.transaction(
+          () -> {
+            for (int i = 0; i < 400; i++) {
+              Details town = new Details(List.of("Town"), List.of(word()));
+              Holder member =
+                  new Holder(
+                      i, "M" + random.nextInt(200), word() + " " + word(), i + "@x.org", "", town);
+              members.put(member.id(), member);
+              tables.put(member);
+            }
+          });
+      for (Holder member : members.values()) {
+        String start = member.name().substring(0, 1 + random.nextInt(member.name().length()));
+        for (String query : List.of(start, member.email(), member.details().get("Town"), word())) {
+          MemberSearch search = new MemberSearch(query);
+          assertEquals(
+              members.values().stream().filter(search::matches).toList(),
+              search.in(tables, 1000, 1000).members(),
+              query);
+        }
+      }
+    }
+  }
+}
