@@ -17,7 +17,7 @@ final class DutyRota {
   private static final int RATE_PER_WORKER = 2000;
 
   /** A small worker takes only this many for each of its cores. */
-  private static final int RATE_PER_CORE = 700;
+  private static final int RATE_PER_CORE = 1000;
 
   /** Below this rate few ballots would share a batch anyway. */
   private static final int LEAST_RATE = 200;
