@@ -66,6 +66,10 @@ public final class DiskWatch {
     syncedAt = System.nanoTime();
   }
 
+  private synchronized long usualSyncMs() {
+    return syncs.value();
+  }
+
   /** How long a sync takes, or 0 unless the disk is slow. */
   public synchronized long syncMs() {
     boolean recent = System.nanoTime() - syncedAt < REMEMBERED.toNanos();
@@ -82,11 +86,11 @@ public final class DiskWatch {
   }
 
   /**
-   * Runs two tasks that each sync a file, and waits for both. On a slow disk they run at the same
-   * time, which on a quick one is not worth a thread.
+   * Runs two tasks that each sync a file, and waits for both. They run at the same time, unless a
+   * sync takes under a millisecond, which is not worth a thread.
    */
   public void together(Sync one, Sync other) throws IOException {
-    if (syncMs() == 0) {
+    if (usualSyncMs() == 0) {
       one.run();
       other.run();
       return;

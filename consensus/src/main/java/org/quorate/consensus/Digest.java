@@ -28,11 +28,16 @@ public final class Digest {
 
   /** Returns SHA-256 of the label, a zero byte and the data. */
   public static Digest hash(String label, byte[] data) {
+    return new Digest(hasher(label).digest(data));
+  }
+
+  /** Begins such a hash, for data that comes in parts. */
+  public static MessageDigest hasher(String label) {
     try {
       MessageDigest sha = MessageDigest.getInstance("SHA-256");
       sha.update(label.getBytes(StandardCharsets.US_ASCII));
       sha.update((byte) 0);
-      return new Digest(sha.digest(data));
+      return sha;
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("this JDK has no SHA-256", e);
     }

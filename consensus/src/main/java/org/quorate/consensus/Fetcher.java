@@ -57,6 +57,10 @@ final class Fetcher {
       askAt = now + FIRST_WAIT_MS;
     }
     wanted = absent;
+    if (isOwed()) {
+      // The time-out may have shrunk since the question.
+      askAt = Math.min(askAt, askedAt + Math.max(pacemaker.timeout() / 2, MOST_PATIENCE_MS));
+    }
     if (effects.due(Math.min(askAt, sourceLostAt()), now)) {
       if (isOwed()) {
         chunkBytes = Math.max(chunkBytes / 2, LEAST_CHUNK_BYTES);

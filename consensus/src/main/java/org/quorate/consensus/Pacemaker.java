@@ -310,6 +310,10 @@ final class Pacemaker {
       return;
     }
     pace(proposal);
+    if (round.enteredAt > now) {
+      // This replica lagged, so its waits say nothing of the board.
+      return;
+    }
     voteWait.add(Math.min(now - Math.max(proposal.at(), round.enteredAt), timeout()));
     // An honest leader with nothing new waits before it proposes an empty block.
     // One whose last block is not final yet may have had nothing new for much of the wait.

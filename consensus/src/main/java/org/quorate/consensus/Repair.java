@@ -11,7 +11,6 @@ final class Repair {
 
   private final int self;
   private final int[] others;
-  private final Membership members;
   private final Timing timing;
   private final BlockTree tree;
   private final PeerStatuses peers;
@@ -39,7 +38,6 @@ final class Repair {
     this.joining = joining;
     this.self = self;
     this.others = members.others(self);
-    this.members = members;
     this.timing = timing;
     this.tree = tree;
     this.peers = peers;

@@ -18,7 +18,7 @@ final class Round {
   @Nullable Proposal chosen;
 
   /** When this replica entered the round, if it did since it started. */
-  long enteredAt = -Timing.NEVER;
+  long enteredAt = Timing.NEVER;
 
   /** The leader that this replica first waited for, or 0. */
   int awaited;

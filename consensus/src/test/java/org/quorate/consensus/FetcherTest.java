@@ -44,6 +44,19 @@ final class FetcherTest {
   }
 
   @Test
+  void aTimeoutThatHasShrunkSinceTheQuestionIsNotWaitedOut() {
+    pacemaker.setWorking(true, -1_000_000);
+    for (int round = 1; round <= 8; round++) {
+      pacemaker.gaveUp(new Round(round, members), 0);
+    }
+    assertEquals(64_000, pacemaker.timeout());
+    Arrays.stream(others).forEach(peer -> hear(peer, 5_000));
+    assertEquals(1, askedBetween(0, 1_000).size());
+    pacemaker.committed(1_000);
+    assertEquals(1, askedBetween(1_000, 3_000).size());
+  }
+
+  @Test
   void theChunkShrinksWhileAnswersAreLateAndGrowsAgainWithPromptOnes() {
     List<Integer> kibibytes = new ArrayList<>();
     for (long now = 0; kibibytes.size() < 16; now++) {

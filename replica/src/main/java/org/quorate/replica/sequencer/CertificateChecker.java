@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 import org.quorate.consensus.Timing;
 
@@ -22,6 +24,9 @@ import org.quorate.consensus.Timing;
  * <p>Under load certificates come in bursts, since workers send their batches on one beat. A burst
  * enters the pool whole, when it has ended. So it costs one batched check and one round. It has
  * ended when it is as large as any of the last few, or else after a short silence.
+ *
+ * <p>Where rounds overlap, leaders have most certificates from their {@link AckTable} first. The
+ * queue then waits for the next block, shares its check, and is spread with the vote.
  */
 final class CertificateChecker {
   /** The most bytes from one sender in one batch of checks; the sender resends the rest. */
@@ -44,6 +49,9 @@ final class CertificateChecker {
 
   /** A certificate that comes this long after the last check is alone: no beat is as long. */
   private static final long LONE_MS = 100;
+
+  /** Where rounds overlap, the next block is expected for this long after the last. */
+  private static final long NEXT_BLOCK_MS = 50;
 
   private static final int BURSTS_REMEMBERED = 4;
 
@@ -72,6 +80,7 @@ final class CertificateChecker {
   private int inBurst;
   private boolean burstIsWhole;
   private long checkedAt = -Timing.NEVER;
+  private long blockExpectedUntil = -Timing.NEVER;
   private long firstArrival = Timing.NEVER;
   private long lastArrival;
   private long resendAt = -Timing.NEVER;
@@ -120,17 +129,24 @@ final class CertificateChecker {
   /** Checks the certificates of this replica's workers, and the others if their burst has ended. */
   void checkIfDue(long now) {
     dropLapsed();
-    if (!own.isEmpty()) {
-      if (!checker.test(own)) {
-        own.removeIf(certificate -> !checker.test(List.of(certificate)));
-      }
-      unspread.addAll(own);
-      ownChecked.addAll(own);
-      own.clear();
+    if (now >= blockExpectedUntil && !own.isEmpty()) {
+      takeOwn(checker.test(own));
     }
     if (now >= checkAt()) {
       check(List.of(), now);
     }
+  }
+
+  private void takeOwn(boolean allValid) {
+    own.removeIf(certificate -> !allValid && !checker.test(List.of(certificate)));
+    unspread.addAll(own);
+    ownChecked.addAll(own);
+    own.clear();
+  }
+
+  /** Leaves what comes in the next moments for the check of the next block. */
+  void expectBlock(long now) {
+    blockExpectedUntil = now + NEXT_BLOCK_MS;
   }
 
   /** Checks what is queued, though its burst may not have ended. */
@@ -150,6 +166,10 @@ final class CertificateChecker {
   }
 
   private long checkAt() {
+    return Math.max(burstEndsAt(), blockExpectedUntil);
+  }
+
+  private long burstEndsAt() {
     if (firstArrival == Timing.NEVER || burstIsWhole || firstArrival - checkedAt >= LONE_MS) {
       return firstArrival;
     }
@@ -179,18 +199,22 @@ final class CertificateChecker {
     checkedAt = now;
     burstIsWhole = false;
     firstArrival = Timing.NEVER;
-    ownChecked.forEach(certificate -> keep(certificate, now));
-    ownChecked.clear();
+    // If the extra ones are valid, another certificate of the same batch is of no use.
+    Set<Digest> covered = extra.stream().map(Certificate::digest).collect(Collectors.toSet());
     List<Certificate> all = new ArrayList<>(unchecked.keySet());
+    all.removeIf(one -> covered.contains(one.digest()));
+    all.addAll(own);
     all.addAll(extra);
-    if (all.isEmpty()) {
-      return true;
-    }
 
-    boolean allValid = checker.test(all);
-    if (!allValid) {
+    boolean allValid = all.isEmpty() || checker.test(all);
+    if (allValid) {
+      unchecked.keySet().removeIf(one -> covered.contains(one.digest()));
+    } else {
       dropForgers(now);
     }
+    takeOwn(allValid);
+    ownChecked.forEach(certificate -> keep(certificate, now));
+    ownChecked.clear();
     unchecked.keySet().forEach(certificate -> keep(certificate, now));
     unchecked.clear();
     return allValid || checker.test(extra);

@@ -95,6 +95,7 @@ final class SequencerCore implements AutoCloseable {
   private final HighWaterMark mark;
   private final Pool pool;
   private final CertificateChecker gossip;
+  private final RecentPayloads payloads = new RecentPayloads();
   private final AckTable acks;
   private final AckMail ackMail;
   private final HeadCertifier heads;
@@ -221,13 +222,7 @@ final class SequencerCore implements AutoCloseable {
       return time + RETIRED_TURN_MS;
     }
     long wakeAt = step(time, outbox);
-    disk.together(
-        () -> {
-          if (unsent.stream().anyMatch(Effects::mustSync)) {
-            journal.sync();
-          }
-        },
-        chain::sync);
+    sync();
     if (committed.size() < ledger.size()) {
       committed = ledger.head();
     }
@@ -261,6 +256,17 @@ final class SequencerCore implements AutoCloseable {
     journal.compactIfLarge(simplex::snapshot);
     chain.compactIfDue(sealer.sealed());
     return Math.min(Math.min(wakeAt, acksAt), Math.min(headsAt, gossipAt));
+  }
+
+  /** Where rounds overlap, each turn has both votes and a commit. */
+  private void sync() {
+    if (unsent.stream().noneMatch(Effects::mustSync)) {
+      chain.sync();
+    } else if (chain.isSynced()) {
+      journal.sync();
+    } else {
+      disk.together(journal::sync, chain::sync);
+    }
   }
 
   /**
@@ -506,7 +512,7 @@ final class SequencerCore implements AutoCloseable {
           .forEach(one -> pool.add(one, now));
       Set<Digest> ordered = new HashSet<>();
       for (Block block : uncommitted) {
-        Payload.decode(block.payload()).forEach(certificate -> ordered.add(certificate.digest()));
+        payloads.of(block).forEach(certificate -> ordered.add(certificate.digest()));
       }
       return Payload.encode(pool.select(ordered));
     }
@@ -521,11 +527,14 @@ final class SequencerCore implements AutoCloseable {
       }
       List<Certificate> certificates;
       try {
-        certificates = Payload.decode(block.payload());
+        certificates = payloads.of(block);
       } catch (IllegalArgumentException e) {
         return false;
       }
       boolean valid = gossip.checkProposed(certificates, now);
+      if (far && valid) {
+        gossip.expectBlock(now);
+      }
       if (valid && !certificates.isEmpty()) {
         sizeAtFirstVote = Math.min(sizeAtFirstVote, ledger.size());
       }
@@ -544,7 +553,7 @@ final class SequencerCore implements AutoCloseable {
       // Catching up, it would only decode blocks that nobody waits for any more.
       if (simplex.isReady()) {
         for (Block block : history.blocks()) {
-          Payload.decode(block.payload()).forEach(one -> heads.awaitedBy(one.header().origin()));
+          payloads.of(block).forEach(one -> heads.awaitedBy(one.header().origin()));
         }
       }
       grewFrom(before);

@@ -16,16 +16,6 @@ import org.quorate.consensus.Signatures;
  * @param count how many stretches it covers
  */
 public record StretchSeal(int count, List<ReplicaSignature> signatures) {
-  /** A vote's statement begins with a smaller number. */
-  private static final int STATEMENT = 3;
-
-  static byte[] statement(List<Digest> digests) {
-    ByteWriter all = new ByteWriter();
-    digests.forEach(digest -> all.raw(digest.bytes()));
-    Digest whole = Digest.hash("quorate/stretches/1", all.bytes());
-    return new ByteWriter().u8(STATEMENT).raw(whole.bytes()).bytes();
-  }
-
   boolean proves(List<Digest> digests, Membership members, Signatures checker) {
     long signers =
         signatures.stream()
@@ -36,7 +26,9 @@ public record StretchSeal(int count, List<ReplicaSignature> signatures) {
     if (digests.size() != count || signers != signatures.size() || signers <= members.faults()) {
       return false;
     }
-    boolean[] valid = checker.verify(statement(digests), signatures);
+    SealStatements statements = new SealStatements();
+    digests.forEach(statements::add);
+    boolean[] valid = checker.verify(statements.of(count), signatures);
     return IntStream.range(0, valid.length).allMatch(i -> valid[i]);
   }
 

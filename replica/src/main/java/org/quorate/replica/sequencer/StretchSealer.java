@@ -40,7 +40,10 @@ final class StretchSealer {
   private final Disk disk;
   private final String title;
   private final Map<Kind, Map<Integer, StretchMessage>> heard = new EnumMap<>(Kind.class);
+  private final SealStatements statements = new SealStatements();
   private volatile @Nullable StretchSeal seal;
+  private int signedCount;
+  private byte[] latestSignature = new byte[0];
 
   /** The digests that a peer's seal has proved, from the first stretch on. */
   private List<Digest> proven = List.of();
@@ -121,9 +124,26 @@ final class StretchSealer {
 
   private void sign(int peer, int count, Outbox outbox) {
     if (count > 0) {
-      byte[] signature = signatures.sign(StretchSeal.statement(own(count)));
+      byte[] signature = signature(count);
       outbox.send(peer, new StretchMessage(Kind.SIGNATURE, count, 0, List.of(signature)).encode());
     }
+  }
+
+  /** All peers ask for the same count, so the latest signature is kept. */
+  private byte[] signature(int count) {
+    if (count != signedCount) {
+      signedCount = count;
+      latestSignature = signatures.sign(statement(count));
+    }
+    return latestSignature;
+  }
+
+  /** For no more stretches than this replica holds with no gap. */
+  private byte[] statement(int count) {
+    while (statements.count() < count) {
+      statements.add(Objects.requireNonNull(file.digest(statements.count())));
+    }
+    return statements.of(count);
   }
 
   private void trySeal(int count, Map<Integer, StretchMessage> signed) {
@@ -135,11 +155,11 @@ final class StretchSealer {
     if (count <= sealed() || offered.size() < members.faults()) {
       return;
     }
-    byte[] statement = StretchSeal.statement(own(count));
+    byte[] statement = statement(count);
     boolean[] valid = signatures.verify(statement, offered);
     List<ReplicaSignature> good =
         Stream.concat(
-                Stream.of(new ReplicaSignature(self, signatures.sign(statement))),
+                Stream.of(new ReplicaSignature(self, signature(count))),
                 IntStream.range(0, valid.length).filter(i -> valid[i]).mapToObj(offered::get))
             .toList();
     if (good.size() > members.faults()) {

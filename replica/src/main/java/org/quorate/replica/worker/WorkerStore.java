@@ -119,7 +119,11 @@ final class WorkerStore implements Closeable {
         saveOrderIfSlow();
       }
       order.extendTo(head.size());
-      disk.together(this::saveOrderIfSlow, () -> heads.raise(head));
+      if (disk.syncMs() > 0) {
+        disk.together(this::saveOrder, () -> heads.raise(head));
+      } else {
+        heads.raise(head);
+      }
     }
     log.certify(head);
   }

@@ -214,6 +214,10 @@ final class SimChecker {
       count(replica, new Ballot(vote.kind(), vote.subject()));
     } else if (message instanceof QuorumCertificate certificate) {
       check(certificate.verifies(members, new FakeKeys(replica)), "passed on a false certificate");
+      // A vote that was synced just before a crash may first be seen here.
+      if (certificate.signatures().stream().anyMatch(one -> one.replica() == replica)) {
+        count(replica, new Ballot(certificate.kind(), certificate.subject()));
+      }
     }
   }
 
