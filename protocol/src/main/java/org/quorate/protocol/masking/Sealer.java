@@ -2,7 +2,6 @@ package org.quorate.protocol.masking;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.quorate.protocol.ballot.SessionName;
@@ -41,8 +40,8 @@ public abstract class Sealer {
   private final AuthoritySecrets secrets;
   private final Parameters parameters;
   private final Supplier<PreparedStock> emptyStock;
-  private final AtomicReference<PreparedStock> stock;
   private final AtomicLong sessionsOpened = new AtomicLong();
+  private volatile PreparedStock stock;
 
   /**
    * Draws each session's k and then its seed from a generator, which must be secure for real use.
@@ -55,17 +54,17 @@ public abstract class Sealer {
     this.secrets = secrets.requireOf(manifest.definition(), authority);
     parameters = manifest.parameters();
     emptyStock = () -> new PreparedStock(manifest, random);
-    stock = new AtomicReference<>(emptyStock.get());
+    stock = emptyStock.get();
   }
 
   /** Does most of the arithmetic for so many future sessions. */
   public void prepare(int count) {
-    stock.get().prepare(count);
+    stock.prepare(count);
   }
 
   /** How many sessions are prepared and unused. */
   public int prepared() {
-    return stock.get().size();
+    return stock.size();
   }
 
   /** The most heap that one of them takes. */
@@ -79,13 +78,14 @@ public abstract class Sealer {
   }
 
   /** Ends every session: open, prepared, or being prepared. */
-  public void forgetSessions() {
-    stock.getAndSet(emptyStock.get()).forget();
+  public synchronized void forgetSessions() {
+    stock.forget();
+    stock = emptyStock.get();
   }
 
   /** Step 1. It prepares whatever sessions are not in stock. */
   public List<Result<Opened>> open(List<Authentic> requests) {
-    PreparedStock from = stock.get();
+    PreparedStock from = stock;
     return StagedBatch.of(requests)
         .each(authentic -> authentic.expect(Step.OPEN, authority))
         .together(
