@@ -45,6 +45,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [review-of-the-early-seal](review-of-the-early-seal.md) | What a model's review of the early seal, the purse and the exact cap found, and what it left unread |
 | [lingering](lingering.md) | How long a sealer waits for a late authority's note, and how it measures that |
 | [relay](relay.md) | One connection for a member: her sealer carries her masks |
+| [the-nearest-replica](the-nearest-replica.md) | Why a sealer pings its workers and posts to the nearest, and what that costs in CPU |
 | [a-sealers-posts](a-sealers-posts.md) | Why a sealer carries a post to its end, over one link to each replica |
 | [server-cost](server-cost.md) | What a server's arithmetic costs, step by step, and what made it cheaper |
 | [prepared-sessions](prepared-sessions.md) | What a seal costs, and what can be done before she arrives |

@@ -24,8 +24,10 @@ final class AckPatience {
     usualMs.add(millis);
     roundTripMs =
         measured
-            ? Math.min(millis, Math.max(1, roundTripMs) * (1 + FORGETTING_PER_MS * (now - lastAt)))
-            : millis;
+            ? Math.min(
+                (double) millis,
+                Math.max(1, roundTripMs) * (1 + FORGETTING_PER_MS * (now - lastAt)))
+            : (double) millis;
     measured = true;
     lastAt = now;
   }

@@ -70,9 +70,10 @@ final class BatchPace {
     if (queueingMs > QUEUEING_MS) {
       return Math.min(CROWDED_MS, ((int) queueingMs / STEP_MS - 1) * STEP_MS);
     }
-    // Where replicas are close, the wait is short enough, and not worth twice the batches.
-    if (rate >= SHORT_RATE && bestMs >= FAR_MS && queueingMs < STEP_MS) {
-      return STEP_MS;
+    // Far apart, every site sends batches of its own, so a beat costs more.
+    if (bestMs >= FAR_MS && rate >= BUSY_RATE) {
+      int steps = Math.clamp((long) queueingMs / STEP_MS + 1, rate < SHORT_RATE ? 2 : 1, 3);
+      return steps * STEP_MS;
     }
     return rate < BUSY_RATE ? BUSY_MS / 2 : rate < PEAK_RATE ? BUSY_MS : PEAK_MS;
   }

@@ -40,7 +40,8 @@ class BatchPaceTest {
     bestMs = 65;
     assertEquals(16, periodAfterTwoSeconds(9000, 70));
     assertEquals(32, periodAfterTwoSeconds(9000, 90));
-    assertEquals(32, periodAfterTwoSeconds(5000, 70));
+    assertEquals(48, periodAfterTwoSeconds(9000, 100));
+    assertEquals(32, periodAfterTwoSeconds(600, 70));
     assertEquals(29_000_000, beat.nanosToNext(Instant.ofEpochMilli(4_800_003)));
   }
 }

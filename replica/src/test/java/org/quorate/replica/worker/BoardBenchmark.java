@@ -105,11 +105,11 @@ public final class BoardBenchmark {
     board.start(folder);
     System.gc();
     Thread.sleep(SETTLING);
-    List<BallotPoster> posters =
-        IntStream.rangeClosed(1, POSTERS)
-            .mapToObj(site -> board.at(site, HttpNetwork.client(1)))
-            .map(network -> new BallotPoster(board.election.folder().manifest(), network))
-            .toList();
+    List<BallotPoster> posters = new ArrayList<>();
+    for (int site = 1; site <= POSTERS; site++) {
+      Network wire = HttpNetwork.node(board.election.authorityKeys(site).tls(), 1);
+      posters.add(new BallotPoster(board.election.folder().manifest(), board.at(site, wire)));
+    }
     ThreadTimes times = new ThreadTimes();
     for (int i = 0; i < phases.size(); i++) {
       board.setFaults(phases.get(i));
