@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.quorate.organiser.desk.Portal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -24,6 +25,7 @@ import org.quorate.organiser.operators.StatusProbe;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.LiveDesk;
 import org.quorate.protocol.definition.Manifest;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,6 +38,25 @@ import picocli.CommandLine.Parameters;
     subcommands = DeskCommand.Serve.class,
     footer = {"%nExample:", "  quorate desk add ann --secret roll.secret"})
 final class DeskCommand {
+  static final class PortalOptions {
+    @Option(names = "--portal", required = true, paramLabel = "URL", description = "Let members sign in at this OpenID Connect issuer, and go to their ballot.")
+    private URI issuer;
+
+    @Option(names = "--portal-client", required = true, paramLabel = "ID", description = "The desk's client id there.")
+    private String id;
+
+    @Option(names = "--portal-secret-file", required = true, paramLabel = "FILE", description = "A file that holds its client secret.")
+    private Path secretFile;
+
+    @Option(names = "--portal-claim", required = true, paramLabel = "NAME", description = "The ID token's claim that holds her member id, and that she cannot edit.")
+    private String claim;
+
+    @Option(names = "--portal-scope", paramLabel = "SCOPES", description = "Any scopes that this claim needs, besides openid.")
+    private String scope = "";
+
+    Portal.Client client() { return new Portal.Client(issuer, id, secretFile, claim, scope); }
+  }
+
   static final class BookOptions {
     @Option(
         names = "--secret",
@@ -150,6 +171,11 @@ final class DeskCommand {
         description = "Where that page listens. Default: 127.0.0.1:8101.")
     private String membersListen = "127.0.0.1:8101";
 
+    // Members vote without finding their mail. Off, since whoever runs the portal can then take any
+    // member's vote. Give it if it is trusted as the registrar is. See journal/help-desk.md.
+    @ArgGroup(exclusive = false)
+    private @Nullable PortalOptions portal;
+
     @Option(
         names = "--log",
         paramLabel = "FILE",
@@ -204,7 +230,8 @@ final class DeskCommand {
       }
     }
 
-    private DeskService.Settings settings() {
+    private DeskService.Settings settings() throws IOException {
+ Require.that(portal == null || membersUrl != null, "--portal needs --members-url.");
       Require.that((chain == null) == (key == null), "--certificate goes with --certificate-key.");
       Require.that(
           membersUrl == null
@@ -214,7 +241,7 @@ final class DeskCommand {
           "give --members-url as in https://help.example.org/, with no path.");
       return new DeskService.Settings(
           socket(listen),
-          membersUrl == null ? null : new DeskService.ForMembers(socket(membersListen), membersUrl),
+          membersUrl == null ? null : new DeskService.ForMembers(socket(membersListen), membersUrl, portal == null ? null : new Portal(portal.client(), membersUrl)),
           chain == null || key == null ? null : new PublicCertificate(chain, key),
           log == null ? secret.resolveSibling("mail.sent") : log);
     }

@@ -251,7 +251,7 @@ final class MailCommand {
       return log == null ? list().resolveSibling("mail.sent") : log;
     }
 
-    int send(Kind kind, int round, boolean again, @Nullable URI site) throws IOException {
+    int send(Kind kind, int round, boolean again, @Nullable URI site, List<Path> codes) throws IOException {
       if (again && !merge.isForSome()) {
         throw new IllegalArgumentException(
             "with --again, say to whom: --member ID or --only FILE.");
@@ -269,6 +269,7 @@ final class MailCommand {
             } else if (!members.hasCodes()) {
               SentLog.siteIn(log()).map(URI::create).ifPresent(members::useSite);
             }
+if (!codes.isEmpty()) { members.useCodes(codes); }
             Mailing mailing = new Mailing(checked(members), smtp, settings);
             if (trial != null) {
               System.out.printf(
@@ -324,7 +325,7 @@ final class MailCommand {
               description = "With --member or --only: send the same code once more.")
           boolean again)
       throws IOException {
-    return options.send(Kind.CODE, 1, again, null);
+    return options.send(Kind.CODE, 1, again, null, List.of());
   }
 
   @Command(
@@ -347,9 +348,10 @@ final class MailCommand {
               names = "--site",
               paramLabel = "URL",
               description = "The voting page. Default: the one that `mail send` noted in the log.")
-          @Nullable URI site)
+          @Nullable URI site,
+ @Option(names = "--codes", paramLabel = "FILE", description = "A file of codes, so that each reminder has her own link. Repeat it for more.") @Nullable List<Path> codes)
       throws IOException {
-    return options.send(Kind.REMINDER, round, false, site);
+    return options.send(Kind.REMINDER, round, false, site, codes == null ? List.of() : codes);
   }
 
   @Command(

@@ -1,5 +1,8 @@
 package org.quorate.cli;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
@@ -31,17 +34,21 @@ class CorrectedAddressTest extends DeskFixture {
 
   private final List<String> recipients = new CopyOnWriteArrayList<>();
 
-  private String mail(int status, Path codes) {
+  private final Map<String, List<String>> codesTo = new ConcurrentHashMap<>();
+
+  private String mail(int status, Path codes) { return post(status, "send", codes); }
+
+ private String post(int status, Object... words) {
     SMTPServer relay =
         SMTPServer.port(0)
             .bindAddress(InetAddress.getLoopbackAddress())
-            .messageHandler((_, _, to, _) -> recipients.add(to))
+            .messageHandler((_, _, to, text) -> { recipients.add(to); codesTo.put(to, codesIn(new String(text, UTF_8).replace('#', ' '))); })
             .build();
     relay.start();
     try {
       String smtp = "--smtp=smtp://127.0.0.1:" + relay.getPortAllocated();
       return small.command(
-          status, "mail", "send", codes, smtp, "--from=vote@example.org", "--rate=1000");
+          status, with(new Object[] {smtp, "--from=vote@example.org", "--rate=1000"}, with(words, "mail")));
     } finally {
       relay.stop();
     }
@@ -100,6 +107,27 @@ class CorrectedAddressTest extends DeskFixture {
     refused("does not hold the present code", "correct", "1", "--email=a@z.org", "--codes", codes);
     roll(0, 1, "correct", "1", "--email=none", "--codes", out);
     assertHolds(": 1.", letters(0, out));
+  }
+
+  @Test
+  void aReminderCarriesHerGoodCodeOnlyToTheAddressThatItWasIssuedFor() throws Exception {
+    open(1, 10, "");
+    Path fresh = dir.resolve("new.csv");
+    roll(0, 1, "replace", "02", SITE, "--out", fresh);
+    roll(0, 1, "replace", "03", SITE);
+    roll(0, 1, "correct", "04", "--email=di@example.net");
+    small.vote(0, firstCode(4));
+    Object[] remind = {"remind", file(roll(0, 1, "waiting")), SITE, "--codes", fresh, "--codes", dir.resolve("codes-1")};
+    post(0, with(new Object[] {"--trial=me@example.org"}, remind));
+    post(0, remind);
+    assertEquals(
+        Map.of(
+            "me@example.org", List.of(),
+            "ada@example.org", List.of(firstCode(0)),
+            "bo@example.org", codesIn(Files.readString(fresh)),
+            "cy@example.org", List.of(),
+            "di@example.net", List.of()),
+        codesTo);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -293,6 +294,70 @@ class DeskPagesTest extends DeskFixture {
       desk.waitFor();
       assertEquals(Collections.nCopies(3, "bo@example.org"), mails.stream().map(Mail::to).toList());
       assertEquals(1, small.states().revoked().cardinality());
+    }
+  }
+
+  /** Starts npm's oidc-provider, at which any name signs in with any password. */
+  private Process startProvider(String issuer, String members) throws Exception {
+    Path folder = Files.createDirectory(dir.resolve("portal"));
+    for (String file : List.of("package.json", "package-lock.json")) {
+      Files.copy(Path.of("src/test/portal", file), folder.resolve(file));
+    }
+    Process npm = new ProcessBuilder("npm", "ci", "--no-audit", "--no-fund").directory(folder.toFile()).redirectErrorStream(true).start();
+    String said = new String(npm.getInputStream().readAllBytes(), UTF_8);
+    assertEquals(0, npm.waitFor(), said);
+    String script =
+        """
+        import Provider from 'oidc-provider';
+        const [issuer, back] = process.argv.slice(1);
+        const clients = [{ client_id: 'desk', client_secret: 'for tests only', redirect_uris: [back] }];
+        const { port, hostname } = new URL(issuer);
+        new Provider(issuer, { clients, pkce: { required: () => true } })
+          .listen(port, hostname, () => console.log('ready'));
+        """;
+    Process provider =
+        new ProcessBuilder("node", "--input-type=module", "-e", script, issuer, members + "/portal/back")
+            .directory(folder.toFile()).redirectErrorStream(true).start();
+    assertTrue(provider.inputReader(UTF_8).lines().anyMatch("ready"::equals));
+    return provider;
+  }
+
+  private static DeskVisitor atPortal(String members, String login) throws Exception {
+    DeskVisitor member = new DeskVisitor(URI.create(members + "/"));
+    member.get("/portal");
+    member.post(member.at.toString(), "login", login, "password", "any");
+    member.post(member.at.toString());
+    return member;
+  }
+
+  @Test
+  void aMemberSignsInAtThePortalAndLandsOnHerBallot() throws Exception {
+    try (PortBlock ports = PortBlock.reserve()) {
+      String listen = ports.nextAddress();
+      String members = "http://" + listen;
+      String issuer = "http://" + ports.nextAddress();
+      Process provider = startProvider(issuer, members);
+      try {
+        start("--members-listen=" + listen, "--members-url=" + members, "--portal=" + issuer, "--portal-client=desk",
+            "--portal-secret-file=" + file("for tests only\n"), "--portal-claim=sub");
+        assertHolds("not on the roll", atPortal(members, "1").page);
+        DeskVisitor ada = atPortal(members, "01");
+        assertHolds("Ada", ada.page);
+        DeskVisitor other = new DeskVisitor(URI.create(members + "/"));
+        other.get("/portal");
+        assertHolds("did not work", other.get(ada.at.toString()));
+        other.fields.putAll(ada.fields);
+        assertHolds("did not work", other.post("/vote", "id", "02"));
+        assertEquals(0, small.states().revoked().cardinality());
+
+        String link = ada.post("/vote");
+        assertEquals("https://vote.example.org/#" + mailedCode("ada@example.org"), link);
+        small.vote(5, firstCode(0));
+        small.vote(0, link);
+        assertHolds("that ballot stands", atPortal(members, "01").post("/vote"));
+      } finally {
+        provider.destroyForcibly();
+      }
     }
   }
 

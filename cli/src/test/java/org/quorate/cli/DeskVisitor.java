@@ -27,11 +27,13 @@ final class DeskVisitor {
   String origin;
   String page = "";
   int status;
+  URI at;
   private final URI desk;
   private final Map<String, String> cookies = new HashMap<>();
 
   DeskVisitor(URI desk) {
     this.desk = desk;
+ at = desk;
     origin = desk.getScheme() + "://" + desk.getAuthority();
   }
 
@@ -69,9 +71,12 @@ final class DeskVisitor {
           cookie.substring(0, cookie.indexOf('=')), cookie.substring(0, cookie.indexOf(';')));
     }
     status = answer.statusCode();
-    if (status == 303) {
-      return get(answer.headers().firstValue("Location").orElseThrow());
+    if (status / 100 == 3) {
+      URI next = answer.uri().resolve(answer.headers().firstValue("Location").orElseThrow());
+      // It goes to no other host, and says where it was sent instead.
+      return desk.getHost().equals(next.getHost()) ? get(next.toString()) : next.toString();
     }
+    at = answer.uri();
     page = answer.body().replace("&#x3D;", "=");
     fields.clear();
     FIELD.matcher(page).results().forEach(field -> fields.put(field.group(1), field.group(2)));

@@ -47,6 +47,7 @@ public final class DeskBook implements AutoCloseable {
     APPROVE,
     DECLINE,
     SEND_LINK,
+    PORTAL_CODE,
     ADD_STAFF,
     REMOVE_STAFF
   }

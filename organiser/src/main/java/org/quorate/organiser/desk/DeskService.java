@@ -38,8 +38,8 @@ public final class DeskService implements AutoCloseable {
       @Nullable PublicCertificate certificate,
       Path sentLog) {}
 
-  /** The members' port, and the address at which they reach it. */
-  public record ForMembers(InetSocketAddress listen, URI address) {}
+  /** The members' port, the address at which they reach it, and where they can sign in. */
+  public record ForMembers(InetSocketAddress listen, URI address, @Nullable Portal portal) {}
 
   private final LiveDesk live;
   private final DeskBook book;
@@ -76,7 +76,7 @@ public final class DeskService implements AutoCloseable {
         Require.that(
             live.definition().registrars() == 1,
             "with two registrars no desk can make a code alone. Leave out --members-url.");
-        lostCodes = new LostCodePages(work, settings.members.address, clock);
+        lostCodes = new LostCodePages(work, settings.members.address, settings.members.portal, clock);
         members =
             new WebFront(
                 settings.members.listen, settings.certificate, live.definition(), lostCodes);

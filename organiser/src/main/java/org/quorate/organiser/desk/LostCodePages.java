@@ -1,5 +1,14 @@
 package org.quorate.organiser.desk;
 
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Entropy;
+import org.quorate.organiser.Database;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.CodeState;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -20,11 +29,13 @@ import org.slf4j.LoggerFactory;
 /**
  * "Send my code again", for members. The register holds no code that was sent, so she gets a new
  * one. Asking only mails a link to her address on file, and her code stands until that is used. The
- * answer is the same for everyone, and is sent before the register is read.
+ * answer is the same for everyone, and is sent before the register is read. With a {@link Portal} she can sign in there instead, and go straight to her ballot.
  */
 final class LostCodePages implements WebFront.Pages, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LostCodePages.class);
   private static final Duration LINK_LIFE = Duration.ofHours(1);
+  private static final Duration SIGN_IN_LIFE = Duration.ofMinutes(10);
+  private static final String COOKIE = "portal";
   private static final int TRIES_FROM_AN_ADDRESS = 20;
   private static final int LINKS_A_DAY = 3;
   private static final int CODES_A_DAY = 2;
@@ -32,17 +43,20 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
 
   private final Casework work;
   private final URI address;
-  private final InstantSource clock;
+  private final @Nullable Portal portal;
   private final Attempts attempts;
-  private final FormSeal seal = new FormSeal();
+  private final MemberPasses byMail;
+  private final MemberPasses byPortal;
   private final ThreadPoolExecutor mailing =
       new ThreadPoolExecutor(2, 2, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(MOST_WAITING));
 
   /** {@code address} is where members reach these pages. */
-  LostCodePages(Casework work, URI address, InstantSource clock) {
+  LostCodePages(Casework work, URI address, @Nullable Portal portal, InstantSource clock) {
     this.work = work;
     this.address = address;
-    this.clock = clock;
+    this.portal = portal;
+ byMail = new MemberPasses(work.live(), LINK_LIFE);
+ byPortal = new MemberPasses(work.live(), SIGN_IN_LIFE);
     attempts = new Attempts(TRIES_FROM_AN_ADDRESS, clock);
   }
 
@@ -51,10 +65,18 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     switch (call.route()) {
       case "GET /" -> {
         call.model.put("asks", true);
+ call.model.put("hasPortal", portal != null);
         call.show("lost_code");
       }
       case "POST /" -> ask(call);
       case "GET /confirm", "POST /confirm" -> confirm(call);
+ case "POST /vote" -> vote(call);
+      case String route when portal != null && route.equals("GET /portal") -> {
+        String cookie = HexFormat.of().formatHex(Entropy.bytes(32));
+        call.setCookieForReturn(COOKIE, cookie);
+        call.redirect(portal.signInPage(cookie).toASCIIString());
+      }
+      case String route when portal != null && route.equals("GET " + Portal.RETURN_PATH) -> welcome(call, portal);
       default -> say(call, 404, "no_page");
     }
   }
@@ -90,14 +112,8 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
   }
 
   private void mailLink(Holder member) throws IOException {
-    String until = String.valueOf(clock.instant().plus(LINK_LIFE).toEpochMilli());
-    URI link =
-        address.resolve(
-            "/confirm?id=%s&until=%s&seal=%s"
-                .formatted(
-                    PageCall.encoded(member.id()),
-                    until,
-                    outer(until, member.id()) + seal.of(until, member)));
+    Map<String, String> pass = byMail.issue(member);
+    URI link = address.resolve("/confirm?id=%s&until=%s&seal=%s".formatted(PageCall.encoded(member.id()), pass.get("until"), pass.get("seal")));
     try {
       work.book()
           .change(
@@ -114,51 +130,81 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     }
   }
 
-  /** The first half of a link's seal, which is checked before a look-up whose time could tell. */
-  private String outer(String until, String id) {
-    return seal.of("link " + until, id);
-  }
-
-  /** The seal covers her code and her address, so a link works once, and not after a correction. */
   private void confirm(PageCall call) throws IOException {
-    String until = call.field("until");
-    String given = call.field("seal");
-    String outer = outer(until, call.field("id"));
-    Holder member =
-        FormSeal.same(outer, given.substring(0, given.length() / 2))
-            ? work.live()
-                .find(call.field("id"))
-                .filter(one -> FormSeal.same(outer + seal.of(until, one), given))
-                .orElse(null)
-            : null;
-    if (member == null || clock.millis() > Long.parseLong(until)) {
+    Holder member = byMail.holder(call).orElse(null);
+    if (member == null) {
       say(call, 403, "link_dead");
     } else if (call.route().startsWith("GET ")) {
       // A mail scanner follows links, so only the button changes anything.
-      call.model.put(
-          "confirms", Map.of("id", member.id(), "until", until, "seal", call.field("seal")));
+      call.model.put("confirms", Map.of("id", member.id(), "until", call.field("until"), "seal", call.field("seal")));
       call.show("lost_code");
-    } else {
-      replace(call, member);
+    } else if (replace(call, Act.NEW_CODE, member, () -> work.replaceAndMail(member))) {
+      say(call, 200, "code_sent");
     }
   }
 
-  private void replace(PageCall call, Holder member) throws IOException {
-    try {
-      work.book()
-          .change(
-              "",
-              Act.NEW_CODE,
-              member.id(),
-              new Allowance("codes " + member.id(), CODES_A_DAY),
-              () -> work.replaceAndMail(member));
-    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
-      boolean voted =
-          e instanceof DeskRefusal refusal && refusal.reason == DeskRefusal.Reason.HAS_VOTED;
-      say(call, 409, voted ? "has_voted" : "try_later");
+  /** Any site can send her browser through the portal, so here too it takes a button. */
+  private void welcome(PageCall call, Portal from) throws IOException {
+    if (!attempts.allow(call.from(), COOKIE)) {
+      say(call, 429, "try_later");
       return;
     }
-    say(call, 200, "code_sent");
+    Optional<String> id = Optional.empty();
+    try {
+      id = from.memberId(call.cookie(COOKIE), call.field("state"), call.field("code"));
+    } catch (IOException e) {
+      LOG.warn("a sign-in at the portal failed: {}", e.getMessage());
+    }
+    if (id.isEmpty()) {
+      say(call, 403, "portal_failed");
+      return;
+    }
+    attempts.forget(call.from(), COOKIE);
+    Holder member = work.live().find(id.get()).filter(Holder::hasCode).orElse(null);
+    if (member == null) {
+      say(call, 403, "not_on_roll");
+      return;
+    }
+    call.model.put("votes", byPortal.issue(member));
+    call.model.put("heading", member.name().isEmpty() ? member.id() : member.name());
+    call.letFormsLeadTo(work.mails().site);
+    call.show("lost_code");
+  }
+
+  private void vote(PageCall call) throws IOException {
+    Holder member = byPortal.holder(call).orElse(null);
+    List<String> link = new ArrayList<>();
+    if (member == null) {
+      say(call, 403, "portal_failed");
+    } else if (replace(call, Act.PORTAL_CODE, member, () -> link.add(newLink(member)))) {
+      call.redirect(link.getFirst());
+    }
+  }
+
+  /** The code is mailed too, so that she can come back, and hears if it was not she who signed in. */
+  private String newLink(Holder member) throws IOException {
+    Amender.NewCode fresh = work.live().replace(member);
+    try {
+      if (SingleMails.canReach(member.email())) {
+        work.mails().sendCode(fresh, work.deadline().get());
+      }
+    } catch (DeskRefusal unsent) {
+      LOG.warn("the code that a member got by the portal was not mailed: {}", unsent.getMessage());
+    }
+    work.live().mailed(fresh);
+    return work.mails().linkTo(fresh);
+  }
+
+  /** Tells her if it fails. */
+  private boolean replace(PageCall call, Act act, Holder member, Database.Work replacing) throws IOException {
+    try {
+      work.book().change("", act, member.id(), new Allowance("codes " + member.id(), CODES_A_DAY), replacing);
+      return true;
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      boolean voted = work.live().stateOf(member).equals(Optional.of(CodeState.VOTED));
+      say(call, 409, voted ? "has_voted" : "try_later");
+      return false;
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.quorate.organiser.desk;
 
+import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.samskivert.mustache.Mustache;
@@ -24,7 +25,7 @@ import org.quorate.protocol.definition.Definition;
 /** One request for a page, and its answer. */
 final class PageCall {
   static final int MAX_FORM_BYTES = 64 << 10;
-  private static final int MAX_FIELD_CHARS = 2000;
+  private static final int MAX_FIELD_CHARS = 4000;
 
   private static final Map<String, Template> TEMPLATES = new ConcurrentHashMap<>();
   private static final String LANGUAGE_COOKIE = "language";
@@ -66,7 +67,7 @@ final class PageCall {
     for (String pair : form.split("&", -1)) {
       String[] parts = pair.split("=", 2);
       String value = parts.length < 2 ? "" : URLDecoder.decode(parts[1], UTF_8);
-      Require.that(value.length() <= MAX_FIELD_CHARS, "a field has over 2,000 characters.");
+      Require.that(value.length() <= MAX_FIELD_CHARS, "a field has over 4,000 characters.");
       fields.putIfAbsent(parts[0], value.replace("\r\n", "\n").strip());
     }
     return fields;
@@ -113,13 +114,22 @@ final class PageCall {
         .orElse("");
   }
 
-  void setCookie(String name, String value) {
+  void letFormsLeadTo(URI site) {
+    WebFront.setPolicy(exchange, site.getScheme() + "://" + site.getRawAuthority());
+  }
+
+  void setCookie(String name, String value) { addCookie(name, value, "Strict"); }
+
+  /** The browser sends this one also when another site sends her back here. */
+  void setCookieForReturn(String name, String value) { addCookie(name, value, "Lax"); }
+
+  private void addCookie(String name, String value, String sameSite) {
     exchange
         .getResponseHeaders()
         .add(
             "Set-Cookie",
-            "%s=%s; Path=/; HttpOnly; SameSite=Strict%s"
-                .formatted(cookieName(name), value, isSecure() ? "; Secure" : ""));
+            "%s=%s; Path=/; HttpOnly; SameSite=%s%s"
+                .formatted(cookieName(name), value, sameSite, isSecure() ? "; Secure" : ""));
   }
 
   void show(String page) throws IOException {

@@ -100,9 +100,7 @@ final class WebFront implements AutoCloseable {
   private void handle(HttpExchange exchange, Pages pages) throws IOException {
     try (exchange) {
       Headers answer = exchange.getResponseHeaders();
-      answer.set(
-          "Content-Security-Policy",
-          "default-src 'none'; style-src 'self'; form-action 'self'; frame-ancestors 'none'; base-uri 'none'");
+      setPolicy(exchange, "");
       answer.set("X-Content-Type-Options", "nosniff");
       answer.set("Referrer-Policy", "same-origin");
       answer.set("Cache-Control", "no-store");
@@ -144,6 +142,11 @@ final class WebFront implements AutoCloseable {
             exchange, 500, "text/plain", "The desk could not make this page. Its output says why.");
       }
     }
+  }
+
+  /** {@code other} is an origin to which a form may lead besides this one, or empty. */
+  static void setPolicy(HttpExchange exchange, String other) {
+    exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'none'; style-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self' " + other);
   }
 
   static void send(HttpExchange exchange, int status, String type, String text) throws IOException {

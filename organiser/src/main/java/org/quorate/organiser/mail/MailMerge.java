@@ -1,5 +1,7 @@
 package org.quorate.organiser.mail;
 
+import java.nio.file.Path;
+import org.quorate.base.Require;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -48,6 +50,7 @@ public final class MailMerge {
   private final Set<Version> used = new LinkedHashSet<>();
   private @Nullable Set<String> only;
   private @Nullable Links links;
+  private @Nullable ReminderCodes reminderCodes;
   private @Nullable Member first;
   private String registrar = "";
 
@@ -98,6 +101,13 @@ public final class MailMerge {
   /** The voting page, for a list with no links. */
   public void useSite(URI site) {
     links = new Links(site, definition().wordings());
+  }
+
+  /** Makes each reminder's link her own, if one of these files has her code. */
+  public void useCodes(List<Path> files) throws IOException {
+    Require.that(!hasCodes(), "with --codes, remind from a fresh `quorate roll waiting`, which has the present addresses.");
+    Require.that(!messages.subjectAsksFor("site"), "with --codes, no subject may have {{site}}, which then holds her code.");
+    reminderCodes = new ReminderCodes(files, manifest, state());
   }
 
   /** Which of two registrars sends these, for a list that does not say. */
@@ -282,6 +292,7 @@ public final class MailMerge {
 
   private MessageText words(Version version, Member member, String code) {
     String site = site(member, member.language());
+ Optional<String> own = reminderCodes == null || code.equals(Messages.SAMPLE_CODE) ? Optional.empty() : reminderCodes.of(member, state());
     return messages.words(
         version,
         state().deadline(),
@@ -289,7 +300,7 @@ public final class MailMerge {
             switch (key) {
               case "code" -> code;
               case "link" -> site + "#" + code;
-              case "site" -> site;
+              case "site" -> site + own.map(hers -> "#" + hers).orElse("");
               case "registrar" -> registrar(member);
               default -> cell(member, key);
             });

@@ -21,7 +21,7 @@ public final class SingleMails {
 
   private final MailServer server;
   private final Messages messages;
-  private final URI site;
+  public final URI site;
   private final Semaphore room = new Semaphore(CONNECTIONS, true);
 
   /**
@@ -40,6 +40,8 @@ public final class SingleMails {
   private Links links() {
     return new Links(site, messages.definition.wordings());
   }
+
+  public String linkTo(Amender.NewCode fresh) { return links().to(fresh.code(), fresh.holder().language()); }
 
   public static boolean canReach(String address) {
     return MailServer.fault(address).isEmpty();
@@ -60,7 +62,7 @@ public final class SingleMails {
   /** Sends the message that {@code mail send} would. */
   public void sendCode(Amender.NewCode fresh, Instant deadline) {
     Holder member = fresh.holder();
-    String link = links().to(fresh.code(), member.language());
+    String link = linkTo(fresh);
     MessageText words =
         messages.words(
             messages.find(member.language()).orElse(messages.usual()),

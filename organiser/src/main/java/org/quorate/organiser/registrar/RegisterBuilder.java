@@ -1,5 +1,11 @@
 package org.quorate.organiser.registrar;
 
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.quorate.base.Futures;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -23,11 +29,16 @@ import org.quorate.protocol.roll.Credential;
  */
 final class RegisterBuilder implements AutoCloseable {
   private static final int MEMBERS_AT_ONCE = 8192;
+  private static final Duration BATCH_LIMIT = Duration.ofMinutes(10);
 
   private final FileChannel file;
   private final RegisterTables tables;
   private final ChangeJournal journal = new ChangeJournal();
   private final List<Holder> waiting = new ArrayList<>();
+  private final ExecutorService storer = Executors.newSingleThreadExecutor();
+
+  /** SQLite stores one batch of members while the caller reads the next. */
+  private CompletableFuture<Void> storing = CompletableFuture.allOf();
 
   /** {@code target} is where the register is to go. */
   RegisterBuilder(Path target, List<String> head, @Nullable String passphrase) throws IOException {
@@ -63,15 +74,32 @@ final class RegisterBuilder implements AutoCloseable {
   void member(Holder member) throws IOException {
     waiting.add(member);
     if (waiting.size() == MEMBERS_AT_ONCE) {
-      flush();
+      handOver();
+    }
+  }
+
+  private void handOver() throws IOException {
+    List<RegisterTables.Row> rows = waiting.parallelStream().map(tables::row).toList();
+    waiting.clear();
+    Futures.awaitIo(storing, BATCH_LIMIT);
+    storing = CompletableFuture.runAsync(() -> store(rows), storer);
+  }
+
+  private void store(List<RegisterTables.Row> rows) {
+    try {
+      for (RegisterTables.Row row : rows) {
+        tables.add(row);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   private void flush() throws IOException {
-    for (RegisterTables.Row row : waiting.parallelStream().map(tables::row).toList()) {
-      tables.add(row);
+    if (!waiting.isEmpty()) {
+      handOver();
     }
-    waiting.clear();
+    Futures.awaitIo(storing, BATCH_LIMIT);
   }
 
   /** Returns whether the line is of a known kind. */
@@ -105,6 +133,7 @@ final class RegisterBuilder implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    storer.close();
     try (file) {
       tables.close();
     }
