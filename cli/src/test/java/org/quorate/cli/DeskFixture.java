@@ -25,7 +25,7 @@ abstract class DeskFixture {
   /** With an empty list, the five usual members. */
   void open(int registrars, int spares, String list, Object... format) throws Exception {
     small =
-        new SmallElection(dir, "registrars = %d\nspare_codes = %d".formatted(registrars, spares));
+        new SmallElection(dir, settings(registrars, spares));
     if (!list.isEmpty()) {
       Files.writeString(small.members, list);
     }
@@ -39,6 +39,8 @@ abstract class DeskFixture {
     small.startLate();
     small.awaitStatus("Open until");
   }
+
+  String settings(int registrars, int spares) { return "registrars = %d\nspare_codes = %d".formatted(registrars, spares); }
 
   @AfterEach
   void stop() throws Exception {

@@ -57,7 +57,7 @@ final class DeskVisitor {
             .collect(Collectors.joining("&"));
     return send(
         HttpRequest.newBuilder(desk.resolve(path))
-            .header("Origin", origin)
+            .header("Origin", origin).header("Content-Type", "application/x-www-form-urlencoded")
             .POST(HttpRequest.BodyPublishers.ofString(form)));
   }
 

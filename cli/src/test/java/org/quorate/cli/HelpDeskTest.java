@@ -195,7 +195,10 @@ class HelpDeskTest {
   @Test
   void revocationsPastTheBoardsLimitAreRefusedInPlainWords() throws Exception {
     setUp(2);
-    Path old = Files.copy(secret, dir.resolve("old"));
+    Path old = dir.resolve("old");
+    for (Path out : List.of(old, old, secret, codes)) {
+      Cli.run(out.equals(old) ? 0 : 1, "roll", "backup", "--secret", secret, "--out", out);
+    }
     Path three = Files.writeString(dir.resolve("three.csv"), "member_id\n01\n02\n03\n");
     assertHolds("at most 2 members", roll(1, "revoke", "--list", three));
     assertEquals(-1, Files.mismatch(old, secret));
