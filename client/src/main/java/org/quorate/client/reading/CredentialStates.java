@@ -1,5 +1,6 @@
 package org.quorate.client.reading;
 
+import java.util.Arrays;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -34,17 +35,18 @@ public record CredentialStates(boolean closed, BitSet voted, BitSet revoked, Bit
 
   private static BitSet vouched(
       List<CredentialStates> answers, Function<CredentialStates, BitSet> part, int needed) {
-    List<BitSet> sets = answers.stream().map(part).toList();
-    BitSet any = new BitSet();
-    sets.forEach(any::or);
-    for (int i = any.nextSetBit(0); i >= 0; i = any.nextSetBit(i + 1)) {
-      int count = 0;
-      for (BitSet set : sets) {
-        count += set.get(i) ? 1 : 0;
+    // inMoreThan[k] has the bits that more than k of the answers so far have set.
+    BitSet[] inMoreThan = new BitSet[needed];
+    Arrays.setAll(inMoreThan, _ -> new BitSet());
+    for (CredentialStates answer : answers) {
+      for (int k = needed - 1; k > 0; k--) {
+        BitSet again = (BitSet) inMoreThan[k - 1].clone();
+        again.and(part.apply(answer));
+        inMoreThan[k].or(again);
       }
-      any.set(i, count >= needed);
+      inMoreThan[0].or(part.apply(answer));
     }
-    return any;
+    return inMoreThan[needed - 1];
   }
 
   /** The version, a flag, and three maps of one length. Index i is bit i mod 8 of byte i / 8. */
