@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.organiser.desk.Portal;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -16,6 +15,7 @@ import org.quorate.net.Network;
 import org.quorate.net.PublicCertificate;
 import org.quorate.organiser.desk.DeskBook;
 import org.quorate.organiser.desk.DeskService;
+import org.quorate.organiser.desk.Portal;
 import org.quorate.organiser.desk.Staff;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.Messages;
@@ -39,22 +39,43 @@ import picocli.CommandLine.Parameters;
     footer = {"%nExample:", "  quorate desk add ann --secret roll.secret"})
 final class DeskCommand {
   static final class PortalOptions {
-    @Option(names = "--portal", required = true, paramLabel = "URL", description = "Let members sign in at this OpenID Connect issuer, and go to their ballot.")
+    @Option(
+        names = "--portal",
+        required = true,
+        paramLabel = "URL",
+        description = "Let members sign in at this OpenID Connect issuer, and go to their ballot.")
     private URI issuer;
 
-    @Option(names = "--portal-client", required = true, paramLabel = "ID", description = "The desk's client id there.")
+    @Option(
+        names = "--portal-client",
+        required = true,
+        paramLabel = "ID",
+        description = "The desk's client id there.")
     private String id;
 
-    @Option(names = "--portal-secret-file", required = true, paramLabel = "FILE", description = "A file that holds its client secret.")
+    @Option(
+        names = "--portal-secret-file",
+        required = true,
+        paramLabel = "FILE",
+        description = "A file that holds its client secret.")
     private Path secretFile;
 
-    @Option(names = "--portal-claim", required = true, paramLabel = "NAME", description = "The ID token's claim that holds her member id, and that she cannot edit.")
+    @Option(
+        names = "--portal-claim",
+        required = true,
+        paramLabel = "NAME",
+        description = "The ID token's claim that holds her member id, and that she cannot edit.")
     private String claim;
 
-    @Option(names = "--portal-scope", paramLabel = "SCOPES", description = "Any scopes that this claim needs, besides openid.")
+    @Option(
+        names = "--portal-scope",
+        paramLabel = "SCOPES",
+        description = "Any scopes that this claim needs, besides openid.")
     private String scope = "";
 
-    Portal.Client client() { return new Portal.Client(issuer, id, secretFile, claim, scope); }
+    Portal.Client client() {
+      return new Portal.Client(issuer, id, secretFile, claim, scope);
+    }
   }
 
   static final class BookOptions {
@@ -231,7 +252,7 @@ final class DeskCommand {
     }
 
     private DeskService.Settings settings() throws IOException {
- Require.that(portal == null || membersUrl != null, "--portal needs --members-url.");
+      Require.that(portal == null || membersUrl != null, "--portal needs --members-url.");
       Require.that((chain == null) == (key == null), "--certificate goes with --certificate-key.");
       Require.that(
           membersUrl == null
@@ -241,7 +262,12 @@ final class DeskCommand {
           "give --members-url as in https://help.example.org/, with no path.");
       return new DeskService.Settings(
           socket(listen),
-          membersUrl == null ? null : new DeskService.ForMembers(socket(membersListen), membersUrl, portal == null ? null : new Portal(portal.client(), membersUrl)),
+          membersUrl == null
+              ? null
+              : new DeskService.ForMembers(
+                  socket(membersListen),
+                  membersUrl,
+                  portal == null ? null : new Portal(portal.client(), membersUrl)),
           chain == null || key == null ? null : new PublicCertificate(chain, key),
           log == null ? secret.resolveSibling("mail.sent") : log);
     }

@@ -251,7 +251,8 @@ final class MailCommand {
       return log == null ? list().resolveSibling("mail.sent") : log;
     }
 
-    int send(Kind kind, int round, boolean again, @Nullable URI site, List<Path> codes) throws IOException {
+    int send(Kind kind, int round, boolean again, @Nullable URI site, List<Path> codes)
+        throws IOException {
       if (again && !merge.isForSome()) {
         throw new IllegalArgumentException(
             "with --again, say to whom: --member ID or --only FILE.");
@@ -269,7 +270,9 @@ final class MailCommand {
             } else if (!members.hasCodes()) {
               SentLog.siteIn(log()).map(URI::create).ifPresent(members::useSite);
             }
-if (!codes.isEmpty()) { members.useCodes(codes); }
+            if (!codes.isEmpty()) {
+              members.useCodes(codes);
+            }
             Mailing mailing = new Mailing(checked(members), smtp, settings);
             if (trial != null) {
               System.out.printf(
@@ -349,7 +352,12 @@ if (!codes.isEmpty()) { members.useCodes(codes); }
               paramLabel = "URL",
               description = "The voting page. Default: the one that `mail send` noted in the log.")
           @Nullable URI site,
- @Option(names = "--codes", paramLabel = "FILE", description = "A file of codes, so that each reminder has her own link. Repeat it for more.") @Nullable List<Path> codes)
+      @Option(
+              names = "--codes",
+              paramLabel = "FILE",
+              description =
+                  "A file of codes, so that each reminder has her own link. Repeat it for more.")
+          @Nullable List<Path> codes)
       throws IOException {
     return options.send(Kind.REMINDER, round, false, site, codes == null ? List.of() : codes);
   }

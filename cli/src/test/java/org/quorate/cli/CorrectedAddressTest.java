@@ -1,7 +1,5 @@
 package org.quorate.cli;
 
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.cli.SmallElection.SITE;
@@ -13,7 +11,9 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -36,19 +36,26 @@ class CorrectedAddressTest extends DeskFixture {
 
   private final Map<String, List<String>> codesTo = new ConcurrentHashMap<>();
 
-  private String mail(int status, Path codes) { return post(status, "send", codes); }
+  private String mail(int status, Path codes) {
+    return post(status, "send", codes);
+  }
 
- private String post(int status, Object... words) {
+  private String post(int status, Object... words) {
     SMTPServer relay =
         SMTPServer.port(0)
             .bindAddress(InetAddress.getLoopbackAddress())
-            .messageHandler((_, _, to, text) -> { recipients.add(to); codesTo.put(to, codesIn(new String(text, UTF_8).replace('#', ' '))); })
+            .messageHandler(
+                (_, _, to, text) -> {
+                  recipients.add(to);
+                  codesTo.put(to, codesIn(new String(text, UTF_8).replace('#', ' ')));
+                })
             .build();
     relay.start();
     try {
       String smtp = "--smtp=smtp://127.0.0.1:" + relay.getPortAllocated();
       return small.command(
-          status, with(new Object[] {smtp, "--from=vote@example.org", "--rate=1000"}, with(words, "mail")));
+          status,
+          with(new Object[] {smtp, "--from=vote@example.org", "--rate=1000"}, with(words, "mail")));
     } finally {
       relay.stop();
     }
@@ -117,7 +124,15 @@ class CorrectedAddressTest extends DeskFixture {
     roll(0, 1, "replace", "03", SITE);
     roll(0, 1, "correct", "04", "--email=di@example.net");
     small.vote(0, firstCode(4));
-    Object[] remind = {"remind", file(roll(0, 1, "waiting")), SITE, "--codes", fresh, "--codes", dir.resolve("codes-1")};
+    Object[] remind = {
+      "remind",
+      file(roll(0, 1, "waiting")),
+      SITE,
+      "--codes",
+      fresh,
+      "--codes",
+      dir.resolve("codes-1")
+    };
     post(0, with(new Object[] {"--trial=me@example.org"}, remind));
     post(0, remind);
     assertEquals(

@@ -24,8 +24,7 @@ abstract class DeskFixture {
 
   /** With an empty list, the five usual members. */
   void open(int registrars, int spares, String list, Object... format) throws Exception {
-    small =
-        new SmallElection(dir, settings(registrars, spares));
+    small = new SmallElection(dir, settings(registrars, spares));
     if (!list.isEmpty()) {
       Files.writeString(small.members, list);
     }
@@ -40,7 +39,9 @@ abstract class DeskFixture {
     small.awaitStatus("Open until");
   }
 
-  String settings(int registrars, int spares) { return "registrars = %d\nspare_codes = %d".formatted(registrars, spares); }
+  String settings(int registrars, int spares) {
+    return "registrars = %d\nspare_codes = %d".formatted(registrars, spares);
+  }
 
   @AfterEach
   void stop() throws Exception {

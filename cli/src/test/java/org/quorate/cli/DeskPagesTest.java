@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import java.nio.file.Path;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -18,6 +17,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -303,7 +303,11 @@ class DeskPagesTest extends DeskFixture {
     for (String file : List.of("package.json", "package-lock.json")) {
       Files.copy(Path.of("src/test/portal", file), folder.resolve(file));
     }
-    Process npm = new ProcessBuilder("npm", "ci", "--no-audit", "--no-fund").directory(folder.toFile()).redirectErrorStream(true).start();
+    Process npm =
+        new ProcessBuilder("npm", "ci", "--no-audit", "--no-fund")
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .start();
     String said = new String(npm.getInputStream().readAllBytes(), UTF_8);
     assertEquals(0, npm.waitFor(), said);
     String script =
@@ -316,8 +320,11 @@ class DeskPagesTest extends DeskFixture {
           .listen(port, hostname, () => console.log('ready'));
         """;
     Process provider =
-        new ProcessBuilder("node", "--input-type=module", "-e", script, issuer, members + "/portal/back")
-            .directory(folder.toFile()).redirectErrorStream(true).start();
+        new ProcessBuilder(
+                "node", "--input-type=module", "-e", script, issuer, members + "/portal/back")
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .start();
     assertTrue(provider.inputReader(UTF_8).lines().anyMatch("ready"::equals));
     return provider;
   }
@@ -338,8 +345,13 @@ class DeskPagesTest extends DeskFixture {
       String issuer = "http://" + ports.nextAddress();
       Process provider = startProvider(issuer, members);
       try {
-        start("--members-listen=" + listen, "--members-url=" + members, "--portal=" + issuer, "--portal-client=desk",
-            "--portal-secret-file=" + file("for tests only\n"), "--portal-claim=sub");
+        start(
+            "--members-listen=" + listen,
+            "--members-url=" + members,
+            "--portal=" + issuer,
+            "--portal-client=desk",
+            "--portal-secret-file=" + file("for tests only\n"),
+            "--portal-claim=sub");
         assertHolds("not on the roll", atPortal(members, "1").page);
         DeskVisitor ada = atPortal(members, "01");
         assertHolds("Ada", ada.page);

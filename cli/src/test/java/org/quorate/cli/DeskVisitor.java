@@ -33,7 +33,7 @@ final class DeskVisitor {
 
   DeskVisitor(URI desk) {
     this.desk = desk;
- at = desk;
+    at = desk;
     origin = desk.getScheme() + "://" + desk.getAuthority();
   }
 
@@ -57,7 +57,8 @@ final class DeskVisitor {
             .collect(Collectors.joining("&"));
     return send(
         HttpRequest.newBuilder(desk.resolve(path))
-            .header("Origin", origin).header("Content-Type", "application/x-www-form-urlencoded")
+            .header("Origin", origin)
+            .header("Content-Type", "application/x-www-form-urlencoded")
             .POST(HttpRequest.BodyPublishers.ofString(form)));
   }
 

@@ -76,7 +76,8 @@ public final class DeskService implements AutoCloseable {
         Require.that(
             live.definition().registrars() == 1,
             "with two registrars no desk can make a code alone. Leave out --members-url.");
-        lostCodes = new LostCodePages(work, settings.members.address, settings.members.portal, clock);
+        lostCodes =
+            new LostCodePages(work, settings.members.address, settings.members.portal, clock);
         members =
             new WebFront(
                 settings.members.listen, settings.certificate, live.definition(), lostCodes);

@@ -1,26 +1,26 @@
 package org.quorate.organiser.desk;
 
-import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import org.quorate.group.Entropy;
-import org.quorate.organiser.Database;
-import org.quorate.organiser.registrar.Amender;
-import org.quorate.organiser.registrar.CodeState;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.quorate.group.Entropy;
+import org.quorate.organiser.Database;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Allowance;
 import org.quorate.organiser.mail.SingleMails;
 import org.quorate.organiser.members.MemberIds;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.CodeState;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.organiser.registrar.Holder;
 import org.slf4j.Logger;
@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 /**
  * "Send my code again", for members. The register holds no code that was sent, so she gets a new
  * one. Asking only mails a link to her address on file, and her code stands until that is used. The
- * answer is the same for everyone, and is sent before the register is read. With a {@link Portal} she can sign in there instead, and go straight to her ballot.
+ * answer is the same for everyone, and is sent before the register is read. With a {@link Portal}
+ * she can sign in there instead, and go straight to her ballot.
  */
 final class LostCodePages implements WebFront.Pages, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LostCodePages.class);
@@ -55,8 +56,8 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     this.work = work;
     this.address = address;
     this.portal = portal;
- byMail = new MemberPasses(work.live(), LINK_LIFE);
- byPortal = new MemberPasses(work.live(), SIGN_IN_LIFE);
+    byMail = new MemberPasses(work.live(), LINK_LIFE);
+    byPortal = new MemberPasses(work.live(), SIGN_IN_LIFE);
     attempts = new Attempts(TRIES_FROM_AN_ADDRESS, clock);
   }
 
@@ -65,18 +66,19 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     switch (call.route()) {
       case "GET /" -> {
         call.model.put("asks", true);
- call.model.put("hasPortal", portal != null);
+        call.model.put("hasPortal", portal != null);
         call.show("lost_code");
       }
       case "POST /" -> ask(call);
       case "GET /confirm", "POST /confirm" -> confirm(call);
- case "POST /vote" -> vote(call);
+      case "POST /vote" -> vote(call);
       case String route when portal != null && route.equals("GET /portal") -> {
         String cookie = HexFormat.of().formatHex(Entropy.bytes(32));
         call.setCookieForReturn(COOKIE, cookie);
         call.redirect(portal.signInPage(cookie).toASCIIString());
       }
-      case String route when portal != null && route.equals("GET " + Portal.RETURN_PATH) -> welcome(call, portal);
+      case String route when portal != null && route.equals("GET " + Portal.RETURN_PATH) ->
+          welcome(call, portal);
       default -> say(call, 404, "no_page");
     }
   }
@@ -113,7 +115,10 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
 
   private void mailLink(Holder member) throws IOException {
     Map<String, String> pass = byMail.issue(member);
-    URI link = address.resolve("/confirm?id=%s&until=%s&seal=%s".formatted(PageCall.encoded(member.id()), pass.get("until"), pass.get("seal")));
+    URI link =
+        address.resolve(
+            "/confirm?id=%s&until=%s&seal=%s"
+                .formatted(PageCall.encoded(member.id()), pass.get("until"), pass.get("seal")));
     try {
       work.book()
           .change(
@@ -136,7 +141,9 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
       say(call, 403, "link_dead");
     } else if (call.route().startsWith("GET ")) {
       // A mail scanner follows links, so only the button changes anything.
-      call.model.put("confirms", Map.of("id", member.id(), "until", call.field("until"), "seal", call.field("seal")));
+      call.model.put(
+          "confirms",
+          Map.of("id", member.id(), "until", call.field("until"), "seal", call.field("seal")));
       call.show("lost_code");
     } else if (replace(call, Act.NEW_CODE, member, () -> work.replaceAndMail(member))) {
       say(call, 200, "code_sent");
@@ -181,7 +188,9 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     }
   }
 
-  /** The code is mailed too, so that she can come back, and hears if it was not she who signed in. */
+  /**
+   * The code is mailed too, so that she can come back, and hears if it was not she who signed in.
+   */
   private String newLink(Holder member) throws IOException {
     Amender.NewCode fresh = work.live().replace(member);
     try {
@@ -196,9 +205,12 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
   }
 
   /** Tells her if it fails. */
-  private boolean replace(PageCall call, Act act, Holder member, Database.Work replacing) throws IOException {
+  private boolean replace(PageCall call, Act act, Holder member, Database.Work replacing)
+      throws IOException {
     try {
-      work.book().change("", act, member.id(), new Allowance("codes " + member.id(), CODES_A_DAY), replacing);
+      work.book()
+          .change(
+              "", act, member.id(), new Allowance("codes " + member.id(), CODES_A_DAY), replacing);
       return true;
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       boolean voted = work.live().stateOf(member).equals(Optional.of(CodeState.VOTED));

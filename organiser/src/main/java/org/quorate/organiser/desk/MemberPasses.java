@@ -23,7 +23,13 @@ final class MemberPasses {
 
   Map<String, String> issue(Holder member) {
     String until = String.valueOf(live.desk.clock().instant().plus(life).toEpochMilli());
-    return Map.of("id", member.id(), "until", until, "seal", firstHalf(until, member.id()) + seal.of("member", member));
+    return Map.of(
+        "id",
+        member.id(),
+        "until",
+        until,
+        "seal",
+        firstHalf(until, member.id()) + seal.of("member", member));
   }
 
   /** The member whose good pass this request has. */
@@ -34,7 +40,8 @@ final class MemberPasses {
         || live.desk.clock().millis() > Long.parseLong(call.field("until"))) {
       return Optional.empty();
     }
-    return live.find(call.field("id")).filter(member -> FormSeal.same(first + seal.of("member", member), given));
+    return live.find(call.field("id"))
+        .filter(member -> FormSeal.same(first + seal.of("member", member), given));
   }
 
   /** It is checked before any look-up, whose time could tell who is a member. */

@@ -1,6 +1,5 @@
 package org.quorate.organiser.desk;
 
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.samskivert.mustache.Mustache;
@@ -10,6 +9,7 @@ import com.sun.net.httpserver.HttpsExchange;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Arrays;
@@ -118,10 +118,14 @@ final class PageCall {
     WebFront.setPolicy(exchange, site.getScheme() + "://" + site.getRawAuthority());
   }
 
-  void setCookie(String name, String value) { addCookie(name, value, "Strict"); }
+  void setCookie(String name, String value) {
+    addCookie(name, value, "Strict");
+  }
 
   /** The browser sends this one also when another site sends her back here. */
-  void setCookieForReturn(String name, String value) { addCookie(name, value, "Lax"); }
+  void setCookieForReturn(String name, String value) {
+    addCookie(name, value, "Lax");
+  }
 
   private void addCookie(String name, String value, String sameSite) {
     exchange

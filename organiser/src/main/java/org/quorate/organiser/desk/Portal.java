@@ -1,13 +1,5 @@
 package org.quorate.organiser.desk;
 
-import java.io.IOException;
-import java.net.URI;
-import java.nio.file.Path;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.quorate.base.Require;
-import org.quorate.election.SmallFile;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.proc.BadJOSEException;
@@ -33,6 +25,14 @@ import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
+import org.quorate.election.SmallFile;
 
 /**
  * The organisation's own sign-in, by OpenID Connect's code flow with PKCE. A sign-in's state, nonce
@@ -68,11 +68,17 @@ public final class Portal {
     login = new ClientSecretBasic(new ClientID(client.id), new Secret(secret));
     requireTls(client.issuer);
     try {
-      provider = OIDCProviderMetadata.resolve(new Issuer(client.issuer), TIMEOUT_MILLIS, TIMEOUT_MILLIS);
+      provider =
+          OIDCProviderMetadata.resolve(new Issuer(client.issuer), TIMEOUT_MILLIS, TIMEOUT_MILLIS);
     } catch (GeneralException | IOException e) {
-      throw new IOException("cannot use %s as an OpenID provider: %s".formatted(client.issuer, e.getMessage()), e);
+      throw new IOException(
+          "cannot use %s as an OpenID provider: %s".formatted(client.issuer, e.getMessage()), e);
     }
-    Stream.of(provider.getAuthorizationEndpointURI(), provider.getTokenEndpointURI(), provider.getJWKSetURI()).forEach(Portal::requireTls);
+    Stream.of(
+            provider.getAuthorizationEndpointURI(),
+            provider.getTokenEndpointURI(),
+            provider.getJWKSetURI())
+        .forEach(Portal::requireTls);
     validator =
         new IDTokenValidator(
             provider.getIssuer(),
@@ -84,13 +90,15 @@ public final class Portal {
 
   private static void requireTls(@Nullable URI address) {
     Require.that(
-        String.valueOf(address).matches("https://.+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?(/.*)?"),
+        String.valueOf(address)
+            .matches("https://.+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?(/.*)?"),
         "the portal's address " + address + " must start with https://.");
   }
 
   /** Where to send the browser that has this cookie. */
   URI signInPage(String cookie) {
-    return new AuthenticationRequest.Builder(ResponseType.CODE, Scope.parse("openid " + client.scope), login.getClientID(), back)
+    return new AuthenticationRequest.Builder(
+            ResponseType.CODE, Scope.parse("openid " + client.scope), login.getClientID(), back)
         .endpointURI(provider.getAuthorizationEndpointURI())
         .state(new State(seal.of("state", cookie)))
         .nonce(nonce(cookie))
@@ -105,7 +113,10 @@ public final class Portal {
       return Optional.empty();
     }
     var grant = new AuthorizationCodeGrant(new AuthorizationCode(code), back, verifier(cookie));
-    HTTPRequest request = new TokenRequest.Builder(provider.getTokenEndpointURI(), login, grant).build().toHTTPRequest();
+    HTTPRequest request =
+        new TokenRequest.Builder(provider.getTokenEndpointURI(), login, grant)
+            .build()
+            .toHTTPRequest();
     request.setConnectTimeout(TIMEOUT_MILLIS);
     request.setReadTimeout(TIMEOUT_MILLIS);
     request.setFollowRedirects(false);
@@ -114,7 +125,10 @@ public final class Portal {
       if (!(answer instanceof OIDCTokenResponse tokens)) {
         throw new IOException("the portal answered " + answer.toErrorResponse().getErrorObject());
       }
-      Object id = validator.validate(tokens.getOIDCTokens().getIDToken(), nonce(cookie)).getClaim(client.claim);
+      Object id =
+          validator
+              .validate(tokens.getOIDCTokens().getIDToken(), nonce(cookie))
+              .getClaim(client.claim);
       if (!(id instanceof String || id instanceof Long)) {
         throw new IOException("the portal's ID token has no id in its claim " + client.claim);
       }

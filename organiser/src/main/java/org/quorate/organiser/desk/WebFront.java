@@ -146,7 +146,12 @@ final class WebFront implements AutoCloseable {
 
   /** {@code other} is an origin to which a form may lead besides this one, or empty. */
   static void setPolicy(HttpExchange exchange, String other) {
-    exchange.getResponseHeaders().set("Content-Security-Policy", "default-src 'none'; style-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self' " + other);
+    exchange
+        .getResponseHeaders()
+        .set(
+            "Content-Security-Policy",
+            "default-src 'none'; style-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self' "
+                + other);
   }
 
   static void send(HttpExchange exchange, int status, String type, String text) throws IOException {

@@ -1,9 +1,8 @@
 package org.quorate.organiser.mail;
 
-import java.nio.file.Path;
-import org.quorate.base.Require;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -17,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.mail.Messages.Kind;
@@ -105,8 +105,12 @@ public final class MailMerge {
 
   /** Makes each reminder's link her own, if one of these files has her code. */
   public void useCodes(List<Path> files) throws IOException {
-    Require.that(!hasCodes(), "with --codes, remind from a fresh `quorate roll waiting`, which has the present addresses.");
-    Require.that(!messages.subjectAsksFor("site"), "with --codes, no subject may have {{site}}, which then holds her code.");
+    Require.that(
+        !hasCodes(),
+        "with --codes, remind from a fresh `quorate roll waiting`, which has the present addresses.");
+    Require.that(
+        !messages.subjectAsksFor("site"),
+        "with --codes, no subject may have {{site}}, which then holds her code.");
     reminderCodes = new ReminderCodes(files, manifest, state());
   }
 
@@ -292,7 +296,10 @@ public final class MailMerge {
 
   private MessageText words(Version version, Member member, String code) {
     String site = site(member, member.language());
- Optional<String> own = reminderCodes == null || code.equals(Messages.SAMPLE_CODE) ? Optional.empty() : reminderCodes.of(member, state());
+    Optional<String> own =
+        reminderCodes == null || code.equals(Messages.SAMPLE_CODE)
+            ? Optional.empty()
+            : reminderCodes.of(member, state());
     return messages.words(
         version,
         state().deadline(),

@@ -218,7 +218,9 @@ public final class Messages {
     return versions.stream().anyMatch(version -> version.template.has(key));
   }
 
-  boolean subjectAsksFor(String key) { return versions.stream().anyMatch(one -> Template.slots(one.template.subject()).contains(key)); }
+  boolean subjectAsksFor(String key) {
+    return versions.stream().anyMatch(one -> Template.slots(one.template.subject()).contains(key));
+  }
 
   /** Fails if a template asks for what neither the election nor these keys of a member give. */
   void requireOnly(Set<String> memberKeys) {

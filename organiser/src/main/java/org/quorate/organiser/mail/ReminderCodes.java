@@ -38,7 +38,8 @@ final class ReminderCodes {
           "",
           Progress.NONE,
           row -> {
-            Issued issued = new Issued(columns.value(row, "code"), columns.value(row, AddressCheck.KEY));
+            Issued issued =
+                new Issued(columns.value(row, "code"), columns.value(row, AddressCheck.KEY));
             if (stands(issued, state)) {
               byId.put(columns.value(row, "memberid"), issued);
             }
@@ -49,7 +50,10 @@ final class ReminderCodes {
   Optional<String> of(Member member, VotingState state) {
     String email = DisplayText.fromCell(member.email());
     return Optional.ofNullable(byId.get(DisplayText.fromCell(member.id())))
-        .filter(hers -> stands(hers, state) && hers.check.startsWith(AddressCheck.ofEmail(hers.code, email)))
+        .filter(
+            hers ->
+                stands(hers, state)
+                    && hers.check.startsWith(AddressCheck.ofEmail(hers.code, email)))
         .map(Issued::code);
   }
 

@@ -41,7 +41,9 @@ public final class SingleMails {
     return new Links(site, messages.definition.wordings());
   }
 
-  public String linkTo(Amender.NewCode fresh) { return links().to(fresh.code(), fresh.holder().language()); }
+  public String linkTo(Amender.NewCode fresh) {
+    return links().to(fresh.code(), fresh.holder().language());
+  }
 
   public static boolean canReach(String address) {
     return MailServer.fault(address).isEmpty();

@@ -44,7 +44,7 @@ public record Holder(
     Details given = new Details(List.copyOf(cells.keySet()), List.copyOf(cells.values()));
     int column = Headings.surest(Headings.LANGUAGE, given.headings());
     String spoken = column < 0 ? language : given.cells().get(column);
-    return new Holder(index, id, name, email, spoken, given.over(details));
+    return new Holder(index, id, name, email, spoken, given);
   }
 
   static Holder of(Member row, Details.Columns columns) {
