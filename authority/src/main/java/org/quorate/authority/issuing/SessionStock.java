@@ -15,8 +15,9 @@ import org.quorate.protocol.scheme.BallotScheme;
  * its own.
  */
 final class SessionStock implements AutoCloseable {
-  /** Nobody waits for a deeper stock, so it takes a quarter of one core at most. */
-  private static final int RESTS_PER_WORK = 3;
+  /** Nobody waits for a deeper stock, so it takes a quarter of the cores at most. */
+  private static final int RESTS_PER_WORK =
+      Math.ceilDiv(4, Runtime.getRuntime().availableProcessors()) - 1;
 
   private static final long PERIOD = TimeUnit.MILLISECONDS.toNanos(StockRule.PERIOD);
 
