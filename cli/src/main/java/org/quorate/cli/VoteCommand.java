@@ -69,7 +69,7 @@ public final class VoteCommand implements Callable<Integer> {
       names = "--answers",
       paramLabel = "LIST",
       description =
-          "For each of your own questions yes, no, abstain, or options' numbers joined by +, as in yes,abstain,1+3. Beware: your shell's history keeps them.")
+          "For each of your own questions yes, no, abstain, or options' numbers joined by +, as in yes,abstain,1+3. A ranking has your first choice first, and scores go in the options' order. Beware: your shell's history keeps them.")
   @Nullable String answers;
 
   @Option(

@@ -24,12 +24,18 @@ record BuiltIn(Locale language, JsonNode texts) {
     return texts.required(name).asString().strip();
   }
 
-  /** The same words, for a region that writes its dates in its own way. */
-  Template template(Kind kind, Locale region) {
+  /**
+   * The same words, for a region that writes its dates in its own way.
+   *
+   * @param more paragraphs that follow the message itself
+   */
+  Template template(Kind kind, Locale region, List<String> more) {
+    List<String> paragraphs = new ArrayList<>(more);
+    paragraphs.addFirst(text(kind.name().toLowerCase(Locale.ROOT)));
+    paragraphs.addAll(List.of(text("about"), text("translated")));
     return Template.parse(
         "the built-in %s words".formatted(language.getDisplayName(Locale.ENGLISH)),
         region,
-        String.join(
-            "\n\n", text(kind.name().toLowerCase(Locale.ROOT)), text("about"), text("translated")));
+        String.join("\n\n", paragraphs));
   }
 }

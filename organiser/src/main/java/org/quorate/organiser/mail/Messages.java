@@ -1,5 +1,8 @@
 package org.quorate.organiser.mail;
 
+import java.util.stream.Stream;
+import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.definition.ListColumns;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -41,6 +44,9 @@ public final class Messages {
   /** A paragraph that asks for nothing but these is left out if the election has none of them. */
   private static final Set<String> OPTIONAL =
       Set.of("electiondescription", "electionlink", "electioncontact");
+
+  /** Keys that a template does not take from the member list. */
+  private static final Set<String> NOT_A_COLUMN = Set.of("", "title", "opens", "closes", "site", "code", "link", "registrar");
 
   /** A template, with what the election gives it. */
   record Version(Template template, Map<String, String> values, String body) {
@@ -91,11 +97,11 @@ public final class Messages {
     isBuiltIn = templateFiles.isEmpty();
     if (isBuiltIn) {
       for (Locale region : own) {
-        builtIn(region).ifPresent(words -> add(words.template(kind, region)));
+        builtIn(region).ifPresent(words -> add(words.template(kind, region, placing())));
       }
       for (BuiltIn words : builtIn) {
         if (own.stream().noneMatch(l -> l.getLanguage().equals(words.language().getLanguage()))) {
-          add(words.template(kind, words.language()));
+          add(words.template(kind, words.language(), placing()));
         }
       }
     }
@@ -112,6 +118,17 @@ public final class Messages {
                                     versions.stream()
                                         .map(v -> v.language().toLanguageTag())
                                         .collect(joining(", ")))));
+  }
+
+  /** Her section and weight under the list's own headings, if those can be a template's slots. */
+  private List<String> placing() {
+    ListColumns columns = definition.terms().get(Term.LIST_COLUMNS).orElse(ListColumns.NONE);
+    String lines =
+        Stream.of(columns.section(), columns.weight())
+            .filter(heading -> !NOT_A_COLUMN.contains(Headings.key(heading)))
+            .map(heading -> heading.replaceAll("[{}]", "") + ": {{" + Headings.key(heading) + "}}")
+            .collect(joining("\n"));
+    return kind == Kind.REMINDER || lines.isEmpty() ? List.of() : List.of(lines);
   }
 
   private Optional<BuiltIn> builtIn(Locale language) {

@@ -1,5 +1,9 @@
 package org.quorate.organiser.electionfile;
 
+import java.net.URI;
+import java.util.ArrayList;
+import org.quorate.organiser.mail.Messages;
+import org.quorate.organiser.mail.MailPreview;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -143,6 +147,21 @@ class SectionTablesTest {
     assertEquals(
         QuestionRule.counted(CountingMethod.SCORE, List.of("A", "B", "C"), 2, 5),
         definition.rules().get(1));
+  }
+
+  @Test
+  void theBuiltInMailAndLetterNameHerSectionAndWeight() throws IOException {
+    Definition definition = read(SECTIONS);
+    MailPreview preview = new MailPreview(definition, URI.create("https://vote.example.org/"));
+    preview.use(list(LIST), List.of());
+    List<Messages> all = new ArrayList<>();
+    for (Messages.Kind kind : Messages.Kind.values()) {
+      all.add(new Messages(definition, List.of(), kind, List.of(), ""));
+    }
+    for (String file : List.of("index.html", "letters.html")) {
+      String text = preview.files(all).getOrDefault(file, "");
+      assertTrue(text.matches("(?s).*Region: North.{1,9}Votes: 1.*"), text);
+    }
   }
 
   @Test

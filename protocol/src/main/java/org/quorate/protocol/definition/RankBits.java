@@ -55,7 +55,7 @@ record RankBits(int options) implements QuestionBits {
     List<Long> counts =
         IntStream.range(0, answers.length).mapToObj(i -> answers[i] ? 1L : 0L).toList();
     List<Long> below = Pairwise.bordaPoints(table(counts, 1));
-    return all().stream().sorted(Comparator.comparing(option -> -below.get(option))).toList();
+    return all().stream().sorted(Comparator.comparingLong(option -> -below.get(option))).toList();
   }
 
   @Override
