@@ -1,8 +1,5 @@
 package org.quorate.organiser.mail;
 
-import java.util.stream.Stream;
-import org.quorate.protocol.definition.Term;
-import org.quorate.protocol.definition.ListColumns;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
@@ -23,11 +20,14 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.quorate.client.site.Explanations;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Headings;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Wording;
 
 /** An election's mails or letters in each language, before any member's values go in. */
@@ -46,7 +46,8 @@ public final class Messages {
       Set.of("electiondescription", "electionlink", "electioncontact");
 
   /** Keys that a template does not take from the member list. */
-  private static final Set<String> NOT_A_COLUMN = Set.of("", "title", "opens", "closes", "site", "code", "link", "registrar");
+  private static final Set<String> NOT_A_COLUMN =
+      Set.of("", "title", "opens", "closes", "site", "code", "link", "registrar");
 
   /** A template, with what the election gives it. */
   record Version(Template template, Map<String, String> values, String body) {

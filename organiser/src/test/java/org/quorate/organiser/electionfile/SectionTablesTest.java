@@ -1,17 +1,15 @@
 package org.quorate.organiser.electionfile;
 
-import java.net.URI;
-import java.util.ArrayList;
-import org.quorate.organiser.mail.Messages;
-import org.quorate.organiser.mail.MailPreview;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -20,6 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.election.Progress;
+import org.quorate.organiser.mail.MailPreview;
+import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Census;
 import org.quorate.organiser.members.MemberList;

@@ -149,7 +149,8 @@ class ScoresAndRankingsTest {
     Random random = new Random(41);
     int read = 0;
     for (int round = 0; round < 5000; round++) {
-      byte[] bytes = encode(layout(List.of(CountingMethod.values()).get(round % 4), 2, 1).rules().getFirst());
+      byte[] bytes =
+          encode(layout(List.of(CountingMethod.values()).get(round % 4), 2, 1).rules().getFirst());
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(14);
       try {
         assertArrayEquals(bytes, encode(ByteReader.whole("rule", bytes, QuestionRule::read)));
