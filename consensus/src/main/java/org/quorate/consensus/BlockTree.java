@@ -65,7 +65,7 @@ final class BlockTree {
     List<Message> journal = new ArrayList<>();
     for (Round round : rounds.values()) {
       journal.addAll(round.certificates());
-      round.proposals.forEach(proposal -> journal.add(proposal.block()));
+      round.proposals.stream().filter(one -> isNeeded(one, round, self)).forEach(one -> journal.add(one.block()));
       Stream.of(
               round.fetched,
               round.vote(Kind.NOTARIZE, self),
@@ -75,6 +75,14 @@ final class BlockTree {
           .forEach(journal::add);
     }
     return journal;
+  }
+
+  /** Anyone who might lead can send a block, and most of those must not reach the disk. */
+  private boolean isNeeded(Proposal proposal, Round round, int self) {
+    Vote own = round.vote(Kind.NOTARIZE, self);
+    return proposal.isRestored()
+        || (own != null && own.subject().equals(proposal.block().id()))
+        || isNotarized(proposal.block().id());
   }
 
   BlockId committed() {

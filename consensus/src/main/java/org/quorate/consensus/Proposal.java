@@ -6,4 +6,8 @@ record Proposal(int from, Block block, long at) {
   static Proposal restored(Block block) {
     return new Proposal(0, block, Timing.NEVER);
   }
+
+  boolean isRestored() {
+    return from == 0;
+  }
 }
