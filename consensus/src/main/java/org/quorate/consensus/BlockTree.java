@@ -65,7 +65,9 @@ final class BlockTree {
     List<Message> journal = new ArrayList<>();
     for (Round round : rounds.values()) {
       journal.addAll(round.certificates());
-      round.proposals.stream().filter(one -> isNeeded(one, round, self)).forEach(one -> journal.add(one.block()));
+      round.proposals.stream()
+          .filter(one -> isNeeded(one, round, self))
+          .forEach(one -> journal.add(one.block()));
       Stream.of(
               round.fetched,
               round.vote(Kind.NOTARIZE, self),

@@ -119,10 +119,11 @@ final class WorkerStore implements Closeable {
         saveOrderIfSlow();
       }
       order.extendTo(head.size());
+      DiskWatch.Sync saveHead = () -> heads.raise(head);
       if (disk.syncMs() > 0) {
-        disk.together(this::saveOrder, () -> heads.raise(head));
+        disk.together(this::saveOrder, saveHead);
       } else {
-        heads.raise(head);
+        saveHead.run();
       }
     }
     log.certify(head);
