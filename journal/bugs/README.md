@@ -348,6 +348,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B570](B570.md) | One code holds any number of opens while an authority is away | fixed |
 | [B571](B571.md) | With many sections, a counter drops its shards' sums and the page shows no result | fixed |
 | [B572](B572.md) | Authorities that reach no replica are said to stop casting | fixed |
+| [B590](B590.md) | Sessions for large ballots can fill a server's heap | fixed |
+| [B591](B591.md) | A short line holds quick readers for as long as slow ones have read | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |

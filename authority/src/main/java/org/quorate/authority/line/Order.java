@@ -25,9 +25,6 @@ public final class Order<J> {
   public final List<Integer> wanted;
   public final Kind kind;
 
-  /** Its member had not pressed Cast when she placed it. */
-  public final boolean ahead;
-
   final J job;
   final SortedMap<Integer, byte[]> notes = new TreeMap<>();
   final BitSet answered = new BitSet();
@@ -44,11 +41,11 @@ public final class Order<J> {
   boolean masked;
   boolean ended;
 
-  Order(J job, List<Integer> wanted, Kind kind, boolean ahead, int authorities) {
+  Order(J job, List<Integer> wanted, Kind kind, int authorities) {
     this.job = job;
     this.wanted = wanted;
     this.kind = kind;
-    this.ahead = ahead;
+
     named = new int[authorities + 1];
     askedAt = new long[authorities + 1];
   }

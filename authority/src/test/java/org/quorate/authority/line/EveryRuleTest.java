@@ -28,7 +28,7 @@ final class EveryRuleTest extends RelayFixture {
 
   @Test
   void nothingIsOrderedForAMemberWhoHasLeft() {
-    relay.cancel(relay.place("hers", ALL, Order.Kind.SESSION, false));
+    relay.cancel(relay.place("hers", ALL, Order.Kind.SESSION));
     relay.flush(now);
     assertEquals(List.of(), sent);
     assertEquals(1, masked);

@@ -25,10 +25,10 @@ final class LingerRuleTest extends RelayFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false, " + SHORT, "true, false, " + LONG, "false, true, " + LONG})
-  void sheWaitsOneLingerForTheLastNotes(boolean ahead, boolean hadLine, int linger) {
+  @CsvSource({"false, " + SHORT, "true, " + LONG})
+  void sheWaitsOneLingerForTheLastNotes(boolean hadLine, int linger) {
     relay.tick(hadLine, now);
-    var _ = relay.place("hers", ALL, Order.Kind.SESSION, ahead);
+    var _ = relay.place("hers", ALL, Order.Kind.SESSION);
     relay.flush(now);
     pass(linger, j -> j <= 4);
     assertEquals(1, masked);

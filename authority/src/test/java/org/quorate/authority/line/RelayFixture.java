@@ -50,7 +50,7 @@ abstract class RelayFixture implements Relay.Effects<Integer, String> {
   }
 
   void order() {
-    var _ = relay.place("hers", ALL, Order.Kind.SESSION, false);
+    var _ = relay.place("hers", ALL, Order.Kind.SESSION);
     relay.flush(now);
   }
 

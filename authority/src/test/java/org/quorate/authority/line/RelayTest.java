@@ -43,7 +43,7 @@ final class RelayTest extends RelayFixture {
   @Test
   void fetchesCannotCrowdALinkThoughTheirMembersLeave() {
     for (int i = 0; i < 1_000; i++) {
-      var order = relay.place("fetch", List.of(7), Order.Kind.FETCH, false);
+      var order = relay.place("fetch", List.of(7), Order.Kind.FETCH);
       relay.flush(now);
       if (i < 900) {
         relay.cancel(order);
@@ -58,9 +58,9 @@ final class RelayTest extends RelayFixture {
 
   @Test
   void aTrialDoesNotWaitAmongTheFetches() {
-    IntStream.range(0, 100).forEach(_ -> relay.place("fetch", List.of(7), Order.Kind.FETCH, false));
+    IntStream.range(0, 100).forEach(_ -> relay.place("fetch", List.of(7), Order.Kind.FETCH));
     relay.flush(now);
-    var _ = relay.place("trial", List.of(7), Order.Kind.TRIAL, false);
+    var _ = relay.place("trial", List.of(7), Order.Kind.TRIAL);
     order();
     assertEquals(List.of("trial", "hers"), sent.getLast().jobs());
   }

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.authority.line.escrow.LingerRule;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.protocol.line.CastingLimits;
 
@@ -76,7 +77,8 @@ final class OrElseTest {
     // With nobody slow it is about 100 ms. Those who are not yet found late are waited for.
     assertAtMost(120 + lag, run.waited("first", 0.99));
     assertAtMost(lag < CastingLimits.LATE ? 120 + lag : 200, run.waited("later", 0.99));
-    assertEquals(0, run.count(Count.ABSENT_SLOTS));
+    assertEquals(
+        0, run.count(lag < LingerRule.SHORT ? Count.ABSENT_SLOTS : Count.HEALTHY_ABSENT_SLOTS));
   }
 
   @Test

@@ -17,12 +17,12 @@ import org.quorate.authority.line.Order;
  * @param needed how many authorities' masks a ballot takes
  */
 public record LingerRule(int needed) implements DeliveryRule {
-  /** The linger for a member who has pressed Cast, in ms. */
+  /**
+   * The linger, in ms. One who is reviewing gets no more, since she may press Cast at any moment.
+   */
   public static final int SHORT = 250;
 
-  /**
-   * The linger for one who is reviewing, and for everyone at a server that has lately had a line.
-   */
+  /** The linger at a server that has lately had a line, and so has no CPU to spare for escrow. */
   public static final int LONG = 1_000;
 
   /** No order waits for an authority past the long linger, so it is sent none past it either. */
@@ -57,7 +57,7 @@ public record LingerRule(int needed) implements DeliveryRule {
           : Decision.WAIT;
     }
     if (good >= needed) {
-      int linger = order.ahead || detector.isCrowded(now) ? LONG : SHORT;
+      int linger = detector.isCrowded(now) ? LONG : SHORT;
       return nearest > detector.allowing(linger)
           ? new Decision.Deliver(
               order.wanted.stream().filter(j -> detector.givesBadMasks(j, now)).toList())

@@ -1,0 +1,3 @@
+# Who stays stuck after a fault
+
+See [B591](bugs/B591.md).
