@@ -2,11 +2,11 @@ package org.quorate.organiser.registrar;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.TypedWords;
 
@@ -18,8 +18,8 @@ public final class MemberSearch {
   /** The first matches, and whether there may be more. */
   public record Found(List<Holder> members, boolean hasMore) {}
 
-  /** The lengths at which the index has the start of each word, the longest first. */
-  private static final int[] STARTS = {8, 5, 3, 2};
+  /** The index has every start of a word up to this length. */
+  private static final int LONGEST_START = 12;
 
   private final String email;
   private final List<String> wanted;
@@ -30,8 +30,8 @@ public final class MemberSearch {
   }
 
   /** All that the index has for a member. A change to this needs a new format of the register. */
-  static List<String> termsOf(Holder member) {
-    List<String> terms = new ArrayList<>(Likeness.termsOf(member));
+  static Set<String> termsOf(Holder member) {
+    Set<String> terms = new HashSet<>(Likeness.termsOf(member));
     Stream.concat(Stream.of(member.email()), member.details().cells().stream())
         .filter(cell -> cell.indexOf('@') >= 0)
         .forEach(cell -> terms.add(mailTerm(cell)));
@@ -39,12 +39,10 @@ public final class MemberSearch {
       if (endsWithDigit(word)) {
         terms.add(word + ".");
       }
-      // Only a query with a letter in it matches the start of a word.
-      if (DisplayText.has(word, c -> !Character.isDigit(c))) {
-        for (int length : STARTS) {
-          if (length <= word.length()) {
-            terms.add(word.substring(0, length));
-          }
+      for (int length = 1; length <= Math.min(LONGEST_START, word.length()); length++) {
+        // A query's word that ends with a digit must match whole, so no such start is looked up.
+        if (length == LONGEST_START || !Character.isDigit(word.charAt(length - 1))) {
+          terms.add(word.substring(0, length));
         }
       }
     }
@@ -74,10 +72,7 @@ public final class MemberSearch {
       if (endsWithDigit(word)) {
         terms.add(word + ".");
       } else {
-        Arrays.stream(STARTS)
-            .filter(length -> length <= word.length())
-            .findFirst()
-            .ifPresent(length -> terms.add(word.substring(0, length)));
+        terms.add(word.substring(0, Math.min(LONGEST_START, word.length())));
       }
     }
     return terms;

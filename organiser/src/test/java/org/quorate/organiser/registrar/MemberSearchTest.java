@@ -18,7 +18,7 @@ class MemberSearchTest {
 
   private String word() {
     StringBuilder word = new StringBuilder();
-    random.ints(1 + random.nextInt(10), 0, 7).forEach(i -> word.append("abÉł1'0".charAt(i)));
+    random.ints(1 + random.nextInt(18), 0, 7).forEach(i -> word.append("abÉł1'0".charAt(i)));
     return word.toString();
   }
 
