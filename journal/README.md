@@ -140,6 +140,8 @@ The line replaced these three designs. They show what it had to avoid.
 | [against-the-release-before](against-the-release-before.md) | Release 0.4.0 and 0.3.0, run in turn on the same machines |
 | [version-3-against-0.5.0](version-3-against-0.5.0.md) | What version 3 gains when sites fail, and what it costs |
 | [overload-rig](overload-rig.md) | Overloading real servers on one machine, and 0.3.0's collapse there |
+| [sites-fail-on-many-machines](sites-fail-on-many-machines.md) | Who waits when far sites fail at the peak, and what bounds each miss |
+| [cheaper-generators](cheaper-generators.md) | What a played voter costs, and how long a drill holds its machines |
 | [distance-in-drills](distance-in-drills.md) | Far sites and bad disks on one machine, and the worst five seconds |
 
 ## Structure and checks
