@@ -22,7 +22,7 @@ So the cryptography that she must do is about a third. Much of the rest is threa
 
 | change | its price |
 |---|---|
-| Event loops sleep 2 ms between turns, there is one for each 125 voters a second, and her timers run on them | Her wait is longer, by about 4 ms at a distance. That is worked out, and not measured |
+| Event loops sleep 2 ms between turns, and her timers run on them | Her wait is longer, by about 4 ms at a distance. That is worked out, and not measured |
 | One voter in 32 checks her sealed ballot and verifies heads alone | The others would not catch a lying sealer, so in a workload with a lie all check |
 
 [Servers gave up resting](resting-loops.md), since her wait comes first. A generator rests a tenth as long.
@@ -38,6 +38,11 @@ In one drill at 3,000 a second, eight generators had both changes and eight had 
 
 **That is 77% over all, and the aim is missed.** The second row overstates the gain, since the first machine's host took 18% of its cores and the second's 8%. In overload most of the cost is handshakes, which did not change.
 The two changes were not run apart. By the first profile, the sample can account for at most 8 points.
+
+## What failed
+
+Those generators also had fewer loops: one for each 125 voters a second. In the next drill, at 225 a second each, one whose host took a fifth of its cores filled both its loops when three sites failed. Its voters timed out and connected again, and it never recovered, though its machine had idle time.
+There is a loop for each core again, so the figures above may flatter today's generator.
 
 ## Not built
 

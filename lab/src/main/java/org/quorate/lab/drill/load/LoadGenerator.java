@@ -40,9 +40,6 @@ public final class LoadGenerator implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Voters at home keep a loop about a quarter busy at this rate. More loops only wake more. */
-  private static final double PER_S_PER_LOOP = 125;
-
   private final Workload workload;
   private final Manifest manifest;
   private final IntFunction<Credential> credentials;
@@ -72,12 +69,7 @@ public final class LoadGenerator implements AutoCloseable {
     arrivals = Schedule.draw(workload, share, shares);
     network =
         HttpNetwork.client(
-            atHome()
-                ? Math.clamp(
-                    (long) Math.ceil(workload.peakPerS() / shares / PER_S_PER_LOOP),
-                    1,
-                    Math.min(cores, 16))
-                : Math.clamp(cores / 4, Math.min(2, cores), 8));
+            atHome() ? Math.min(cores, 16) : Math.clamp(cores / 4, Math.min(2, cores), 8));
     client =
         new VotingClient(
             manifest,
