@@ -303,7 +303,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B405](B405.md) | `status` says that nobody has opened, on the word of a replica that missed the close | fixed |
 | [B406](B406.md) | The close is signed and never logged if the authorities have no worker in common | fixed |
 | [B407](B407.md) | A running node does not mend its saved head or its leaves | fixed |
-| [B408](B408.md) | Receipts can resume a little over 3 s after a quorum returns | open |
+| [B408](B408.md) | Receipts can resume a little over 3 s after a quorum returns | fixed |
 | [B409](B409.md) | `status` exits with 0 while the count is stuck behind a worker that has missed the close | fixed |
 | [B410](B410.md) | Only a member's first lost change is seen and posted again | fixed |
 | [B411](B411.md) | A lost addition is posted again for someone whose revoked code has voted | fixed |

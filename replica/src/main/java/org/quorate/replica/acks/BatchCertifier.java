@@ -278,8 +278,12 @@ public final class BatchCertifier<B> {
         verifiers += verify ? 1 : 0;
       }
     }
-    boolean awaited = flight.asks.stream().anyMatch(BatchCertifier::isAwaited);
-    flight.wakeAt = now + (awaited ? patience.lateMs() + 1 : RETRY_MS);
+    flight.wakeAt =
+        flight.asks.stream()
+            .filter(BatchCertifier::isAwaited)
+            .mapToLong(ask -> ask.sentAt + patience.lateMs() + 1)
+            .min()
+            .orElse(now + RETRY_MS);
   }
 
   private static boolean isAwaited(Ask<?> ask) {

@@ -40,6 +40,19 @@ class BatchCertifierTest {
         List.of(0, 1), asks.stream().filter(ask -> ask.replica() == 2).map(Ask::worker).toList());
   }
 
+  /** The patience is 150 ms at first. Replica 3 refuses just before it ends. */
+  @Test
+  void aRefusalDoesNotPutOffTheWaitForAHungWorker() {
+    var certifier = new BatchCertifier<BatchHeader>(4, List.of(1, 2, 1, 1), FakeKeys::checkAcks);
+    BatchHeader header = new BatchHeader(4, 0, LocalBoard.ballots(0, 1));
+    certifier.start(header, header, 0).asks().stream()
+        .filter(ask -> ask.replica() == 3)
+        .forEach(ask -> certifier.answered(ask, null, 140));
+    assertTrue(
+        certifier.tick(160).asks().stream()
+            .anyMatch(ask -> ask.replica() == 2 && ask.worker() == 1));
+  }
+
   /** Answers take a round trip of 60 ms, and 5 more to verify. */
   private static long certifyFarApart(
       BatchCertifier<BatchHeader> certifier, int batch, int silentVerifiers) {

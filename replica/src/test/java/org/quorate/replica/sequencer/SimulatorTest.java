@@ -47,12 +47,6 @@ class SimulatorTest {
     assertTrue(Chaos.runWithShortStretches(seed).healedMs() < 3000);
   }
 
-  /** In this run one replica is down, and another has restarted and abstains from a round. */
-  @Test
-  void aLongTimeoutIsNotWaitedOutForARoundThatCannotEndWell() {
-    assertTrue(Chaos.run(10_014_791).healedMs() < 3000);
-  }
-
   /** In this run the only replica left with two stretches has restarted before they were sealed. */
   @Test
   void blocksOutlastARestartUntilTheirStretchIsSealed() {
