@@ -47,8 +47,11 @@ Each change by itself, switched within one run at 600 a second on 14 shared core
 | All of it, as three replicas fall silent | 254 / 493, and 321 from 2 s on | 6.4 |
 
 So **the nearest replica buys 58 ms with CPU**: seven origins send small batches where one to five sent large ones. That is half as much again at 600 a second, and a tenth at 7,500.
-On separate machines at 3,000 a second, replicas went from 2.6 to 3.0 ms, with the new rounds too. Far apart, the beat is therefore now 32 ms at light load, and 48 as soon as work queues. That last step is not measured.
+On separate machines at 3,000 a second, replicas went from 2.6 to 3.0 ms, with the new rounds too. Far apart, the beat is therefore now 32 ms at light load, which in another run gave 244 to 257 / 278 to 325 for 6.3 to 6.6 ms of CPU. It is 48 as soon as work queues, which is not measured.
 The early sync shows no gain on a disk this quick. Hedged sibling copies have a test, and no measurement.
+
+One drill had members at home, 200 a second on 14 shared cores, none hasty, and a beat of 24 ms. It kept every promise for 7,298 ballots. The healthy wait from Cast was 342 / 434.
+The p99 of the first 5 s was 566 ms with one replica paused, and 546 with three cut off. The aim for one is 500. Its sealer's members pay the silence, and a round trip to another replica.
 
 ## Tried and left out
 
@@ -62,6 +65,7 @@ The early sync shows no gain on a disk this quick. Hedged sibling copies have a 
 
 - **"Twice the slowest of eight pings is patient enough."** On a saturated board, sealers sent 3 to 50% more posts. Hiccups are now remembered for seconds, and a scout benches a link without copying its posts.
 - **"A trial that gets its receipt has passed."** A liar that added 250 ms came off the bench each time. A slow trial now fails.
+- **"A rare post is lost somewhere."** The benchmark's longest waits were twice the usual in some runs. Its posters had no authority's key, so after a rough start `EchoGuard` could hold their posts. One run with keys showed none.
 
 ## CPU
 
