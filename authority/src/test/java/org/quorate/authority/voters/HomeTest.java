@@ -13,6 +13,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import org.quorate.protocol.line.Waiting;
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -192,14 +196,45 @@ class HomeTest extends ClientFixture {
 
   @Test
   void aMemberWhoIsSentAwayComesBackWithTheSameOpen() {
-    Response away = Response.bytes(Beat.COME_BACK, new Beat(Beat.Cause.CROWD, 9000, 5000).encode());
-    cluster.conduct =
-        (call, honest) -> call.is("/open") && hers("/open").size() == 1 ? away.now() : honest.get();
+    sendAwayOnce(j -> waiting(j, j, Waiting.Kind.OPENS, Parties.OPENS));
     receipt(arriveAt(1, 0, PATIENT, Observer.NONE));
     List<Call> opens = hers("/open");
     assertEquals(2, opens.size());
     assertArrayEquals(opens.getFirst().request().body(), opens.getLast().request().body());
     assertEquals(1, count("come_backs"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"forged", "stale", "of posts", "repeated"})
+  void aFalseProofOfTheLineDoesNotKeepHer(String flaw) {
+    sendAwayOnce(
+        j ->
+            switch (flaw) {
+              case "forged" -> waiting(j, 1, Waiting.Kind.OPENS, Parties.OPENS);
+              case "stale" -> waiting(j, j, Waiting.Kind.OPENS, Instant.EPOCH);
+              case "of posts" -> waiting(j, j, Waiting.Kind.POSTS, Parties.OPENS);
+              default -> waiting(2, 2, Waiting.Kind.OPENS, Parties.OPENS);
+            });
+    receipt(arriveAt(1, 0, PATIENT, Observer.NONE));
+    assertEquals(1, hers("/open").stream().filter(call -> call.isTo(Set.of(1))).count());
+  }
+
+  private Waiting waiting(int authority, int signer, Waiting.Kind kind, Instant time) {
+    return Waiting.issue(parties.manifest, authority, parties.secrets(signer), kind, time.toEpochMilli());
+  }
+
+  /** Her first open gets these statements of three other authorities, and then a 202. */
+  private void sendAwayOnce(IntFunction<Waiting> statement) {
+    Response away = Response.bytes(Beat.COME_BACK, new Beat(Beat.Cause.CROWD, 9000, 5000).encode());
+    List<byte[]> proof = Waiting.beats(IntStream.of(2, 3, 4).mapToObj(statement).toList());
+    cluster.conduct =
+        (call, honest) -> {
+          if (!call.is("/open") || hers("/open").size() > 1) {
+            return honest.get();
+          }
+          proof.forEach(call.request().hold()::beat);
+          return away.now();
+        };
   }
 
   @ParameterizedTest
