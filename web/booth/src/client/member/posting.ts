@@ -14,8 +14,10 @@ export class Posting extends Errand {
   private readonly replicas: Turns;
   /** The kind of word that each replica has given. It is not asked again. */
   private readonly said = new Map<number, string>();
-  /** The other carriers, until her sealer lets her down. */
-  private others: Peer[] = [];
+  /** The carriers besides her sealer. */
+  private readonly others: Peer[] = [];
+  private hedgedAt = NEVER;
+  private hasCalledOff = false;
   private sealer: Peer | undefined;
   private readonly roundTrip: number = 0;
 
@@ -63,7 +65,8 @@ export class Posting extends Errand {
   }
 
   protected hedgeAt(): number {
-    if (this.sealer || (this.others.length === 0 && !this.reserves.isOneReady)) return NEVER;
+    if (this.sealer || this.others.length === 0) return NEVER;
+    if (this.hedgedAt !== NEVER && !this.reserves.isOneReady) return NEVER;
     // A carrier that she dialled together with the reserves should answer when they do.
     const within = this.reserves.firstTook + BEAT_SLACK;
     const letDownAt = (place: Place) =>
@@ -78,13 +81,16 @@ export class Posting extends Errand {
    */
   protected hedge(): void {
     const ready = this.reserves.take();
-    if (ready) this.postThrough(ready.place, beatsWithin(this.roundTrip));
+    if (ready) {
+      this.postThrough(ready.place, beatsWithin(this.roundTrip));
+      return;
+    }
     const toAll = this.world.now() >= this.oneIsUnprovenAt();
     for (const [i, other] of this.others.entries()) {
       if (toAll || i === 0) this.postThrough(new Place(other), GIVE_UP);
       else this.reserves.sayHello(new Place(other));
     }
-    this.others = [];
+    this.hedgedAt = this.world.now();
   }
 
   private postThrough(place: Place, within: number): void {
@@ -98,8 +104,21 @@ export class Posting extends Errand {
     return Math.min(...this.places.map((place) => this.unprovenAt(place)));
   }
 
-  /** Any of her places may bring her receipt, so she keeps them all. */
-  protected held(): void {}
+  /**
+   * A sealer that was only a little late is busy, and copies would add to the load. So she calls
+   * the hedge off, once, if they have not left yet. Otherwise she keeps every place.
+   */
+  protected held(place: Place): void {
+    const now = this.world.now();
+    const isDialling = this.hedgedAt <= now && now - this.hedgedAt < 2 * this.roundTrip;
+    const isSealer = place.peer.isAuthority && !this.others.includes(place.peer);
+    if (isDialling && isSealer && !this.hasCalledOff && now < this.letDownAt(place)) {
+      for (const other of this.places.slice(1)) this.leave(other);
+      this.reserves.hangUp();
+      this.hedgedAt = NEVER;
+      this.hasCalledOff = true;
+    }
+  }
 
   protected take(place: Place, _: Ask, answer: Answer): void {
     this.leave(place);

@@ -37,6 +37,17 @@ final class HedgingTest {
   }
 
   @Test
+  void aBeatThatComesWhileSheDialsCallsTheHedgeOffAndLeavesHerAnother() {
+    posting.wake();
+    world.pass(3L * ROUND_TRIP, posting);
+    posting.beat(world.asks.getFirst(), Beat.WORKING);
+    assertAsked("Post", "Post", "Hello", "Hello");
+    assertEquals(world.asks.subList(1, 4), world.cancelled);
+    world.pass(PROOF_DUE, posting);
+    assertAsked("Post", "Post", "Post");
+  }
+
+  @Test
   void aCarrierThatTheReservesOvertakeIsNotWaitedOut() {
     posting.wake();
     world.answer(posting, new Answer.Failed());
