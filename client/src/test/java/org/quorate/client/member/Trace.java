@@ -67,7 +67,7 @@ final class Trace implements World {
     event("board", sizes.replicas(), sizes.faults());
     event("member", member, roundTrip, votingEnds, deadline(), opens);
     event("servers", servers);
-    errand = seed % 5 == 4 ? askBoard(dice.nextBoolean()) : arrive();
+    errand = seed % 5 == 4 ? askBoard(dice.nextBoolean()) : seed % 7 == 0 ? postThrough(anyCarriers()) : arrive();
   }
 
   static String of(int seed, boolean escrow) {
@@ -121,6 +121,15 @@ final class Trace implements World {
     return post
         ? Posting.direct(this, standing, member, replica)
         : Posting.lookUp(this, standing, member, replica);
+  }
+
+  private Carriers anyCarriers() {
+    return new Carriers(Peer.server(1, 0), 60, List.of(Peer.server(2, 0), Peer.server(3, 0), Peer.server(4, 0)));
+  }
+
+  private Posting postThrough(Carriers carriers) {
+    event("post-through", words(carriers));
+    return Posting.through(this, standing, member, carriers);
   }
 
   private void wake() {
@@ -256,8 +265,7 @@ final class Trace implements World {
     after(
         10,
         () -> {
-          event("post-through", words(carriers));
-          errand = Posting.through(this, standing, member, carriers);
+          errand = postThrough(carriers);
           wake();
         });
   }
