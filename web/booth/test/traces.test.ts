@@ -106,10 +106,11 @@ function replay(trace: string): void {
     wakeAt: (time) => act("alarm", time),
     forget: (session) => act("forget", session),
     delayed: (cause, quote) => act("delayed", cause, quote),
-    made: (_, { sealer, roundTrip, others }) =>
+    made: (_, { sealer, roundTrip, beatsWithin, others }) =>
       act(
         "made",
         roundTrip,
+        beatsWithin,
         ...[sealer, ...others].map(({ number, index }) => `[${number},${index}]`),
       ),
     settled: ({ kind }) => act("settled", kind),
@@ -133,8 +134,13 @@ function replay(trace: string): void {
     else if (kind === "post" || kind === "look-up") {
       errand = new Posting(world, standing(), member, kind, Number(first));
     } else if (kind === "post-through") {
-      const peers = rest.map((word) => server(at(set(word), 0), at(set(word), 1)));
-      const carriers = { sealer: at(peers, 0), roundTrip: Number(first), others: peers.slice(1) };
+      const peers = rest.slice(1).map((word) => server(at(set(word), 0), at(set(word), 1)));
+      const carriers = {
+        sealer: at(peers, 0),
+        roundTrip: Number(first),
+        beatsWithin: Number(rest[0]),
+        others: peers.slice(1),
+      };
       errand = new Posting(world, standing(), member, "post", carriers);
     } else if (kind === "review" || kind === "cast")
       (errand as BallotMaker)[kind]([first === "true"]);

@@ -1,6 +1,6 @@
 import { BEAT_SLACK, GIVE_UP } from "../../protocol/casting-limits.ts";
 import { type Ask, NEVER, type Peer, worker } from "./ask.ts";
-import { beatsWithin, Errand, Place } from "./errand.ts";
+import { Errand, Place } from "./errand.ts";
 import type { Standing } from "./standing.ts";
 import { Turns } from "./turns.ts";
 import type { Answer, Carriers, World } from "./world.ts";
@@ -20,6 +20,7 @@ export class Posting extends Errand {
   private hasCalledOff = false;
   private sealer: Peer | undefined;
   private readonly roundTrip: number = 0;
+  private readonly beatsWithin: number = 0;
 
   /** She begins with the carriers of a new ballot, or with the replica of that number. */
   constructor(
@@ -35,6 +36,7 @@ export class Posting extends Errand {
     this.replicas.putLast(standing.askedReplicas);
     if (typeof first !== "number") {
       this.sealer = first.sealer;
+      this.beatsWithin = first.beatsWithin;
       this.others = first.others;
       this.roundTrip = this.allowFor(first.roundTrip);
     } else if (!standing.askedReplicas.includes(first)) this.replicas.putFirst(first);
@@ -52,7 +54,7 @@ export class Posting extends Errand {
     const { kind, sealer, replicas, world } = this;
     if (sealer) {
       this.standing.waiveGap(world.now());
-      this.postThrough(new Place(sealer), beatsWithin(this.roundTrip));
+      this.postThrough(new Place(sealer), this.beatsWithin);
       this.sealer = undefined;
       return;
     }
@@ -82,7 +84,7 @@ export class Posting extends Errand {
   protected hedge(): void {
     const ready = this.reserves.take();
     if (ready) {
-      this.postThrough(ready.place, beatsWithin(this.roundTrip));
+      this.postThrough(ready.place, this.beatsWithin);
       return;
     }
     const toAll = this.world.now() >= this.oneIsUnprovenAt();
@@ -96,6 +98,7 @@ export class Posting extends Errand {
   private postThrough(place: Place, within: number): void {
     place.owesProof = true;
     place.beatsWithin = within;
+    place.provesWithin = Math.max(place.provesWithin, 2 * this.beatsWithin);
     this.places = [...this.places, place];
     this.ask(place, place.peer, { kind: this.kind });
   }

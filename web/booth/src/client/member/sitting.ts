@@ -18,6 +18,8 @@ export class Sitting extends Place {
   stage: number = Stage.nothing;
   /** What she allows for a round trip to this server. */
   roundTrip = 0;
+  /** The longest that a step of her session here has taken to bring a first word. */
+  slowestStep = 0;
   /** Her number for the session, or 0 before she opens one. */
   session = 0;
   /** Whom she can ask, while the stage is someMasks. */

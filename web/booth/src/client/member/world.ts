@@ -64,6 +64,8 @@ export interface Carriers {
   readonly sealer: Peer;
   /** What she allows for a round trip to it. */
   readonly roundTrip: number;
+  /** How soon she expects its first beat, by how it has answered so far. */
+  readonly beatsWithin: number;
   /** Those that she turns to if it lets her down, the likeliest first. */
   readonly others: Peer[];
 }

@@ -11,12 +11,9 @@ import static org.quorate.authority.Fixture.eventually;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import org.quorate.protocol.line.Waiting;
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
-import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -24,6 +21,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +45,7 @@ import org.quorate.net.Response;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.line.Waiting;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.protocol.scheme.BallotScheme;
@@ -220,7 +220,8 @@ class HomeTest extends ClientFixture {
   }
 
   private Waiting waiting(int authority, int signer, Waiting.Kind kind, Instant time) {
-    return Waiting.issue(parties.manifest, authority, parties.secrets(signer), kind, time.toEpochMilli());
+    return Waiting.issue(
+        parties.manifest, authority, parties.secrets(signer), kind, time.toEpochMilli());
   }
 
   /** Her first open gets these statements of three other authorities, and then a 202. */

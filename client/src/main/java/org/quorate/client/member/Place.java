@@ -22,6 +22,9 @@ class Place {
   /** How long after a held request she expects its first beat, in milliseconds. */
   int beatsWithin = CastingLimits.GIVE_UP;
 
+  /** How long after that beat she expects the answer or the proof. */
+  int provesWithin = CastingLimits.PROOF_DUE;
+
   Place(Peer peer) {
     this.peer = peer;
   }

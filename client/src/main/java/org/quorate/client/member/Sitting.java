@@ -24,6 +24,9 @@ final class Sitting extends Place {
   /** What she allows for a round trip to this server, in milliseconds. */
   int roundTrip;
 
+  /** The longest that a step of her session here has taken to bring a first word. */
+  int slowestStep;
+
   /** Her number for the session, or 0 before she opens one. */
   int session;
 

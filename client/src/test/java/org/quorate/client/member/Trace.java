@@ -67,7 +67,10 @@ final class Trace implements World {
     event("board", sizes.replicas(), sizes.faults());
     event("member", member, roundTrip, votingEnds, deadline(), opens);
     event("servers", servers);
-    errand = seed % 5 == 4 ? askBoard(dice.nextBoolean()) : seed % 7 == 0 ? postThrough(anyCarriers()) : arrive();
+    errand =
+        seed % 5 == 4
+            ? askBoard(dice.nextBoolean())
+            : seed % 7 == 0 ? postThrough(anyCarriers()) : arrive();
   }
 
   static String of(int seed, boolean escrow) {
@@ -124,7 +127,11 @@ final class Trace implements World {
   }
 
   private Carriers anyCarriers() {
-    return new Carriers(Peer.server(1, 0), 60, List.of(Peer.server(2, 0), Peer.server(3, 0), Peer.server(4, 0)));
+    return new Carriers(
+        Peer.server(1, 0),
+        60,
+        110,
+        List.of(Peer.server(2, 0), Peer.server(3, 0), Peer.server(4, 0)));
   }
 
   private Posting postThrough(Carriers carriers) {
@@ -342,9 +349,10 @@ final class Trace implements World {
   private static String words(Object value) {
     return switch (value) {
       case Peer peer -> line(peer.isAuthority() ? "server" : "worker", peer.number(), peer.index());
-      case Carriers(Peer sealer, int roundTrip, List<Peer> others) ->
+      case Carriers(Peer sealer, int trip, int beatsWithin, List<Peer> others) ->
           line(
-              roundTrip,
+              trip,
+              beatsWithin,
               line(
                   Stream.concat(Stream.of(sealer), others.stream())
                       .map(peer -> "[" + peer.number() + "," + peer.index() + "]")

@@ -65,7 +65,8 @@ final class TracedNodes {
   /** Most servers beat at once, and show some other authorities' word, in time or not. */
   private void begin(Ask ask) {
     if (dice.nextInt(4) > 0) {
-      trace.whileLive(ask, dice.nextBoolean() ? 10 : dice.nextInt(400), () -> trace.beat(ask, Beat.WORKING));
+      trace.whileLive(
+          ask, dice.nextBoolean() ? 10 : dice.nextInt(400), () -> trace.beat(ask, Beat.WORKING));
       int wait = dice.nextBoolean() ? 20 : dice.nextInt(700);
       trace.whileLive(ask, wait, () -> trace.vouch(ask, some(60)));
     }

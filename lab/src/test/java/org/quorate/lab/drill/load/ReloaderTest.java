@@ -20,7 +20,7 @@ import org.quorate.lab.drill.LoadClock;
 class ReloaderTest {
   private static final byte[] BALLOT = {1, 2, 3};
   private static final Prepared MADE =
-      new Prepared.Ballot(BALLOT, new Carriers(Peer.server(1, 0), 0, List.of()));
+      new Prepared.Ballot(BALLOT, new Carriers(Peer.server(1, 0), 0, 0, List.of()));
 
   private final List<String> events = new ArrayList<>();
   private final List<CompletableFuture<Prepared>> making = new ArrayList<>();
