@@ -44,6 +44,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [review-of-the-line](review-of-the-line.md) | What liars, a coercer and a greedy member could do to the line |
 | [review-of-the-early-seal](review-of-the-early-seal.md) | What a model's review of the early seal, the purse and the exact cap found, and what it left unread |
 | [lingering](lingering.md) | How long a sealer waits for a late authority's note, and how it measures that |
+| [who-stays-stuck](who-stays-stuck.md) | The line's order after a fault, and what takes the CPU past capacity |
+| [carrying-and-links](carrying-and-links.md) | Carrying other sealers' ballots, and keeping a server's links few |
 | [relay](relay.md) | One connection for a member: her sealer carries her masks |
 | [the-nearest-replica](the-nearest-replica.md) | Why a sealer pings its workers and posts to the nearest, and what that costs in CPU |
 | [a-sealers-posts](a-sealers-posts.md) | Why a sealer carries a post to its end, over one link to each replica |

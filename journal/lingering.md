@@ -18,7 +18,7 @@ Unless a row says otherwise, figures are from `quorate crowd SCENARIO --small`, 
 | That timer, and none for an authority that missed its last few deliveries, until it passes a trial order | Not built. It needs a count and a state for each authority. A liar that answers just in time costs the whole linger anyway, and an honest authority stays in escrow for up to 2 s after it is back |
 | **How far the authority is behind, by the detector** | Chosen. That counts from its oldest unanswered frame, against frames that `n - h` have answered. So an authority that is late already is not waited for, and one that has caught up is, at once. The rule keeps no state |
 
-Reviewers and members who wait read the same measure with different limits. So an authority that is 500 ms slow still gives reviewers fresh slots.
+Reviewers at first had a longer linger than members who wait. [Distance ended that](#one-linger-for-all).
 
 ## How long
 
@@ -36,6 +36,22 @@ Slots in escrow for each ballot, with the linger for a member who waits and for 
 
 250 ms and 1 s is the least pair that keeps the far and the slow in. Its price is their distance, 145 ms, for a member who does not review. We expected a longer linger to show in the p99 when sites
 fail. It does not: only the orders of the first linger wait, and that p99 is made of her own tries of dead nodes.
+
+## One linger for all
+
+A member who reviews for under a second presses Cast during her open, and her sealer does not learn of it. With 5% of such members, they set the p99.
+These runs have round trips of 60 ms, members who hedge, and a cost for escrow. Each cell is the p99 of the worst 5 s in ms, and then the ms of CPU for a ballot over the whole run.
+
+| a reviewer's linger | 1 s | **250 ms** |
+|---|---|---|
+| `far-one-paused` | 772; 3.77 | 734; 3.77 |
+| `far-three-paused` | 980; 3.81 | 844; 3.80 |
+| `far-three-flapping` | 1,038; 3.92 | 848; 3.97 |
+| `far-one-slow-350` | 882; 3.71 | 720; 3.91 |
+| `far-three-slow-500` | 1,005; 3.93 | 890; 4.20 |
+| `far-one-slow-950` | 1,411; 3.68 | 734; 3.87 |
+
+So an authority that is over 250 ms slow now goes into escrow for everyone, at up to 7% more CPU in these runs. A server that has lately had a line cannot spare that, and still lingers 1 s.
 
 ## Load
 

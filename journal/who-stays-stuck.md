@@ -1,3 +1,39 @@
 # Who stays stuck after a fault
 
-See [B591](bugs/B591.md).
+## The problem
+
+0.5.0 ran at 9,000 ballots a second on 82 machines, with its busiest servers at 88%. One authority paused for 25 s. From 5 s after that ended, the median wait was 0.6 s and the p99 24 s.
+`quorate crowd` had predicted 2.9 s. Its faults came at a third of capacity, where a line drains at once, and its overloads had members who do not read.
+
+The p99 was the clue: members there read for 12.5 to 37.5 s, a spread of 25 s. The line let the oldest ticket in first, and a ticket is dated before she reads.
+So while any line lasted, however short, a quick reader was passed by every slower one ([B591](bugs/B591.md)).
+
+## Making the simulator show it
+
+The `tight-` scenarios have that reading, round trips of 60 ms, and servers that are about 85% busy. A commit with escrow now costs 400 µs more, and 110 for each slot.
+That gives the ratios of `quorate bench`, where a seal took 1.6 times as long with one authority absent and 1.9 with three.
+
+Figures are in ms, from `quorate crowd SCENARIO --small`, seed 1, one run each, before members hedged. Each row adds to the one above.
+
+| | `tight-one-paused --with VERSION_2`: p50 / p99 from 5 s after | `tight-three-paused`: p99 of the worst 5 s | there, the longest wait |
+|---|---|---|---|
+| The oldest ticket first (`--with ORDERS_BY_TICKET`) | 4,908 / **21,340** | 7,611 | 16,490 |
+| A ticket counts no further back than the line's own wait | 321 / 4,391 | 3,712 | 4,970 |
+| Reviewers count as 4 s later | not run | 3,535 | 4,068 |
+| Handshakes yield only to a line of 3 s | 316 / 4,167 | 3,129 | 3,815 |
+
+With version 3 and all three changes, the first column is 308 / 685. The second scenario loads the four survivors just past their capacity, so a line is due.
+The load matters greatly: at 70% of the table's capacity in place of 77%, the old order's first column was 308 / 594.
+
+The order also wasted CPU. Those whom it held for 10 s probed other sealers: 1.40 handshakes a ballot against 1.11, and 3.99 ms against 3.57. That kept the line alive.
+
+| other options | why not |
+|---|---|
+| Her open says how long she has waited, up to her ticket's age | Exact, and no easier to abuse than a ticket. It changes the request in both clients, to gain at most one length of the line. Not built |
+| Reviewers only when nobody else waits | Her server does not learn that she has pressed Cast, so she could wait for ever. Not built |
+
+## What the simulator still does not show
+
+On separate machines at 3,000 a second with three sites cut off, the survivors were 95% busy and finished about 2,550 a second. With these changes the worst p99 there was still 44 s.
+Those members waited outside, for a handshake, where there is no order. Each server had reached its limit of sockets, so a ballot took two handshakes.
+A handshake there costs far more than the table's 350 µs. No order cures a lack of CPU: at 1,800 a second the same machines held nobody for long.
