@@ -36,4 +36,4 @@ The order also wasted CPU. Those whom it held for 10 s probed other sealers: 1.4
 
 On separate machines at 3,000 a second with three sites cut off, the survivors were 95% busy and finished about 2,550 a second. With these changes the worst p99 there was still 44 s.
 Those members waited outside, for a handshake, where there is no order. Each server had reached its limit of sockets, so a ballot took two handshakes.
-A handshake there costs far more than the table's 350 µs. No order cures a lack of CPU: at 1,800 a second the same machines held nobody for long.
+A handshake there costs far more than the table's 350 µs. No order cures a lack of CPU: at 1,800 a second the longest wait in the first 5 s was 2.3 s, among the voters of the seven generators in eight that kept up.

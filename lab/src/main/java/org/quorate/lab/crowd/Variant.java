@@ -6,6 +6,8 @@ public enum Variant {
   VERSION_2,
   /** She opens her session as she arrives, and not at review. */
   OPENS_ON_ARRIVAL,
+  /** An escrow slot costs its sealer no CPU. */
+  FREE_ESCROW,
   /** Sealers place no trial orders. */
   NO_TRIALS,
   /** Work for members who have not pressed Cast is not gathered for longer. */

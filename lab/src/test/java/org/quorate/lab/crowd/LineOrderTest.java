@@ -2,7 +2,6 @@ package org.quorate.lab.crowd;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.lab.crowd.Runs.assertAtLeast;
-import static org.quorate.lab.crowd.Runs.assertAtMost;
 
 import org.junit.jupiter.api.Test;
 
@@ -10,11 +9,11 @@ import org.junit.jupiter.api.Test;
 final class LineOrderTest {
   @Test
   void lettingTheOldestTicketGoFirstWouldHoldQuickReadersFarLonger() {
-    
+
     CrowdFigures run = Crowd.run(justShort());
     assertEquals(0, run.lost());
     CrowdFigures byTicket = Crowd.run(justShort().with(Variant.ORDERS_BY_TICKET));
-assertAtLeast(1.5 * run.waited("all", 0.99), byTicket.waited("all", 0.99));
+    assertAtLeast(1.5 * run.waited("all", 0.99), byTicket.waited("all", 0.99));
   }
 
   /** Slow servers, which have half their speed for six seconds. */

@@ -67,7 +67,7 @@ final class LingeringTest {
 
   @Test
   void peersThatAnswerLateDoNotShutTheGateOrHoldBackOneReceipt() {
-    Setting late = Runs.storm(1.5, 10);
+    Setting late = Runs.storm(1.5, 10).with(Variant.FREE_ESCROW);
     late.at(
         0, crowd -> IntStream.of(5, 6, 7).forEach(j -> crowd.tell(j, AuthorityLie.JUST_IN_TIME)));
     CrowdFigures lied = Crowd.run(late);
