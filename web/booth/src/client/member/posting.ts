@@ -1,6 +1,6 @@
 import { BEAT_SLACK, GIVE_UP } from "../../protocol/casting-limits.ts";
 import { type Ask, NEVER, type Peer, worker } from "./ask.ts";
-import { Errand, Place } from "./errand.ts";
+import { Errand, Place, provesWithin } from "./errand.ts";
 import type { Standing } from "./standing.ts";
 import { Turns } from "./turns.ts";
 import type { Answer, Carriers, World } from "./world.ts";
@@ -89,6 +89,8 @@ export class Posting extends Errand {
     }
     const toAll = this.world.now() >= this.oneIsUnprovenAt();
     for (const [i, other] of this.others.entries()) {
+      // The board may be stalled, so these come out of her quick tries of replicas.
+      if (toAll) this.spendTry();
       if (toAll || i === 0) this.postThrough(new Place(other), GIVE_UP);
       else this.reserves.sayHello(new Place(other));
     }
@@ -98,7 +100,7 @@ export class Posting extends Errand {
   private postThrough(place: Place, within: number): void {
     place.owesProof = true;
     place.beatsWithin = within;
-    place.provesWithin = Math.max(place.provesWithin, 2 * this.beatsWithin);
+    place.provesWithin = provesWithin(this.beatsWithin);
     this.places = [...this.places, place];
     this.ask(place, place.peer, { kind: this.kind });
   }

@@ -88,6 +88,25 @@ final class HedgingTest {
   }
 
   @Test
+  void afterASlowStepSheAllowsHerPostsBeatTwiceAsLong() {
+    var _ = world.open(maker);
+    world.answer(maker, ScriptedWorld.notes(1, 2, 3, 4, 5, 6, 7));
+    world.pass(250, maker);
+    maker.landed(world.asks.getLast());
+    world.answer(maker, new Answer.Committed());
+    world.answer(maker, new Answer.Sealed(new byte[1]));
+    assertEquals(500, ((Carriers) world.ends.getFirst()).beatsWithin());
+  }
+
+  @Test
+  void untilSheIsGreetedSheTriesOneServerAtATime() {
+    maker.cast(YES);
+    world.pass(700, maker);
+    assertAsked("Hello", "Hello", "Hello");
+    assertEquals(List.of(world.asks.get(1)), world.cancelled);
+  }
+
+  @Test
   void inACrowdSheTriesOneServerAtATime() {
     maker.wake();
     world.answer(maker, new Answer.Greeted(TICKET, List.of(), true));

@@ -189,6 +189,9 @@ final class CrowdMember implements World {
     crowd.counts.add(Count.ABSENT_SLOTS, absent.size());
     crowd.counts.add(
         Count.HEALTHY_ABSENT_SLOTS, (int) absent.stream().filter(crowd::isHealthy).count());
+    if (crowd.has(Variant.WARM_CARRIER)) {
+      connect(carriers.others().getFirst()).up = true;
+    }
     begin(Posting.through(this, standing, member, carriers));
     if (crowd.has(Variant.HEDGES_POSTS)) {
       at(now() + IMPATIENT_AFTER, this::postEverywhere);

@@ -8,6 +8,8 @@ public enum Variant {
   OPENS_ON_ARRIVAL,
   /** An escrow slot costs its sealer no CPU. */
   FREE_ESCROW,
+  /** Her second carrier is connected before she posts, as if she had dialled it at review. */
+  WARM_CARRIER,
   /** Sealers place no trial orders. */
   NO_TRIALS,
   /** Work for members who have not pressed Cast is not gathered for longer. */
