@@ -27,6 +27,9 @@ import org.quorate.group.Entropy;
 final class RegisterKey {
   static final RegisterKey NONE = new RegisterKey(new byte[0], new byte[48]);
 
+  /** Enough that a rare term all but never shares its token with a common one. */
+  private static final int TOKEN_DIGITS = 10;
+
   private static final int SALT_BYTES = 16;
   private static final int NONCE_BYTES = 12;
   private static final int ROW_KEY_BYTES = 32;
@@ -116,7 +119,7 @@ final class RegisterKey {
     for (String term : terms) {
       byte[] bytes = term.getBytes(UTF_8);
       hash.update(bytes, 0, bytes.length);
-      tokens.append(HexFormat.of().toHexDigits(hash.doFinal(), 6)).append(' ');
+      tokens.append(HexFormat.of().toHexDigits(hash.doFinal(), TOKEN_DIGITS)).append(' ');
     }
     return tokens.toString();
   }
