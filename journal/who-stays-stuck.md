@@ -37,3 +37,26 @@ The order also wasted CPU. Those whom it held for 10 s probed other sealers: 1.4
 On separate machines at 3,000 a second with three sites cut off, the survivors were 95% busy and finished about 2,550 a second. With these changes the worst p99 there was still 44 s.
 Those members waited outside, for a handshake, where there is no order. Each server had reached its limit of sockets, so a ballot took two handshakes.
 A handshake there costs far more than the table's 350 µs. No order cures a lack of CPU: at 1,800 a second the longest wait in the first 5 s was 2.3 s, among the voters of the seven generators in eight that kept up.
+
+## Past capacity
+
+The aim is that receipts stay above 90% of the best rate in every 5 s. **It is missed.** `workloads/rig-10x.json` ran twice, with the close at 80 s, on three cores of a busy machine, and generators that were at times short of memory.
+Both runs kept every promise and lost nobody, with 11,064 ballots in the first.
+
+| run | best 20 s | worst 5 s | receipts a second in each 5 s from the burst's start |
+|---|---|---|---|
+| 1 | 230 | 95 | 77, 147, 236, 252, 234, 187, 168, 115, 129, 115, 168 |
+| 2 | 255 | 107 | 64, 245, 218, 220, 328, 180, 158, 128, 135, 140, 174 |
+
+Inside the line little is wasted: a ballot took 1.75 answered hellos. The fall comes about 25 s into the burst. This is the CPU of run 2, by thread, in percent of one core:
+
+| | 10 s into the burst | 45 s into it |
+|---|---|---|
+| Authorities: arithmetic and the stock of sessions | 67 | 45 |
+| Authorities: members' event loops | 44 | 33 |
+| Counters | 5 | 18 |
+| Replicas | 89 | 113 |
+| Compilers, of all 14 processes | 56 | 54 |
+
+Counters begin to catch up. Replicas take more while they give fewer receipts. The likely cause is that a member whom seven sealers have not greeted asks a replica whether voting has closed: there were 78,000 such look-ups, each on a new connection.
+On this rig that CPU is taken from the sealers, and on separate machines it would not be. A run without those look-ups was spoiled by other work on the machine, so the cause is not proven.
