@@ -105,6 +105,8 @@ class WalkThroughTest {
     assertEquals(
         List.of("Isles,1,2,1,2,1", "North,3,3,3,3,1", "South,3,3,15,15,2"),
         rows(work.resolve("result/sections.csv")));
+    String souths = rows(work.resolve("result/result.csv")).getLast();
+    assertTrue(souths.startsWith("3,A hall for the South?,10,5,3,3,"), souths);
     assertTrue(Files.readString(work.resolve("result/result.html")).contains("counted together"));
   }
 

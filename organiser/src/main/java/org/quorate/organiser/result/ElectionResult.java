@@ -144,7 +144,7 @@ public record ElectionResult(
         outcome.ballots(),
         d.ballotsForQuorum(),
         IntStream.range(0, counts.size())
-            .mapToObj(q -> QuestionResult.of(q, wordings, counts.get(q)))
+            .mapToObj(q -> QuestionResult.of(q, wordings, counts.get(q), d.sections()))
             .toList(),
         breakdown,
         d.threshold(),

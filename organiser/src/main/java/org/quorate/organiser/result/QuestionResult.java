@@ -7,12 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionCount.Decision;
 import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Wording;
 
 /**
@@ -22,6 +24,7 @@ import org.quorate.protocol.definition.Wording;
  * @param cast the weight of the ballots that hold it, abstentions included
  * @param method null unless members score or rank the options
  * @param table with a method, as in {@link QuestionCount}
+ * @param sections the names of those that were asked it, or null if all were
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record QuestionResult(
@@ -40,7 +43,8 @@ public record QuestionResult(
     long cast,
     @Nullable CountingMethod method,
     @Nullable Integer topScore,
-    @Nullable List<List<Long>> table) {
+    @Nullable List<List<Long>> table,
+    @Nullable List<String> sections) {
 
   /** One of a question's options. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -52,7 +56,12 @@ public record QuestionResult(
       Decision decision) {}
 
   /** The result of question q, counting from 0. */
-  static QuestionResult of(int q, List<Wording> wordings, QuestionCount count) {
+  static QuestionResult of(int q, List<Wording> wordings, QuestionCount count, Sections all) {
+    List<String> asked =
+        IntStream.range(0, all.sections().size())
+            .filter(s -> all.asks(s, q))
+            .mapToObj(all::name)
+            .toList();
     QuestionRule rule = count.rule();
     List<Option> options = new ArrayList<>();
     for (String text : rule.options()) {
@@ -80,7 +89,8 @@ public record QuestionResult(
         count.voting() + count.abstain(),
         rule.method() == CountingMethod.VOTES ? null : rule.method(),
         rule.topScore() == 0 ? null : rule.topScore(),
-        count.table().isEmpty() ? null : count.table());
+        count.table().isEmpty() ? null : count.table(),
+        asked.size() == all.sections().size() ? null : asked);
   }
 
   /** The same figures, in one form for every kind of question. */

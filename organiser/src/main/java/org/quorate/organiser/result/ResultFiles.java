@@ -14,8 +14,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.quorate.audit.Breakdown;
 import org.quorate.audit.BreakdownText;
+import org.quorate.audit.SectionTurnout;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.election.SafeText;
@@ -93,6 +95,21 @@ public final class ResultFiles {
     return lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
 
+  /**
+   * A figure of those who were asked the question: {@code ofAll}, unless only some sections were.
+   */
+  private static long amongAsked(
+      QuestionResult q, ElectionResult result, ToLongFunction<SectionTurnout> figure, long ofAll) {
+    List<String> asked = q.sections();
+    Breakdown breakdown = result.breakdown();
+    return asked == null || breakdown == null
+        ? ofAll
+        : breakdown.sections().stream()
+            .filter(s -> asked.contains(s.name()))
+            .mapToLong(figure)
+            .sum();
+  }
+
   /** A row for each motion and each option. An option's votes stand under yes. */
   private static byte[] csv(ElectionResult result) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -115,17 +132,19 @@ public final class ResultFiles {
     for (QuestionResult q : result.questions()) {
       QuestionCount count = q.count();
       boolean motion = !count.rule().hasOptions();
+      long ballots = amongAsked(q, result, SectionTurnout::ballots, result.ballots());
+      long members = amongAsked(q, result, SectionTurnout::members, result.members());
       for (int row = 0; row < count.decisions().size(); row++) {
         csv.row(
             q.number(),
             q.text(),
             count.votes().get(row),
             motion ? count.votes().get(1) : "",
-            result.ballots(),
-            result.members(),
+            ballots,
+            members,
             q.abstain(),
             count.decisions().get(row),
-            q.majority(),
+            Objects.<Object>requireNonNullElse(q.method(), q.majority()),
             motion ? "" : count.rule().options().get(row),
             result.endedBy().name().toLowerCase(Locale.ROOT),
             Objects.<Object>requireNonNullElse(result.endedAt(), ""));
