@@ -50,7 +50,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [the-nearest-replica](the-nearest-replica.md) | Why a sealer pings its workers and posts to the nearest, and what that costs in CPU |
 | [a-sealers-posts](a-sealers-posts.md) | Why a sealer carries a post to its end, over one link to each replica |
 | [server-cost](server-cost.md) | What a server's arithmetic costs, step by step, and what made it cheaper |
-| [prepared-sessions](prepared-sessions.md) | What a seal costs, and what can be done before she arrives |
+| [cpu-for-a-ballot](cpu-for-a-ballot.md) | Cheaper arithmetic for version 3, a counter that falls behind, and why the CPU did not halve |
+| [prepared-sessions](prepared-sessions.md) | What a seal costs, what can be done before she arrives, and what a restored snapshot would leak |
 | [counting-and-opening](counting-and-opening.md) | Counting each ballot once, and opening only one log |
 | [opening-by-groups](opening-by-groups.md) | Sums by band, openings in parts, what the tally takes, and the faults that its tests caught |
 | [counting-cost](counting-cost.md) | Why larger batches do not help a counter, and skipping proofs does |

@@ -36,6 +36,7 @@ kernel for AVX-512 only. The point addition itself is most of what is left.
 
 Later a permutation of 32-bit halves served AVX2 as well, and made five-bit digits pay. A base now
 takes 16 KiB, or 29 KiB on four lanes. [server-cost.md](server-cost.md) has those figures.
+Since then, sums over the same bases [go one to a lane](cpu-for-a-ballot.md), and a base takes 29 KiB on both.
 
 ## Variable bases
 

@@ -90,6 +90,27 @@ process, spread over 2,900 compilations. A fifth of that was for methods that it
 
 We kept none. Each second of compiling is saved once, and an election pays the warm cost for two days.
 
+## Compiling early
+
+A minute into a drill at 300 a second, compiling was still 24% of the authorities' CPU and 33% of the replicas'. A node that restarts at the peak pays that when CPU is shortest.
+Earlier tries had changed the inlining or the thresholds. Together they do better: cheap compilations can come early, and code then leaves the profiling tier sooner.
+
+Each variant had one authority and one replica of a drill at 250 a second, on 15 busy cores of a Xeon. The figures are CPU seconds of the authority, and then the replica.
+
+| `InlineSmallCode`, `FreqInlineSize`, calls before the optimising compiler | compiling, from the start | other work, in the last 24 s | all, in 74 s of load |
+|---|---|---|---|
+| 1,000, 325, 5,000, as before | 25.6, 25.2 | 8.9, 8.0 | 38.6, 36.0 |
+| 500, 120, 5,000 | 18.0, 18.9 | 8.8, 8.2 | 34.0, 33.9 |
+| 250, 60, 5,000 | 14.1, 13.5 | 9.2, 8.7 | 32.9, 31.1 |
+| 500, 120, 30,000 | 14.6, 13.4 | 9.9, 9.2 | 37.6, 35.7 |
+| 500, 120, 1,500 | 20.3, 21.8 | 8.6, 8.1 | 33.9, 32.8 |
+| A second drill: as before | 27.4, 27.8 | 10.1, 9.3 | 45.6, 44.0 |
+| 350, 80, 1,500 | 18.8, 18.7 | 9.9, 9.5 | 37.3, 36.1 |
+| **350, 80, 600** | 20.7, 19.8 | 9.9, 9.3 | **37.4, 35.7** |
+
+The last row made warm verifying 11% slower in `StepBench`, since the helper that moves limbs was no longer inlined. With five such helpers named to the compiler, the servers' steps took 1% less in all than before.
+On AVX2 they took 6% more, in a run in which only the new options were being profiled. No drill was long enough to compare fully compiled network code.
+
 ## The warning about the Vector API
 
 The JVM prints it before any of our code runs, and no option stops it.

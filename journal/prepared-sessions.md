@@ -48,3 +48,41 @@ The ranges overlap, so those runs do not show a gain. They were short, and much 
 - **Masks without a signature in booths.** It would save about a tenth, and leave nothing to hold a flood to a credential.
 - **Wider tables,** at first. Five-bit digits save an eighth of the additions and double the constant-time look-up, which
   was a quarter of an addition. They paid [once the look-up was cheaper](server-cost.md#what-was-tried).
+
+## A deep stock
+
+The stock held 192 sessions, so the peak paid for all of its own. Now an idle server fills up to an eighth of its heap. That moves work and saves none, and whatever is left at the close is wasted, so the roll bounds it too.
+A session is one array of 800 bytes, where it was some 40 objects. Its open decodes four points again.
+
+A stock that filled only while idle would drain on the long ramp before the peak. One that grew whenever CPU was spare would charge a moderate load for sessions that nobody may take. So it grows when idle,
+is replaced while the process uses under half of its cores, and is spent above that.
+
+In one drill with JVMs sized for one core, it grew to its limit of 12,500 in 45 s. Under load its thread then took no CPU, and it was full again 10 s after. A drill that starts at once has next to no stock.
+
+### A machine that is put back from a snapshot
+
+It would give each prepared session to a second member. Say a coercer is that member.
+
+| he gets | by | with which |
+|---|---|---|
+| `blind` | subtracting his `f~` from his `f` | he gets her `f~` from her logged ballot, and tests it against his program's |
+| `k` | a wrong residue | he has every hidden part of her masks |
+
+Either catches her lie, as a sealer that keeps records does. Neither reads a ballot without her help, since secrecy never rested on the sealer. No key leaks, because signatures hash their messages into their nonces.
+
+| guard | verdict |
+|---|---|
+| Mix her request into the secrets at the open | It works for `k`. But the prepared points are those of `blind`, and changing that costs most of what preparing did |
+| Watch for a jump of the clock | A restored guest need not see one |
+| A counter on disk | It goes back too |
+| The hypervisor's generation id | Not every host has one |
+| Peers remember the session ids | State for every session, at every server |
+| **Peers remember the highest mark of each run** | Chosen. No session is delivered without their notes, so the check is on the only path out |
+
+A mark has a tag, or one lying peer could empty every stock. It has the time in nanoseconds too, so that a restored run which has counted past the lost one still knows a strange mark.
+A coercer can read `E` in the lost run's ballots, so a session takes no commit until it has been delivered.
+
+What is left: every peer that answers has restarted, lies or never heard from the lost run. And a session that was open in the snapshot can take a step again before the first answer, as it always could.
+No real snapshot was restored: the tests run two guards from one key and one past.
+
+**The first guard did nothing on real sockets.** Its tests passed on the network in memory, but the HTTP server gave handlers no header except `range`. `SocketsTest` now follows a mark there and back.
