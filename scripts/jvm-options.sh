@@ -7,13 +7,6 @@ readonly JAVA_ALWAYS=(-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -XX:+UseCompa
 readonly JAVA_EARLY_KERNELS=(-XX:CompileCommand=quiet
   '-XX:CompileCommand=CompileThresholdScaling,org.quorate.group.Vector*::*,0.02')
 
-# A node compiles while it serves. Inlining little makes each compilation cheap, so that methods can
-# leave the slow, profiling tier early. Only the arithmetic's inner helpers must still be inlined.
-readonly JAVA_LIGHT_COMPILING=(-XX:InlineSmallCode=350 -XX:FreqInlineSize=80
-  -XX:Tier4InvocationThreshold=600 -XX:Tier4MinInvocationThreshold=150 -XX:Tier4CompileThreshold=2500
-  '-XX:CompileCommand=inline,org.quorate.group.'{'Limbs::*',VectorField::move,Digits::at}
-  '-XX:CompileCommand=inline,org.quorate.group.Scalar::'{reduced,carried})
-
 machine_cores() {
   nproc || getconf _NPROCESSORS_ONLN || echo 4
 } 2>/dev/null
@@ -68,7 +61,8 @@ choose_jvm_options() {
       local young=$((cores > 4 ? 768 : 192 * cores))
       heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-Xmn$((young < mib / 3 ? young : mib / 3))m")
       jvm_options+=(-XX:MetaspaceSize=128m)
-      jvm_options+=("${JAVA_LIGHT_COMPILING[@]}")
+      # A node compiles while it serves. Inlining less saves a third of that, for 1% of warm speed.
+      jvm_options+=(-XX:InlineSmallCode=1000)
       if [[ -r /sys/kernel/mm/transparent_hugepage/enabled &&
         $(</sys/kernel/mm/transparent_hugepage/enabled) == *'[madvise]'* ]]; then
         jvm_options+=(-XX:+UseTransparentHugePages)
