@@ -1,6 +1,6 @@
 # CPU for a ballot of version 3
 
-The aim was half of 0.5.0's server CPU at the peak, 75% with all work counted, and 60% at 600 a second. **All three are missed.** This page covers the arithmetic, the counters and the compiler.
+The aim was half of 0.5.0's server CPU at the peak, 75% with all work counted, and 60% at 600 a second. **These changes reach none of them.** This page covers the arithmetic, the counters and the compiler.
 [Prepared sessions](prepared-sessions.md#a-deep-stock) and [the JVM's options](jvm-options.md#compiling-early) have their own entries.
 
 ## Where it goes
@@ -45,7 +45,32 @@ Each build had its own class loader in one JVM, and they took turns at `StepBenc
 
 The floor for its 185 operations on two ports is 31 ns. We kept one kernel, though AVX2's 16 registers make it 6% slower there. A written-out form that loaded each operand where it was used sometimes ran a hundred times slower.
 
-RESULTS
+## Together
+
+These compare 41b24b36 with that commit plus these changes alone. The new side had the compiler's options that were later taken out. On the Xeon both sides had them.
+
+| `StepBench` | AVX-512 Xeon, ratio: none absent | three | AVX2 EPYC, µs: none absent | three |
+|---|---|---|---|---|
+| Open, with an empty stock | 0.79 | 0.79 | 525 to 517 | 527 to 515 |
+| Open, with a full stock | | | 36 | 36 |
+| All masks | 0.85 | 0.89 | 1,432 to 1,442 | 825 to 835 |
+| Commit | 0.78 | 0.75 | 254 to 223 | 889 to 836 |
+| Respond | 0.95 | 0.96 | 150 to 143 | 178 to 172 |
+| Verify | 0.88 | 0.91 | 207 to 196 | 366 to 360 |
+
+The EPYC's figures are medians of three runs in turn. So **with AVX2 hardly any work is gone**, and a full stock moves about 480 µs.
+
+The same machine ran drills in turn: 600 a second from home, ten replicas, next to no stock, and three sites killed at 40 s. Figures are the kernel's count for all servers' threads, in ms a ballot.
+
+| in the order of the runs | before | after |
+|---|---|---|
+| Healthy, from 22 to 39 s | 20.3, 21.5, 20.5 | 21.8, 18.2, 19.6 |
+| Of that, compiling | 2.6, 3.0, 2.8 | 1.7, 1.4, 1.6 |
+| Three sites down, from 48 to 63 s | 16.8, 17.2, 15.6 | 17.7, 16.6, 16.4 |
+| Of that, compiling | 2.0, 2.0, 1.9 | 0.9, 0.8, 0.8 |
+| Seconds that the host kept the cores waiting | 13, 69, 31 | 119, 2, 68 |
+
+The ranges overlap, so **these drills show no gain**. Preparing sessions was 0.7 to 1.0 ms of each. No drill was run after the options were taken out.
 
 ## A counter that falls behind
 
@@ -77,6 +102,6 @@ In one drill with cold JVMs sized for one core, three authorities absent and 350
 
 ## What bounds it
 
-The protocol asks for about 190 fixed-base terms at a sealer with three absent, and 53 points to decode and add at each verifier. The kernel is within a fifth of its floor.
+The protocol asks for about 190 fixed-base terms at a sealer with three absent, and 53 points to decode and add at each verifier. With AVX-512 the kernel is within a fifth of its floor.
 On real machines the members' connections now cost more than all of a server's arithmetic, and a third of that is BoringSSL's handshake. So fewer connections and fewer wake-ups are the next gain.
 There, too, 40% of the collector's time was page faults, as it first touched the old generation.

@@ -93,7 +93,7 @@ We kept none. Each second of compiling is saved once, and an election pays the w
 ## Compiling early
 
 A minute into a drill at 300 a second, compiling was still 24% of the authorities' CPU and 33% of the replicas'. A node that restarts at the peak pays that when CPU is shortest.
-Earlier tries had changed the inlining or the thresholds. Together they do better: cheap compilations can come early, and code then leaves the profiling tier sooner.
+Earlier tries had changed the inlining or the thresholds. We tried both together: cheap compilations can come early, and code then leaves the profiling tier sooner.
 
 Each variant had one authority and one replica of a drill at 250 a second, on 15 busy cores of a Xeon. The figures are CPU seconds of the authority, and then the replica.
 
@@ -109,7 +109,10 @@ Each variant had one authority and one replica of a drill at 250 a second, on 15
 | **350, 80, 600** | 20.7, 19.8 | 9.9, 9.3 | **37.4, 35.7** |
 
 The last row made warm verifying 11% slower in `StepBench`, since the helper that moves limbs was no longer inlined. With five such helpers named to the compiler, the servers' steps took 1% less in all than before.
-On AVX2 they took 6% more, in a run in which only the new options were being profiled. No drill was long enough to compare fully compiled network code.
+On AVX2 they took 6% more, in a run in which only the new options were being profiled.
+
+**We took it out again** ("Compile a node's code earlier, with less inlining", and its revert). In [drills on an EPYC](cpu-for-a-ballot.md#together) it halved the compiling, but late in each run the servers' other work cost 7% more,
+and that included code which had not changed. The Xeon had shown no such loss. The peak meets warm servers, so the warm cost decides.
 
 ## The warning about the Vector API
 

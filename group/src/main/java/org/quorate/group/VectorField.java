@@ -1,9 +1,9 @@
 package org.quorate.group;
 
 import java.util.stream.LongStream;
-import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
 import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;

@@ -1,9 +1,9 @@
 package org.quorate.group;
 
-import static org.quorate.group.VectorField.WRAP;
 import static org.quorate.group.VectorField.LANES;
 import static org.quorate.group.VectorField.SLOTS;
 import static org.quorate.group.VectorField.SPECIES;
+import static org.quorate.group.VectorField.WRAP;
 
 import jdk.incubator.vector.DoubleVector;
 
