@@ -22,6 +22,8 @@ Figures are in ms, from `quorate crowd SCENARIO --small`, seed 1, one run each, 
 | Reviewers count as 4 s later | not run | 3,535 | 4,068 |
 | Handshakes yield only to a line of 3 s | 316 / 4,167 | 3,129 | 3,815 |
 
+The last change applies only to version 3. In version 2 the extra handshakes pushed authorities that answered just in time past their 7 s, and a storm then had 9,359 standby slots where it had none.
+
 With version 3 and all three changes, the first column is 308 / 685. The second scenario loads the four survivors just past their capacity, so a line is due.
 The load matters greatly: at 70% of the table's capacity in place of 77%, the old order's first column was 308 / 594.
 

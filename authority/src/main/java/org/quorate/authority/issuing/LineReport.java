@@ -3,6 +3,7 @@ package org.quorate.authority.issuing;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.quorate.authority.line.DeliveryRule;
 import org.quorate.authority.line.Gate;
 import org.quorate.client.health.LineStatus;
 import org.quorate.net.Metrics;
@@ -17,6 +18,7 @@ final class LineReport {
   private static final long LOG_EVERY = 10_000;
 
   private final WorkLoop work;
+  private final DeliveryRule rule;
   private final AuthorityLinks peers;
   private final VotingHours hours;
   private final LongSupplier uptime;
@@ -27,11 +29,13 @@ final class LineReport {
 
   LineReport(
       WorkLoop work,
+      DeliveryRule rule,
       AuthorityLinks peers,
       VotingHours hours,
       LongSupplier uptime,
       Metrics metrics) {
     this.work = work;
+    this.rule = rule;
     this.peers = peers;
     this.hours = hours;
     this.uptime = uptime;
@@ -92,7 +96,7 @@ final class LineReport {
   void refresh() {
     long now = uptime.getAsLong();
     latest = work.askGate(gate -> read(gate, now));
-    hasBacklog = work.askGate(gate -> gate.hasBacklog(now));
+    hasBacklog = work.askGate(gate -> gate.hasBacklog(rule, now));
     if (now - loggedAt >= LOG_EVERY && (hasLine() || logged)) {
       loggedAt = now;
       logged = hasLine();

@@ -14,8 +14,9 @@ public interface DeliveryRule {
    * @param stalledAfter how many ms a member waits for her masks before she is told that they are
    *     not coming
    * @param maxFrames how many frames one server may owe. Further orders wait for an answer
+   * @param backlog how many ms of work the line holds before handshakes yield CPU to it
    */
-  record Limits(int silentAfter, int stalledAfter, int maxFrames) {}
+  record Limits(int silentAfter, int stalledAfter, int maxFrames, int backlog) {}
 
   /** What is to become of an order just now. */
   sealed interface Decision {

@@ -16,7 +16,8 @@ import org.quorate.authority.line.Order;
  * @param needed how many authorities' masks a ballot takes
  */
 public record WitnessRule(int threshold, int needed) implements DeliveryRule {
-  private static final Limits LIMITS = new Limits(SILENT, SILENT + AGREEMENT, Integer.MAX_VALUE);
+  /** Handshakes yield to any line, since a server that falls behind can cost standby slots. */
+  private static final Limits LIMITS = new Limits(SILENT, SILENT + AGREEMENT, Integer.MAX_VALUE, 0);
 
   /** How far behind an authority is when orders stop waiting for it, once enough notes name it. */
   private static final int FAR_BEHIND = SILENT / 3;
