@@ -58,6 +58,9 @@ The middle row understates early proposals, since its certificates wait for the 
 A turn now has both votes and a commit, so a ballot would pass six of the sequencer's syncs in series. The two files are therefore synced at once when a sync takes 1 ms or more, which leaves three. That gain was not measured by itself.
 Nor was the seals' running hash, which hashes each stretch's digest once, where each signature hashed them all.
 
+A drill of `workloads/far-sites-short.json` with other faults had replicas 8, 9 and 10 lie together for 6 s each, and then killed them in turn. From Cast, hasty members included, the healthy wait was 319 / 497 ms.
+The p99 of the first 5 s was 680 under `equivocate`, 664 under `bad-parent`, 571 under `slow-leader`, and at most 559 around the kills. It is one run, with every other change of that day.
+
 ## Decisions
 
 - **At most f are passed over.** The design had no bound. With opinions that last a second, a crowded machine could then have had everyone passed over. With the bound a stand-in always exists, and giving a round up for a slow leader could be deleted.

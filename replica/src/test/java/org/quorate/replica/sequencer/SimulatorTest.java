@@ -13,7 +13,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The quick fixed set of seeds, and the proof that the simulator can fail. */
+/**
+ * The quick fixed set of seeds, and the proof that the simulator can fail. A comment on a single
+ * seed describes its run when it was pinned: any change to the protocol or the lies gives another.
+ */
 class SimulatorTest {
   @Test
   void fixedSeedsKeepEveryPromise() {
@@ -45,6 +48,12 @@ class SimulatorTest {
   @ValueSource(longs = {4_012_803, 4_017_589, 4_022_761, 4_024_134})
   void aLongTimeoutIsNotWaitedOutForStretches(long seed) {
     assertTrue(Chaos.runWithShortStretches(seed).healedMs() < 3000);
+  }
+
+  /** This seed once showed B408, whose rule the trace {@code a-leader-abstains} now holds. */
+  @Test
+  void aLongTimeoutIsNotWaitedOutForARoundThatCannotEndWell() {
+    assertTrue(Chaos.run(10_014_791).healedMs() < 3000);
   }
 
   /** In this run the only replica left with two stretches has restarted before they were sealed. */
