@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.MemoryNetwork;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.net.Caller;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -84,6 +85,16 @@ class SnapshotGuardTest {
     restored.openRounds(10, peer);
     assertEquals(1, restored.forgotten);
     assertEquals(0, lost.forgotten);
+  }
+
+  @Test
+  @KnownBug(id = "B661", failsWith = "its sessions are kept")
+  void aRestoredSealerForgetsThoughEveryPeerHasRestarted() {
+    new Memory(key).openRounds(3, peer);
+    Memory restored = new Memory(key);
+    restored.nanos += 1000;
+    restored.openRounds(1, newPeer());
+    assertEquals(1, restored.forgotten, "its sessions are kept");
   }
 
   @Test
