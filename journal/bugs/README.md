@@ -350,6 +350,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B572](B572.md) | Authorities that reach no replica are said to stop casting | fixed |
 | [B590](B590.md) | Sessions for large ballots can fill a server's heap | fixed |
 | [B591](B591.md) | A short line holds quick readers for as long as slow ones have read | fixed |
+| [B592](B592.md) | Three late authorities cost a full service 7% of its receipts | open |
 | [B600](B600.md) | A replica that has lagged can wait over 10 s to ask again for a block | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |

@@ -8,6 +8,7 @@ import static org.quorate.lab.crowd.Runs.assertAtMost;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** In version 3 no slow authority holds anyone up, and escrow is rare. All times are virtual. */
@@ -67,7 +68,16 @@ final class LingeringTest {
 
   @Test
   void peersThatAnswerLateDoNotShutTheGateOrHoldBackOneReceipt() {
-    Setting late = Runs.storm(1.5, 10).with(Variant.FREE_ESCROW);
+    assertLatePeersCostLittle(Runs.storm(1.5, 10).with(Variant.FREE_ESCROW));
+  }
+
+  @Test
+  @KnownBug(id = "B592", failsWith = "is under")
+  void theirEscrowCostsAFullServiceUnderATwentiethOfItsReceipts() {
+    assertLatePeersCostLittle(Runs.storm(1.5, 10));
+  }
+
+  private static void assertLatePeersCostLittle(Setting late) {
     late.at(
         0, crowd -> IntStream.of(5, 6, 7).forEach(j -> crowd.tell(j, AuthorityLie.JUST_IN_TIME)));
     CrowdFigures lied = Crowd.run(late);

@@ -67,7 +67,7 @@ final class OrElseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {100, 150, 250, 500})
+  @ValueSource(ints = {100, 150, LingerRule.SHORT - 25, 250, 500})
   void threeSlowAuthoritiesAndReplicasAddLittleToTheWait(int lag) {
     Setting setting = Runs.small().arrive(40, 150);
     setting.reading = 10_000;
