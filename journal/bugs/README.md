@@ -337,6 +337,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B515](B515.md) | Slow disks nearly stop the board | fixed |
 | [B516](B516.md) | A bad block across two tiles of a counter's leaves stops it at every start | fixed |
 | [B517](B517.md) | Members ask three dead authorities for help before a live one | fixed |
+| [B518](B518.md) | Behind a proxy, a killed authority holds members 5 s longer | fixed in version 3 |
 | [B530](B530.md) | On a long link she leaves live replicas just before they answer | fixed |
 | [B555](B555.md) | A press of Cast just after Review is ignored with nothing shown | fixed |
 | [B556](B556.md) | The terminal does not say that a closed board has lost her receipted ballot | fixed |

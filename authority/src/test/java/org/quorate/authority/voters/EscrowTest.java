@@ -55,6 +55,16 @@ class EscrowTest extends ClientFixture {
     assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
   }
 
+  /** A proxy in front of a dead server takes each connection, and closes it. */
+  @Test
+  void authoritiesThatAreDeadBehindAProxyGoIntoEscrowAtHerFirstOpen() {
+    var dropped = new Unreachable("the connection was closed", false);
+    cluster.conduct =
+        (call, honest) -> call.isTo(Set.of(2, 4, 6)) ? CompletableFuture.failedFuture(dropped) : honest.get();
+    assertEquals(Set.of(2, 4, 6), absent(receipt(patientlyAt(1))));
+    assertEquals(1, count("opens"));
+  }
+
   /** Such an open has passed the gate, and waits for as long as that authority is away. */
   @Test
   void opensThatInsistOnADeadAuthorityEndWithTheirSessions() {
