@@ -46,7 +46,8 @@ Their weakness is their life: one honest statement serves three liars for 30 s.
 - **Hedges fed an overload.** At first a beat had a fixed slack. In a drill at 1,400 a second on a starved machine, most posts missed it, and members made 7.6 connections where they made 5.1 with hedging off.
   The host took more CPU from the first of those runs, so they do not compare well. The simulator had shown little, since its event loops answer at once.
   A post's beat now has twice the lateness of her session's slowest step, and she hedges her session only after a prompt greeting from a server with no line. That drill was not repeated.
-  In `burst-3` she makes 8.62 connections and 1.97 handshakes, against 8.64 and 2.00 before. The price is that a member who presses Cast before any greeting still tries one node at a time.
+  In `burst-3` she makes 8.62 connections and 1.97 handshakes, against 8.64 and 2.00 before. `burst-10` is as it was, at 21 connections. `no-quorum-15` went from 2.25 to 2.03, but `just-over` from 3.01 to 3.51, and `four-down-15` from 2.44 to 3.25.
+  The price is that a member who presses Cast before any greeting still tries one node at a time.
 - **Calling a hedge off** when the beat comes while she dials ended about a third of the hedges for silence, in a drill at 600 a second with its warm-up.
 - **She dropped her one honest try.** A third place replaced the newer, which on a long link was just about to answer. Such a hello now runs on as a reserve.
 - **Leaving a slow sealer's delivered session after Cast** helped the hasty, but cost a third of the receipts in a storm with late peers. It was taken back.

@@ -60,7 +60,8 @@ class EscrowTest extends ClientFixture {
   void authoritiesThatAreDeadBehindAProxyGoIntoEscrowAtHerFirstOpen() {
     var dropped = new Unreachable("the connection was closed", false);
     cluster.conduct =
-        (call, honest) -> call.isTo(Set.of(2, 4, 6)) ? CompletableFuture.failedFuture(dropped) : honest.get();
+        (call, honest) ->
+            call.isTo(Set.of(2, 4, 6)) ? CompletableFuture.failedFuture(dropped) : honest.get();
     assertEquals(Set.of(2, 4, 6), absent(receipt(patientlyAt(1))));
     assertEquals(1, count("opens"));
   }
