@@ -25,6 +25,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [scores-and-rankings](scores-and-rankings.md) | Their bits, abstention, ties, and the control on the page |
 | [paper-and-device-check](paper-and-device-check.md) | What two unbuilt features need from version 3's format |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
+| [help-desk](help-desk.md) | The register in SQLite, and pages for clerks and members |
 | [lost-amendments](lost-amendments.md) | Putting back the amendments that a restore would lose |
 | [limits-on-revocation](limits-on-revocation.md) | Why revocations have a limit, and when counters wait for their operators |
 | [one-log](one-log.md) | Why a board that loses its disks begins no second log |

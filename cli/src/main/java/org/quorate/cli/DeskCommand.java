@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -189,8 +190,9 @@ final class DeskCommand {
     @Option(
         names = "--members-listen",
         paramLabel = "HOST:PORT",
-        description = "Where that page listens. Default: 127.0.0.1:8101.")
-    private String membersListen = "127.0.0.1:8101";
+        description =
+            "Where that page listens. Default: 127.0.0.1, at that address's port or else 8101.")
+    private @Nullable String membersListen;
 
     // Members vote without finding their mail. Off, since whoever runs the portal can then take any
     // member's vote. Give it if it is trusted as the registrar is. See journal/help-desk.md.
@@ -265,7 +267,10 @@ final class DeskCommand {
           membersUrl == null
               ? null
               : new DeskService.ForMembers(
-                  socket(membersListen),
+                  socket(
+                      Objects.requireNonNullElse(
+                          membersListen,
+                          "127.0.0.1:" + (membersUrl.getPort() < 0 ? 8101 : membersUrl.getPort()))),
                   membersUrl,
                   portal == null ? null : new Portal(portal.client(), membersUrl)),
           chain == null || key == null ? null : new PublicCertificate(chain, key),

@@ -34,6 +34,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
@@ -199,6 +200,7 @@ class DeskPagesTest extends DeskFixture {
         "another person", carl.post("/add", "id", "77", "name", "Di", "email", "di@example.org"));
     assertHolds("&lt;b&gt;Flo", carl.post("/add", "name", "<b>Flo", "email", "flo@example.org"));
     olive.get("/approvals");
+    carl.post("/decline");
     carl.get("/add");
     carl.post("/add", "id", "77", "name", "Flo", "email", "flo@example.net");
     assertHolds("has changed", olive.post("/approve"));
@@ -270,10 +272,13 @@ class DeskPagesTest extends DeskFixture {
   void aMemberHelpsHerselfAndNobodyCanCancelHerCode() throws Exception {
     try (PortBlock ports = PortBlock.reserve()) {
       String listen = ports.nextAddress();
-      start("--members-listen", listen, "--members-url", "http://" + listen);
+      small.vote(0, firstCode(4));
+      start("--members-url", "http://" + listen);
       DeskVisitor member = new DeskVisitor(URI.create("http://" + listen + "/"));
       String answer = member.post("/", "who", "nobody@example.org");
       assertEquals(answer, member.post("/", "who", "Bo"));
+      await(as("carl"), "/member?id=05", "Has voted");
+      assertEquals(answer, member.post("/", "who", "05"));
       assertEquals(answer, member.post("/", "who", "Ada@example.org"));
       Mail mail = mails.take();
       assertEquals("ada@example.org", mail.to);
@@ -286,7 +291,7 @@ class DeskPagesTest extends DeskFixture {
       small.vote(0, mailedCode("ada@example.org"));
       assertHolds("has been used", member.get(link));
 
-      for (int tries = 3; tries <= 20; tries++) {
+      for (int tries = 4; tries <= 20; tries++) {
         member.post("/", "who", "2");
         assertEquals(tries < 20 ? 200 : 429, member.status);
       }
@@ -371,6 +376,33 @@ class DeskPagesTest extends DeskFixture {
         provider.destroyForcibly();
       }
     }
+  }
+
+  @Test
+  void aWaitingRequestIsNotOverwrittenNorApprovedOnceItsClerkHasGone() throws Exception {
+    start();
+    DeskVisitor carl = as("carl");
+    DeskVisitor olive = as("olive");
+    carl.get("/member?id=01");
+    carl.post("/correct", "email", "ada@example.net");
+    olive.get("/member?id=01");
+    assertHolds("already waits", olive.post("/correct", "name", "Ada Ash"));
+    Cli.run(0, "desk", "remove", "carl", "--secret", secret(1));
+    assertHolds("ada@example.net", olive.get("/approvals"));
+    assertHolds("no longer", olive.post("/approve"));
+    assertHolds("ada@example.org", roll(0, 1, "lookup", "01"));
+  }
+
+  @Test
+  void aCodeOnItsWayIsNotCalledUnsent() throws Exception {
+    start();
+    DeskVisitor carl = as("carl");
+    DeskVisitor olive = as("olive");
+    FutureTask<String> meanwhile = new FutureTask<>(() -> olive.get("/member?id=01"));
+    onMail = meanwhile;
+    carl.get("/member?id=01");
+    assertHolds("has been sent", carl.post("/new-code"));
+    assertFalse(meanwhile.get().contains("may not have gone out"));
   }
 
   @Test
@@ -462,6 +494,9 @@ class DeskPagesTest extends DeskFixture {
           && proposal.find()
           && olive.post("/approve", "proposal", proposal.group(1)).contains("are corrected")) {
         confirmed.put(id, version);
+      } else if (carl.status != 200 && proposal.find()) {
+        // A kill has left an earlier request waiting.
+        olive.post("/decline", "proposal", proposal.group(1));
       }
       carl.get("/member?id=" + id);
       carl.post("/new-code");

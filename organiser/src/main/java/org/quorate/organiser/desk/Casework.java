@@ -11,6 +11,7 @@ import org.quorate.organiser.desk.DeskBook.Allowance;
 import org.quorate.organiser.mail.SingleMails;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.CodeState;
 import org.quorate.organiser.registrar.DeskProposal;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
@@ -59,6 +60,23 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return live.find(id).orElseThrow(() -> new DeskRefusal(Reason.NO_MEMBER));
   }
 
+  /** Why she can get no new code here, as far as is known without asking the board. */
+  Optional<Reason> obstacle(Holder member) {
+    if (live.stateOf(member).equals(Optional.of(CodeState.VOTED))) {
+      return Optional.of(Reason.HAS_VOTED);
+    }
+    if (!member.hasCode()) {
+      return Optional.of(Reason.NO_CODE);
+    }
+    if (live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get())) {
+      return Optional.of(Reason.CLOSED);
+    }
+    if (live.definition().registrars() == 2) {
+      return Optional.of(Reason.TWO_REGISTRARS);
+    }
+    return SingleMails.canReach(member.email()) ? Optional.empty() : Optional.of(Reason.NO_EMAIL);
+  }
+
   void sendNewCode(Staff staff, Holder seen) throws IOException {
     change(staff, Act.NEW_CODE, seen, () -> replaceAndMail(seen));
   }
@@ -70,7 +88,12 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
   }
 
   private void mail(Amender.NewCode code) {
-    mails.sendCode(code, deadline.get());
+    try {
+      mails.sendCode(code, deadline.get());
+    } catch (RuntimeException e) {
+      live.notMailed(code);
+      throw e;
+    }
     live.mailed(code);
   }
 
@@ -107,6 +130,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
         proposal.member(),
         () -> {
           DeskRefusal.unless(!staff.name().equals(proposal.by()), Reason.OWN_PROPOSAL);
+          DeskRefusal.unless(book.find(proposal.by()).isPresent(), Reason.ASKER_GONE);
           if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
             Holder old = member(proposal.member().id());
             // First, so that no kill leaves an address changed and its owner untold.

@@ -9,9 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.quorate.organiser.mail.SingleMails;
 import org.quorate.organiser.members.Headings;
-import org.quorate.organiser.registrar.CodeState;
 import org.quorate.organiser.registrar.DeskProposal;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
@@ -70,23 +68,9 @@ record ClerkPages(Casework work, FormSeal seal) {
     call.model.put(
         "isAsked",
         work.live().proposals().stream().anyMatch(one -> one.member().id().equals(member.id())));
-    call.model.put("obstacle", obstacle(member).map(call.words::get).orElse(""));
+    call.model.put("obstacle", work.obstacle(member).map(call.words::get).orElse(""));
     call.model.putIfAbsent("form", form(member));
     call.show(status, "member");
-  }
-
-  /** Why her page has no button for a new code. */
-  private Optional<Reason> obstacle(Holder member) {
-    if (work.live().stateOf(member).equals(Optional.of(CodeState.VOTED))) {
-      return Optional.of(Reason.HAS_VOTED);
-    }
-    if (!member.hasCode()) {
-      return Optional.of(Reason.NO_CODE);
-    }
-    if (work.live().definition().registrars() == 2) {
-      return Optional.of(Reason.TWO_REGISTRARS);
-    }
-    return SingleMails.canReach(member.email()) ? Optional.empty() : Optional.of(Reason.NO_EMAIL);
   }
 
   private static Map<String, Object> form(Holder member) {

@@ -118,7 +118,7 @@ public final class DeskService implements AutoCloseable {
   }
 
   private void followBoard() throws IOException {
-    boolean wasClosed = live.heard().filter(last -> last.states().closed()).isPresent();
+    boolean wasClosed = live.hasClosed();
     live.refresh();
     int ballots = live.heard().orElseThrow().states().voted().cardinality();
     if (ballots > 0 && !wasClosed) {

@@ -104,7 +104,7 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
         boolean named =
             member.email().equalsIgnoreCase(typed)
                 || MemberIds.likeness(member.id()).equals(MemberIds.likeness(typed));
-        if (named && member.hasCode() && SingleMails.canReach(member.email())) {
+        if (named && work.obstacle(member).isEmpty()) {
           mailLink(member);
         }
       }
@@ -213,7 +213,9 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
               "", act, member.id(), new Allowance("codes " + member.id(), CODES_A_DAY), replacing);
       return true;
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
-      boolean voted = work.live().stateOf(member).equals(Optional.of(CodeState.VOTED));
+      boolean voted =
+          (e instanceof DeskRefusal refusal && refusal.reason == DeskRefusal.Reason.HAS_VOTED)
+              || work.live().stateOf(member).equals(Optional.of(CodeState.VOTED));
       say(call, 409, voted ? "has_voted" : "try_later");
       return false;
     }

@@ -50,12 +50,13 @@ public final class LiveDesk implements AutoCloseable {
   private record Order(Holder seen, CompletableFuture<Amender.NewCode> code) {}
 
   /** Keeps the codes for the caller, who has them erased once they are mailed. */
-  private static final class Collected implements Amender.Delivery {
+  private final class Collected implements Amender.Delivery {
     final Map<String, Amender.NewCode> codes = new HashMap<>();
 
     @Override
     public void deliver(List<Amender.NewCode> fresh) {
       fresh.forEach(code -> codes.put(code.holder().id(), code));
+      fresh.forEach(code -> onTheirWay.add(code.holder().index()));
     }
 
     @Override
@@ -75,6 +76,9 @@ public final class LiveDesk implements AutoCloseable {
 
   /** The new codes that have been mailed, and that the next turn erases. */
   private final Set<Integer> mailed = ConcurrentHashMap.newKeySet();
+
+  /** The new codes that this run has made and not erased, unless their mail has failed. */
+  private final Set<Integer> onTheirWay = ConcurrentHashMap.newKeySet();
 
   private final ExecutorService amending = Executors.newSingleThreadExecutor();
   private volatile @Nullable Snapshot snapshot;
@@ -110,15 +114,18 @@ public final class LiveDesk implements AutoCloseable {
   private void remember(Register register, HelpDesk.View view) {
     Set<String> changing = new HashSet<>(register.journal().pending().keySet());
     changing.addAll(view.lost().openIds());
+    BitSet unsent = register.unsentSpares();
+    unsent.andNot(register.freeSpares());
     snapshot =
         new Snapshot(
             desk.clock().instant(),
             view.states(),
-            register.unsentSpares(),
+            unsent,
             changing,
             register.journal().givenUp(),
             register.unsaved(),
             HelpDesk.sparesLeft(register, view.states()).cardinality());
+    onTheirWay.removeIf(index -> !register.isUnsent(index));
     mailed.removeIf(index -> !register.isUnsent(index));
   }
 
@@ -152,7 +159,7 @@ public final class LiveDesk implements AutoCloseable {
       state = CodeState.RENAMED;
     } else if (state == CodeState.NOT_VOTED
         && last.unsent.get(member.index())
-        && !mailed.contains(member.index())) {
+        && !onTheirWay.contains(member.index())) {
       state = CodeState.UNSENT;
     }
     return Optional.of(state);
@@ -181,6 +188,15 @@ public final class LiveDesk implements AutoCloseable {
   /** Call it once a new code has gone out. */
   public void mailed(Amender.NewCode code) {
     mailed.add(code.holder().index());
+  }
+
+  /** Call it if a new code may not have gone out. */
+  public void notMailed(Amender.NewCode code) {
+    onTheirWay.remove(code.holder().index());
+  }
+
+  public boolean hasClosed() {
+    return heard().filter(last -> last.states().closed()).isPresent();
   }
 
   private void serveOrders() {
@@ -247,7 +263,9 @@ public final class LiveDesk implements AutoCloseable {
     for (Order order : batch) {
       Amender.NewCode code = fresh.codes.get(order.seen.id());
       if (code != null) {
-        order.code.complete(code);
+        if (!order.code.complete(code)) {
+          notMailed(code);
+        }
       } else {
         order.code.completeExceptionally(new DeskRefusal(Reason.CHANGED_MEANWHILE));
       }
@@ -264,6 +282,8 @@ public final class LiveDesk implements AutoCloseable {
     Holder member = proposal.member();
     turn(
         register -> {
+          DeskRefusal.unless(
+              !register.journal().proposals().containsKey(member.id()), Reason.ALREADY_ASKED);
           if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
             IdChange.requireCurrent(register, member.id());
           } else {

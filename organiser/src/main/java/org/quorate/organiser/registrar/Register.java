@@ -276,7 +276,7 @@ final class Register implements AutoCloseable {
     }
   }
 
-  /** It takes the place of any other proposal for that member. */
+  /** A member has at most one proposal. */
   void propose(DeskProposal proposal) throws IOException {
     atOnce(() -> appendLine(ChangeJournal.PROPOSED, proposal.fields()));
   }
