@@ -363,3 +363,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [S220](S220.md) | The root does not cover the batches that the file `order` names | fixed |
 | [B660](B660.md) | `result.csv` gives a section's question the whole election's turnout | fixed |
 | [B661](B661.md) | A server resumed from a snapshot can reuse a session if no peer remembers | open |
+| [B662](B662.md) | A stretch that only a damaged replica has can stop the board | open |

@@ -81,7 +81,7 @@ class RelayTroubleTest extends MailFixture {
     send();
     String report = send();
     assertHolds("5 sent, 0 sent before, 25 failed", report);
-    assertHolds("correct it in", report);
+    assertHolds("correct it with `quorate roll correct", report);
   }
 
   @ParameterizedTest
