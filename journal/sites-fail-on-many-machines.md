@@ -8,3 +8,72 @@ with servers as busy as at Kestrel's peak and 60 ms apart: **who waits when one 
 The smallest rig that answers it has one server of four cores for each authority, at 3,000 a second. That is each server's load in `kestrel-evening.hosts` at 9,000.
 
 That rig's servers were full with three sites down, which left a second question: **who still waits when they have CPU and sockets to spare?** The same machines at 1,800 a second answer it.
+
+The last question was the target's own: **does Kestrel's peak hold on 128 server cores?**
+
+## Method
+
+The workload is `kestrel-sites-fail`, with its rates scaled. Site 3 is cut off from 150 to 175 s, and sites 2, 5 and 7 from 200 to 225 s. The officer closes at 250 s.
+The machines were virtual, on AMD EPYC. Their traffic passes through tunnels that use their own cores, and their hosts took 0 to 45% of the cores. **A full machine of four cores gave Java about 2.3.** Each column is one run.
+
+- Runs B to E had `--warm-up`, and `tcp_slow_start_after_idle` off. In D and E the counters ran at `nice 19`, and there were 60 generators.
+- The drill's distance has no TCP windows or loss, and a node that it cuts off still completes handshakes.
+- In each run generators were short of CPU for some seconds, which counts as wait.
+- B to E had compiler options that were later taken out, since they cost about 7% once warm.
+
+## The runs
+
+Waits are p50 / p99 in ms. *Calm* is from 90 to 140 s, to any answer. The rows for faults count receipts only. Every run kept every promise.
+
+| | A | B | C | D | E |
+|---|---|---|---|---|---|
+| Commit | 67cd5b58 | 863b2e48 | 863b2e48 | 1c1493bb | 1c1493bb |
+| Members a second | 3,000 | 3,000 | 1,800 | 9,000 | **9,000** |
+| Each authority's machines × cores | 1 × 4 | 1 × 4 | 1 × 4 | 4 × 3 | 3 × 4 |
+| Ballots | 574,131 | 567,305 | 341,638 | 1,366,789 | 1,723,573 |
+| Calm | 511 / 1,007 | 413 / 699 | 352 / 466 | 568 / 6,643 | 384 / 637 |
+| One site: first 5 s | 583 / 3,218 | 511 / 1,096 | 387 / 717 | 852 / 29,960 | 453 / 889 |
+| One site: the rest | 491 / 750 | 444 / 944 | 363 / 539 | 4,853 / 51,596 | 512 / 1,014 |
+| Three sites: first 5 s | 984 / 4,675 | 840 / 3,823 | 584 / 9,252 | 17,512 / 47,625 | 1,535 / 4,320 |
+| Three sites: the rest | 755 / 26,782 | 824 / 30,543 | 392 / 11,886 | 18,958 / 41,053 | 1,649 / 23,691 |
+| p99 of the worst 5 s | 28.5 s | 44.5 s | 20.8 s | 91.1 s | **24.9 s** |
+| Longest wait | 38 s | 50 s | 45 s | 125 s | 43 s |
+| Cast over 2 s before the close, and refused | 0 | 6,026 | 1,847 | 341,081 | 97 |
+| Connections a member | 2.0 | 2.6 | 1.6 | 5.1 | 2.0 |
+| Close to tally | 3.3 s | 3.2 s | 2.1 s | 21 s | 17 s |
+| Warmed ms a ballot: servers, replicas, counters | 4.4, 2.6, 1.2 | 4.6, 3.0, 1.2 | 5.3, 4.3, 1.2 | 7.1, 2.9, 1.5 | 4.3, 1.9, 1.1 |
+
+C's long waits are those of [one generator that collapsed](cheaper-generators.md#what-failed). For the voters of the other seven, three sites gave 530 / 1,485 in the first 5 s, then a p99 of 460 to 580, and 768 when the sites returned. None of them waited over 2.3 s from the first fault on.
+
+On E's servers, 0.5.0 had given 557 / 886 when calm, 7,670 / 27,864 with one site cut off, and a p99 of 47 s at the worst. It ran cold, and with real delays.
+
+## What bounds each miss
+
+| target | E | the bound |
+|---|---|---|
+| Calm: 330 / 400 | 384 / 637 | Busy machines. The p99 was 310 to 470 in the first 30 s, at low rates. At the peak most servers are 55 to 80% busy, and a server's young collection pauses it for about 40 ms |
+| One site: p99 500 | 889 to 1,014 | Most survivors are 70 to 90% busy. In C, with CPU to spare, the first 5 s still gave 717: we take that to be the time until a member or a sealer hedges |
+| Three sites: p99 1 s, and nobody over 5 s | 24.9 s; 43 s | **The servers' CPU.** They gave 7,790 receipts a second of 9,000, at 89 to 96% busy. Machines with a replica and a counter were nearly as full. C suggests 20 such cores for each authority, which has not been run at 9,000 a second |
+
+With three sites down a server seals 7/4 as many ballots, and each is dearer. In B, on a server with 2.3 cores:
+
+| | |
+|---|---|
+| Members' loops | 1.07 cores, against 0.64 when calm. It made 1,300 to 1,450 handshakes a second for 770 ballots |
+| Casting | 0.88, against 0.53. Committing with escrow slots was 14.5% of the process, and masks 13% |
+| Collecting garbage; compiling | 0.12; 0.02 |
+
+Two things make that overload worse than its size:
+
+- **Sockets.** About 21,000 members read at each surviving server. From 14,400 connections, of 20,000 files, it hangs up after the greeting, so she pays for a second handshake.
+- **Those who wait longest are not in the line.** It held 2,100 at most. The others were before the handshake, where the kernel drops connections in no order. So the median was 0.8 s while a fifth waited over 5 s.
+
+Next come the replicas. In E one used 2.0 cores when calm and 2.45 with three sites down, and over half of that was verifying.
+
+## Wrong guesses
+
+- **We blamed A on the limit of 16,000 connections**, from arithmetic alone. The gauge never passed 14,400. Handshakes were short of CPU, and then got only a sixth of it.
+- **More and smaller servers should have spared the sockets, and D was full before any fault.** A machine of three cores gave Java about 1.6, so an authority had 6.4 in place of 6.9, and smaller batches. D also had other machines than E, so the split may not be the only cause.
+  In B two authorities ran two processes on their one machine. One of them used 2.0 cores when calm, where a single process used 1.5.
+- **D also shows that receipts do not stay level past capacity.** They fell from about 8,700 a second to 6,100 with one site cut off, stayed there when it returned, and were 3,600 with three cut off.
+- **We expected compiling to take much of a server in its first fault.** In A, with no warm-up, it took 0.04 to 0.1 cores.
