@@ -353,6 +353,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B591](B591.md) | A short line holds quick readers for as long as slow ones have read | fixed |
 | [B592](B592.md) | Three late authorities cost a full service 7% of its receipts | open |
 | [B600](B600.md) | A replica that has lagged can wait over 10 s to ask again for a block | fixed |
+| [B610](B610.md) | No sealer asks an added server for masks | fixed |
 | [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
 | [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
 | [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |

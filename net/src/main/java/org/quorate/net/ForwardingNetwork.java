@@ -1,6 +1,7 @@
 package org.quorate.net;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A network that leaves to another all that it does not override. */
@@ -9,6 +10,16 @@ public abstract class ForwardingNetwork implements Network {
 
   protected ForwardingNetwork(Network inner) {
     this.inner = inner;
+  }
+
+  /** The outermost network of that kind: this one, or any that it forwards to. */
+  public static <T extends Network> Optional<T> layerOf(Network network, Class<T> kind) {
+    if (kind.isInstance(network)) {
+      return Optional.of(kind.cast(network));
+    }
+    return network instanceof ForwardingNetwork outer
+        ? layerOf(outer.inner, kind)
+        : Optional.empty();
   }
 
   @Override

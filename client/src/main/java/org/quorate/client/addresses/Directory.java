@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -172,14 +173,20 @@ public final class Directory extends ForwardingNetwork {
     }
   }
 
+  /** The directory that a network's requests pass through, whatever is wrapped around it. */
+  public static Optional<Directory> within(Network network) {
+    return layerOf(network, Directory.class);
+  }
+
   /** For messages: where the process is now, if the network follows notices. */
   public static String addressOf(Network network, Endpoint first) {
-    return (network instanceof Directory known ? known.book().place(first) : first).address();
+    return within(network).map(known -> known.book().place(first)).orElse(first).address();
   }
 
   /** Gives the network's book at any time, or the definition's if it follows no notices. */
   public static Supplier<AddressBook> books(Network network, Definition definition) {
-    if (network instanceof Directory directory) {
+    Directory directory = within(network).orElse(null);
+    if (directory != null) {
       return directory::book;
     }
     AddressBook listed = new AddressBook(definition);
@@ -189,7 +196,8 @@ public final class Directory extends ForwardingNetwork {
   /** Whether the answer names notices that the network has yet to get from that server. */
   public static boolean lacksNotices(Network network, Endpoint server, Response answer) {
     String tag = answer.headers().get(HEADER);
-    if (tag == null || !(network instanceof Directory known) || tag.equals(known.book().tag())) {
+    Directory known = within(network).orElse(null);
+    if (tag == null || known == null || tag.equals(known.book().tag())) {
       return false;
     }
     Asked last = known.asked.get(server);
