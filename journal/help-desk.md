@@ -17,6 +17,8 @@ The benchmark checks each answer, and so found two wrong guesses:
 - Starts of words at four lengths gave a file of 1.10 GB, but a search for a whole name could give up among names that began alike. With every start it was 1.32 GB.
 - Tokens of 24 bits seemed enough, since each match is checked. But an address that shares its token with a common word has a great many candidates. With 40 bits it is 1.46 GB.
 
+The first of those fixes let a locked register give names away ([B653](bugs/B653.md)), so that now has whole words only.
+
 ## The desk
 
 It takes turns at the register as a command does, and one turn serves all clerks who are waiting. A form carries a keyed hash of the record that it showed, so

@@ -362,6 +362,10 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [S6](S6.md) | Suspicions about the help desk and the mailer | fixed |
 | [S7](S7.md) | When every address has moved, members reach nobody; a node stopped during an upgrade | fixed |
 | [S220](S220.md) | The root does not cover the batches that the file `order` names | fixed |
+| [B650](B650.md) | A second request for a member silently replaces the first | fixed |
+| [B651](B651.md) | A code that is being mailed is shown as perhaps unsent | fixed |
+| [B652](B652.md) | An address edited in an older file of codes is mailed unnoticed | fixed |
+| [B653](B653.md) | A locked register's index shows which words begin alike | fixed |
 | [B660](B660.md) | `result.csv` gives a section's question the whole election's turnout | fixed |
 | [B661](B661.md) | A server resumed from a snapshot can reuse a session if no peer remembers | open |
 | [B662](B662.md) | A stretch that only a damaged replica has can stop the board | open |

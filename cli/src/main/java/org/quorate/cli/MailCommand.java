@@ -142,6 +142,7 @@ final class MailCommand {
   }
 
   private static MailMerge checked(MailMerge merge) throws IOException {
+    merge.requireAddressChecks();
     merge.check(Progress.to(System.err)).forEach(MailCommand::warn);
     return merge;
   }

@@ -42,7 +42,8 @@ final class RegisterCommands {
     @Option(
         names = "--codes",
         paramLabel = "FILE",
-        description = "A file of codes in which to correct her row too, for `quorate mail`.")
+        description =
+            "A file of codes in which to correct her row too, for `quorate mail`. With no member, it only adds the checks that an older file lacks.")
     private @Nullable Path codes;
 
     @Mixin private RollCommand.ListFormat format;
@@ -52,11 +53,18 @@ final class RegisterCommands {
     int run(HelpDesk desk) throws IOException {
       List<String> done = correct(new Corrector(desk, codes));
       done.forEach(System.out::println);
+      if (codes != null) {
+        System.out.println(codes + " now has checks of the addresses in your file.");
+      }
       System.out.println("Members corrected: " + done.size() + ".");
       return 0;
     }
 
     private List<String> correct(Corrector corrector) throws IOException {
+      if (id == null && list == null && codes != null) {
+        given.requireNone();
+        return corrector.run();
+      }
       if (id != null && list == null) {
         return corrector.run(given.of(id));
       }

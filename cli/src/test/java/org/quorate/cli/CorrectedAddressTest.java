@@ -91,6 +91,30 @@ class CorrectedAddressTest extends DeskFixture {
   }
 
   @Test
+  void anEarlierReleasesFileIsMailedOnlyOnceItAgreesWithTheRegister() throws Exception {
+    open(1, 10, LIST);
+    String issued = Files.readString(dir.resolve("codes-1"));
+    String old = issued.replaceAll(",\"\\w+\"\r\n", "\r\n");
+    Path unedited = file(old);
+    roll(0, 1, "correct", "--codes", unedited);
+    assertEquals(issued, Files.readString(unedited));
+
+    Path codes = file(old.replace("a@x.org", "a@y.org").replace("11 Oak", "9 New"));
+    assertHolds("roll correct --codes", mail(1, codes));
+    assertHolds("roll correct --codes", letters(1, codes));
+    roll(0, 1, "correct", "--codes", codes);
+    assertHolds("line 2", mail(1, codes));
+    assertEquals(List.of(), recipients);
+    roll(0, 1, "correct", "1", "--email=a@y.org", "--codes", codes);
+    mail(0, codes);
+    assertHolds("line 3", letters(1, codes));
+
+    Path outdated = file(old);
+    roll(0, 1, "correct", "--codes", outdated);
+    assertHolds("line 2", mail(1, outdated));
+  }
+
+  @Test
   void everythingAfterACorrectionGoesByIt() throws Exception {
     open(1, 10, LIST);
     Path codes = dir.resolve("codes-1");

@@ -372,6 +372,11 @@ class DeskPagesTest extends DeskFixture {
         small.vote(5, firstCode(0));
         small.vote(0, link);
         assertHolds("that ballot stands", atPortal(members, "01").post("/vote"));
+        for (int codes = 1; codes <= 4; codes++) {
+          assertHolds(
+              codes <= 3 ? "vote.example.org/#" : "contact the help desk",
+              atPortal(members, "02").post("/vote"));
+        }
       } finally {
         provider.destroyForcibly();
       }

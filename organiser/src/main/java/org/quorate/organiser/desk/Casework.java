@@ -32,7 +32,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
   private static final int LEAST_LOOKS = 2000;
 
   private static Allowance looks(Staff staff) {
-    return new Allowance(
+    return Allowance.daily(
         "looks " + staff.name(), Math.max(LEAST_LOOKS, (long) LOOKS_FOR_A_CHANGE * staff.limit()));
   }
 
@@ -41,7 +41,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
         staff.name(),
         act,
         member.id(),
-        new Allowance("changes " + staff.name(), staff.limit()),
+        Allowance.daily("changes " + staff.name(), staff.limit()),
         work);
   }
 

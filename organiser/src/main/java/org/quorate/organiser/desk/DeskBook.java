@@ -23,7 +23,6 @@ import org.quorate.organiser.registrar.DeskRefusal;
  */
 public final class DeskBook implements AutoCloseable {
   private static final int VERSION = 1;
-  private static final Duration LIMITS_SPAN = Duration.ofHours(24);
 
   private static final List<String> SCHEMA =
       List.of(
@@ -60,7 +59,15 @@ public final class DeskBook implements AutoCloseable {
   }
 
   /** The acts that count towards one limit. */
-  record Allowance(String name, long most) {}
+  record Allowance(String name, long most, boolean isDaily) {
+    static Allowance daily(String name, long most) {
+      return new Allowance(name, most, true);
+    }
+
+    static Allowance inAll(String name, long most) {
+      return new Allowance(name, most, false);
+    }
+  }
 
   record Line(long number, Instant at, String who, Act act, String member, Ending ending) {}
 
@@ -175,7 +182,7 @@ public final class DeskBook implements AutoCloseable {
         database.number(
             "SELECT count(*) FROM log WHERE allowance = ? AND millis > ?",
             allowance.name,
-            clock.millis() - LIMITS_SPAN.toMillis());
+            allowance.isDaily ? clock.millis() - Duration.ofDays(1).toMillis() : Long.MIN_VALUE);
     DeskRefusal.unless(spent < allowance.most, DeskRefusal.Reason.OVER_LIMIT);
     insert(who, act, member, ending, allowance.name);
   }

@@ -39,7 +39,7 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
   private static final String COOKIE = "portal";
   private static final int TRIES_FROM_AN_ADDRESS = 20;
   private static final int LINKS_A_DAY = 3;
-  private static final int CODES_A_DAY = 2;
+  private static final int CODES_IN_ALL = 3;
   private static final int MOST_WAITING = 1000;
 
   private final Casework work;
@@ -125,7 +125,7 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
               "",
               Act.SEND_LINK,
               member.id(),
-              new Allowance("links " + member.id(), LINKS_A_DAY),
+              Allowance.daily("links " + member.id(), LINKS_A_DAY),
               () ->
                   DeskRefusal.unless(
                       work.tell(member, "link_mail", member.name() + "\n" + link),
@@ -210,7 +210,13 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     try {
       work.book()
           .change(
-              "", act, member.id(), new Allowance("codes " + member.id(), CODES_A_DAY), replacing);
+              "",
+              act,
+              member.id(),
+              Allowance.inAll(
+                  "codes " + work.live().desk.board().manifest().idHex() + member.id(),
+                  CODES_IN_ALL),
+              replacing);
       return true;
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       boolean voted =

@@ -164,15 +164,7 @@ public final class MailMerge {
             unserved.merge(member.language(), 1, Integer::sum);
           }
         });
-    List<String> warnings = new ArrayList<>();
-    if (kind() != Kind.REMINDER
-        && !columns.has(AddressCheck.KEY)
-        && definition().registrars() > 0) {
-      warnings.add(
-          "%s has no %s column, so an edited address would go unnoticed. Correct addresses only with `quorate roll correct`"
-              .formatted(list.file(), AddressCheck.HEADING));
-    }
-    unserved.entrySet().stream()
+    return unserved.entrySet().stream()
         .limit(20)
         .map(
             e ->
@@ -183,8 +175,15 @@ public final class MailMerge {
                         DisplayText.quoted(e.getKey()),
                         e.getValue() == 1 ? "gets" : "get",
                         messages.usual().template().source()))
-        .forEach(warnings::add);
-    return warnings;
+        .toList();
+  }
+
+  /** Refuses a file of codes in which an edited address could go unnoticed. */
+  public void requireAddressChecks() {
+    Require.that(
+        !hasCodes() || columns.has(AddressCheck.KEY) || definition().registrars() == 0,
+        "%s has no column %s, which ties its addresses to the registrar's file. Add it with `quorate roll correct --codes %1$s`."
+            .formatted(list.file(), AddressCheck.HEADING));
   }
 
   /** Only the register holds addresses. A mail needs only her e-mail address to be that one. */

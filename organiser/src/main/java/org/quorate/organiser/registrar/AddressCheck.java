@@ -21,7 +21,11 @@ public final class AddressCheck {
   private AddressCheck() {}
 
   public static String of(String code, String email, Details details) {
-    return ofEmail(code, email) + letters(code, details.postalWords());
+    return ofEmail(code, email) + ofPostal(code, details.postalWords());
+  }
+
+  static String ofPostal(String code, String postalWords) {
+    return letters(code, postalWords);
   }
 
   /** How the cell starts. */

@@ -27,6 +27,27 @@ import org.quorate.protocol.roll.Credential;
  * @param codes a file of codes whose rows are to follow the register
  */
 public record Corrector(HelpDesk desk, @Nullable Path codes) {
+  /** What the register has for a code. One of release 0.3.0 has no postal addresses. */
+  private record Known(String email, @Nullable String postalWords) {
+    static Known of(Holder member) {
+      Details details = member.details();
+      return new Known(
+          member.email(), details.postalHeadings().isEmpty() ? null : details.postalWords());
+    }
+
+    String check(String code, Details row) {
+      return AddressCheck.ofEmail(code, email)
+          + AddressCheck.ofPostal(code, postalWords == null ? row.postalWords() : postalWords);
+    }
+  }
+
+  /** Corrects nobody, but gives a file of codes its checks if it lacks them. */
+  public List<String> run() throws IOException {
+    try (Register register = desk.open()) {
+      return run(register, List.of());
+    }
+  }
+
   /** Returns a line for her. */
   public List<String> run(Holder member) throws IOException {
     try (Register register = desk.open()) {
@@ -55,7 +76,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
     }
     try (SecretDraft draft = codes == null ? null : SecretDraft.open(codes.toRealPath())) {
       if (codes != null && draft != null) {
-        rewrite(codes, draft, corrected);
+        rewrite(codes, draft, corrected, register);
       }
       register.atOnce(
           () -> {
@@ -71,7 +92,8 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
   }
 
   /** A row is known by its code, since a spreadsheet may have changed its id. */
-  private void rewrite(Path file, SecretDraft draft, List<Holder> members) throws IOException {
+  private void rewrite(Path file, SecretDraft draft, List<Holder> members, Register register)
+      throws IOException {
     Require.that(CodesFile.isOne(file), file + " is no file of codes.");
     Map<Integer, Holder> byCode = new HashMap<>();
     members.forEach(member -> byCode.put(member.index(), member));
@@ -86,20 +108,40 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
             "%s has no column %s. Add it.".formatted(file, DisplayText.quoted(heading)));
       }
     }
-    Csv out = new Csv(draft.stream(), Csv.Reader.MAILER, headings.toArray(String[]::new));
+    boolean unchecked = blank.indexOf(AddressCheck.HEADING) < 0;
+    Map<Integer, Known> known = new HashMap<>();
+    List<String> written = new ArrayList<>(headings);
+    if (unchecked) {
+      // The checks come from the register, so the mailer refuses a row that was edited earlier.
+      register.forEachMember(member -> known.put(member.index(), Known.of(member)));
+      members.forEach(member -> known.put(member.index(), Known.of(member)));
+      written.add(AddressCheck.HEADING);
+    }
+    Csv out = new Csv(draft.stream(), Csv.Reader.MAILER, written.toArray(String[]::new));
     list.forEach(
         "",
         Progress.NONE,
         row -> {
           String code = row.cell(CodesFile.CODE_COLUMN);
-          Holder hers = byCode.get(Credential.parse(desk.board().manifest(), code).member());
+          int index = Credential.parse(desk.board().manifest(), code).member();
+          Holder hers = byCode.get(index);
           missing.remove(hers);
-          Object[] cells = new Object[headings.size()];
-          for (int c = 0; c < cells.length; c++) {
+          List<String> cells = new ArrayList<>();
+          for (int c = 0; c < headings.size(); c++) {
             String old = DisplayText.fromCell(row.cell(c));
-            cells[c] = hers == null ? old : cell(hers, code, headings.get(c), old);
+            cells.add(hers == null ? old : cell(hers, headings.get(c), old));
           }
-          out.row(cells);
+          Details now = new Details(headings, cells);
+          if (unchecked) {
+            // A code that nobody holds has been revoked, and its row can do no harm.
+            cells.add(
+                known
+                    .getOrDefault(index, new Known(DisplayText.fromCell(row.email()), null))
+                    .check(code, now));
+          } else if (hers != null) {
+            cells.set(blank.indexOf(AddressCheck.HEADING), Known.of(hers).check(code, now));
+          }
+          out.row(cells.toArray());
         });
     out.flush();
     Require.that(
@@ -108,12 +150,8 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
             .formatted(file, DisplayText.quoted(missing.stream().map(Holder::id).toList())));
   }
 
-  private static String cell(Holder member, String code, String heading, String old) {
-    String key = Headings.key(heading);
-    if (key.equals(AddressCheck.KEY)) {
-      return AddressCheck.of(code, member.email(), member.details());
-    }
-    return switch (key) {
+  private static String cell(Holder member, String heading, String old) {
+    return switch (Headings.key(heading)) {
       case "name" -> member.name();
       case "email" -> CodesFile.addressCell(member.email());
       default -> member.details().indexOf(heading) < 0 ? old : member.details().get(heading);

@@ -13,6 +13,9 @@ import org.quorate.organiser.members.TypedWords;
 /**
  * Matches the members who have every word of a query in their id, name, address or other cells. The
  * start of a word is enough, but not the start of a number. An e-mail address must match whole.
+ *
+ * <p>In a locked register every word must. Hashes of words' starts would show the tree of them all,
+ * from which names can be read letter by letter.
  */
 public final class MemberSearch {
   /** The first matches, and whether there may be more. */
@@ -21,25 +24,29 @@ public final class MemberSearch {
   /** The index has every start of a word up to this length. */
   private static final int LONGEST_START = 12;
 
+  private final boolean wholeWords;
   private final String email;
   private final List<String> wanted;
 
-  MemberSearch(String query) {
+  MemberSearch(String query, boolean wholeWords) {
+    this.wholeWords = wholeWords;
     email = MailAddress.in(query.strip()).orElse("");
     wanted = TypedWords.of(query);
   }
 
   /** All that the index has for a member. A change to this needs a new format of the register. */
-  static Set<String> termsOf(Holder member) {
+  static Set<String> termsOf(Holder member, boolean wholeWords) {
     Set<String> terms = new HashSet<>(Likeness.termsOf(member));
     Stream.concat(Stream.of(member.email()), member.details().cells().stream())
         .filter(cell -> cell.indexOf('@') >= 0)
         .forEach(cell -> terms.add(mailTerm(cell)));
     for (String word : wordsOf(member)) {
-      if (endsWithDigit(word)) {
+      if (wholeWords || endsWithDigit(word)) {
         terms.add(word + ".");
       }
-      for (int length = 1; length <= Math.min(LONGEST_START, word.length()); length++) {
+      for (int length = 1;
+          !wholeWords && length <= Math.min(LONGEST_START, word.length());
+          length++) {
         // A query's word that ends with a digit must match whole, so no such start is looked up.
         if (length == LONGEST_START || !Character.isDigit(word.charAt(length - 1))) {
           terms.add(word.substring(0, length));
@@ -69,7 +76,7 @@ public final class MemberSearch {
     }
     List<String> terms = new ArrayList<>();
     for (String word : wanted) {
-      if (endsWithDigit(word)) {
+      if (wholeWords || endsWithDigit(word)) {
         terms.add(word + ".");
       } else {
         terms.add(word.substring(0, Math.min(LONGEST_START, word.length())));
@@ -102,8 +109,8 @@ public final class MemberSearch {
     }
     List<String> words = wordsOf(member);
     for (String part : wanted) {
-      boolean number = endsWithDigit(part);
-      if (number ? !words.contains(part) : words.stream().noneMatch(w -> w.startsWith(part))) {
+      boolean whole = wholeWords || endsWithDigit(part);
+      if (whole ? !words.contains(part) : words.stream().noneMatch(w -> w.startsWith(part))) {
         return false;
       }
     }

@@ -205,7 +205,8 @@ final class Register implements AutoCloseable {
   }
 
   MemberSearch.Found search(String query, int most) throws IOException {
-    MemberSearch.Found found = new MemberSearch(query).in(tables, most, Integer.MAX_VALUE);
+    MemberSearch.Found found =
+        new MemberSearch(query, tables.key.isLocked()).in(tables, most, Integer.MAX_VALUE);
     return new MemberSearch.Found(
         found.members().stream().map(this::current).toList(), found.hasMore());
   }

@@ -68,13 +68,17 @@ final class RegisterKey {
     return new RegisterKey(other, outer.open(Arrays.copyOfRange(other, SALT_BYTES, other.length)));
   }
 
+  boolean isLocked() {
+    return stored.length > 0;
+  }
+
   byte[] stored() {
     return stored.clone();
   }
 
   byte[] seal(String kind, List<String> fields) {
     byte[] line = CheckedLines.encode(kind, fields);
-    if (stored.length == 0) {
+    if (!isLocked()) {
       return line;
     }
     byte[] nonce = Entropy.bytes(NONCE_BYTES);
@@ -87,7 +91,7 @@ final class RegisterKey {
 
   /** The kind and then the fields, or nothing if the row is damaged. */
   List<String> open(byte[] row) {
-    if (stored.length == 0) {
+    if (!isLocked()) {
       return CheckedLines.decode(row);
     }
     try {

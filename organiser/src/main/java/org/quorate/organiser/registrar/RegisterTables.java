@@ -123,7 +123,7 @@ final class RegisterTables implements AutoCloseable {
     boolean own = !member.details().headings().equals(headings);
     return new Row(
         key.seal(own ? RegisterFormat.WITH_HEADINGS : RegisterFormat.MEMBER, member.fields(own)),
-        key.tokens(MemberSearch.termsOf(member)));
+        key.tokens(MemberSearch.termsOf(member, key.isLocked())));
   }
 
   private Holder member(byte[] row) {

@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.organiser.Database;
 
 class MemberSearchTest {
@@ -22,13 +24,17 @@ class MemberSearchTest {
     return word.toString();
   }
 
-  @Test
-  void theIndexOfALockedRegisterFindsWhomAScanFinds(@TempDir Path dir) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theIndexFindsWhomAScanFinds(boolean locked, @TempDir Path dir) throws IOException {
     List<String> head = List.of(RegisterFormat.HEADS.getLast(), "", "", "", "id", "email", "Town");
     Path file = Files.createFile(dir.resolve("a ?file#%20é"));
     try (RegisterTables tables =
         RegisterTables.create(
-            file, new Database(file), RegisterKey.generate("for tests only"), head)) {
+            file,
+            new Database(file),
+            RegisterKey.generate(locked ? "for tests only" : null),
+            head)) {
       Map<String, Holder> members = new LinkedHashMap<>();
       tables.database.transaction(
           () -> {
@@ -44,13 +50,27 @@ class MemberSearchTest {
       for (Holder member : members.values()) {
         String start = member.name().substring(0, 1 + random.nextInt(member.name().length()));
         for (String query : List.of(start, member.email(), member.details().get("Town"), word())) {
-          MemberSearch search = new MemberSearch(query);
+          MemberSearch search = new MemberSearch(query, tables.key.isLocked());
           assertEquals(
               members.values().stream().filter(search::matches).toList(),
               search.in(tables, 1000, 1000).members(),
               query);
         }
       }
+    }
+  }
+
+  @Test
+  void aLockedIndexDoesNotShowWhichWordsBeginAlike(@TempDir Path dir) throws IOException {
+    List<String> head = List.of(RegisterFormat.HEADS.getLast(), "", "", "", "id", "email");
+    Path file = Files.createFile(dir.resolve("register"));
+    try (RegisterTables tables =
+        RegisterTables.create(
+            file, new Database(file), RegisterKey.generate("for tests only"), head)) {
+      tables.put(Holder.named("M1", "Smith", ""));
+      tables.put(Holder.named("M2", "Smithson", ""));
+      tables.database.run("CREATE VIRTUAL TABLE temp.words USING fts5vocab(main, terms, row)");
+      assertEquals(1, tables.database.number("SELECT max(doc) FROM words"));
     }
   }
 }
