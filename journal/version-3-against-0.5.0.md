@@ -86,6 +86,7 @@ The same command ran three times on 57b3fdfc, on another such machine. The host 
 | Longest wait, with members who race | 6,438 | 6,190 | 4,203 |
 | Cast before the close and refused; none over 2 s before | 91 | 0 | 60 |
 | From the close to the last answer, s | 5.05 | 5.03 | 5.02 |
+| Close to tally, s | 2.0 | 2.3 | 2.3 |
 | Warmed CPU a ballot, ms: authorities, replicas, generators | 12.6, 9.7, 9.6 | 12.4, 9.7, 9.5 | 13.0, 10.0, 10.0 |
 
 In each run the steps' medians fell in the buckets that end at: gather 25 ms, certify 70, order 190, head 50, and her whole post 500.
@@ -97,6 +98,42 @@ Three things to follow up:
 - The last answer comes 5.0 s after the close in every run, which looks like one timer. We have not found it.
 
 The checker of the promises also saw a sealer that cannot call out hold each open for about 5 s, even with its `/health` at `cut_off`. With three such, 18 of 57 members waited 5 to 11.7 s.
+
+## Sites fail, 60 ms apart: before and after hedging
+
+The same command ran on 41b24b36 and 70b234e4 in turn, the older first, three times each, on another such machine. Between them lie [hedging](hedging.md), [overlapping rounds](overlapping-rounds.md)
+and many other changes, some in the drill itself. The runs cannot tell their shares apart. Every promise held in all six, and nobody was lost. Waits are in ms, from the report.
+
+| in the order of the runs | 41b24b36 | 70b234e4 |
+|---|---|---|
+| Ballots | 59,475; 59,333; 59,338 | 59,385; 59,372; 59,364 |
+| Healthy p50 / p99 | 418 / 692; 417 / 699; 417 / 701 | 355 / 644; 338 / 607; 338 / 608 |
+| One site paused: p99 of the first 5 s | 1,299; 1,240; 1,269 | 684; 671; 652 |
+| The rest of that fault | 718; 718; 721 | 639; 628; 613 |
+| The 5 s after its end | 643; 661; 630 | 585; 581; 551 |
+| From then to the next fault | 1,167; 1,019; 964 | 648; 701; 651 |
+| Three cut off: p99 of the first 5 s | 1,692; 1,747; 1,777 | 843; 823; 823 |
+| The rest of that fault | 1,030; 977; 952 | 742; 731; 682 |
+| The 5 s after its end | 686; 667; 700 | 600; 614; 612 |
+| From then to the close | 633; 626; 624 | 579; 580; 563 |
+| p99 of the worst 5 s: all | 1,801; 1,770; 1,811 | 889; 848; 902 |
+| The hasty | 2,281; 2,059; 2,190 | 1,230; 1,023; 1,005 |
+| Those who reviewed | 1,784; 1,742; 1,787 | 772; 779; 780 |
+| Longest wait for a receipt | 2,454; 2,172; 2,676 | 1,445; 1,373; 1,864 |
+| Longest wait for any answer, with members who race | 6,190; 5,643; 4,356 | 3,210; 6,204; 3,202 |
+| Cast before the close and refused; none over 2 s before | 0; 60; 55 | 9; 21; 29 |
+| From the close to the last answer, s | 5.06; 5.05; 5.04 | 5.00; 5.01; 5.00 |
+| Connections a member | 1.29; 1.29; 1.29 | 1.35; 1.34; 1.32 |
+| Warmed CPU a ballot, ms: authorities | 13.1; 12.8; 12.3 | 12.9; 12.6; 12.2 |
+| Replicas | 10.2; 9.9; 9.5 | 11.4; 11.3; 11.1 |
+| Generators | 10.1; 9.8; 9.3 | 9.7; 9.4; 9.2 |
+| Generators that were short of CPU, for 1 or 2 s | 0; 1; 1 | 2; 2; 1 |
+| The whole drill, s | 238; 227; 228 | 186; 176; 175 |
+| Its CPU seconds, as the host measured them | 3,261; 3,088; 3,065 | 3,606; 3,453; 3,368 |
+| CPU seconds that the host took | 13; 2; 4 | 184; 28; 9 |
+
+By the medians, the worst 5 s are half as long and the healthy wait is 79 ms shorter. **The replicas use 14% more CPU**, and a member makes 4% more connections. The authorities' CPU did not move beyond its range.
+The hasty still wait over 1 s in their worst 5 s, and one attempt that got no receipt waited 6.2 s for its answer. The last answer still comes 5.0 s after the close.
 
 ## One ballot's arithmetic
 
