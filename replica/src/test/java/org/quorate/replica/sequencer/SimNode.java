@@ -5,11 +5,13 @@ import static org.quorate.replica.sequencer.SimChecker.check;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.quorate.base.ByteWriter;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.Message;
+import org.quorate.consensus.QuorumCertificate;
 import org.quorate.consensus.Simplex;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
@@ -363,7 +365,10 @@ final class SimNode {
   }
 
   private void judge(Envelope envelope, Sent sent) {
-    for (Message message : envelope.consensus()) {
+    // A vote that is sent again can precede the certificate that it rests on.
+    List<Message> messages = new ArrayList<>(envelope.consensus());
+    messages.sort(Comparator.comparing(message -> !(message instanceof QuorumCertificate)));
+    for (Message message : messages) {
       world.checker.said(replica, disksLost, runs, message);
       if (message instanceof Vote vote) {
         byte[] statement = Vote.statement(vote.kind(), vote.subject());
