@@ -631,3 +631,7 @@ By the first seven passes:
 - A damaged roll or table, and restoring a node from a backup of its keys.
 
 At `26d671d`, which shortened her longest gap, the code's author ran `deadline`, `backlog-close`, `backlog-deadline`, `overload` and `liars` with the harness unchanged. All five passed.
+
+At `8f13bab2`, with hedging and overlapping rounds, 17 of 18 scenarios passed, four at a time on 20 cores. `greedy-liars` failed with a false alarm, which is not mended.
+The harness copies the "final" log once the honest authorities have opened, and here two more openings came seconds later. Every complaint is of those two heads, and the roots of
+sizes 3,387 to 3,389, recomputed from the saved tiles, are one history. `ScenarioRun.finish` should copy the logs after the last head that it judges. Run alone on an earlier commit, the scenario had passed.

@@ -58,7 +58,8 @@ Seeds 5,000,000 to 5,099,999 then had one failure, which was [B258](bugs/B258.md
 So did 100,000 from 7,000,000 on, with the first fix of [B262](bugs/B262.md). 1,000 seeds of whole replicas, from 30,000 on, passed with the fix of B256.
 Of 100,000 from 9,000,000 on, one failed at `93dfcc83`, which was [B401](bugs/B401.md). With that fixed, 99,997 of 100,000 from 10,000,000 on passed at `5408f705`. The three others were late by up to a second, which is [B408](bugs/B408.md).
 1,000 seeds of whole replicas, from 60,000 on, passed at `0956f9ad`. That simulator now also empties files and puts back snapshots, and finds its 16 planted bugs.
-With [overlapping rounds](overlapping-rounds.md) and five more lies, the first seeds from 20,000,000 on found [B600](bugs/B600.md). With that and B408 fixed, all 12,500 from 23,000,000 on passed, and 200 of whole replicas from 70,000 on. No more were run.
+With [overlapping rounds](overlapping-rounds.md) and five more lies, the first seeds from 20,000,000 on found [B600](bugs/B600.md). With that and B408 fixed, all 12,500 from 23,000,000 on passed, and 200 of whole replicas from 70,000 on.
+A reviewer ran 5,535 from 77,000,000 on, and found [B662](bugs/B662.md) and a false alarm of the checker. With the checker mended, all 75,000 from 31,000,000 on passed, a third of them with short stretches.
 
 ## Faults found
 
