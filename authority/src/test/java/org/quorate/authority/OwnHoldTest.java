@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.PendingFile;
+import org.quorate.election.HoldFile;
 import org.quorate.election.OperatorHold;
 import org.quorate.net.Health;
 import org.quorate.protocol.entries.CloseHold;
@@ -135,6 +136,25 @@ class OwnHoldTest extends OneAuthority {
     writeDated(fixture.election.electionDir(), 86_402, LATER);
     start();
     assertNull(holdsUntil());
+  }
+
+  @Test
+  void anotherElectionsHoldsKeepNothingBack() throws IOException {
+    Fixture rehearsal = new Fixture(folder.resolve("rehearsal"), 5);
+    OperatorHold other = OperatorHold.UNSET.next(LATER);
+    assertEquals(422, askAs(1, "POST", other.encode(rehearsal.manifest)).status());
+    node.close();
+    Files.delete(holdFile().path());
+    new HoldFile(rehearsal.manifest, holdFile().folder()).write(other);
+    var secrets = rehearsal.authority(1).secrets();
+    PendingFile.replace(
+        fixture.election.electionDir().resolve("extensions/hold-1"),
+        CloseHold.sign(rehearsal.manifest, 1, secrets, Fixture.OPENS, LATER).encode());
+    start();
+    passTheDeadline();
+    assertEquals(Fixture.CLOSES, signedDeadline());
+    assertNull(holdsUntil());
+    assertEquals(Health.READY, status().health());
   }
 
   @Test

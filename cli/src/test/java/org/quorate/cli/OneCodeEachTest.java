@@ -311,6 +311,20 @@ class OneCodeEachTest extends DeskFixture {
     refused(
         "the member \"2\"",
         with(new Object[] {file(columns + "9,Bo,,2 Oak Rd,,Leeds,LS1\n")}, add));
+    for (String row : List.of("9,Al,1,Ash Rd", "9,Bo,2,Oak Rd")) {
+      Path own = dir.resolve(row + ".csv");
+      Object[] parts = {
+        "--id-column=Member No",
+        "--name-column=Name",
+        "--column=Address 1=House number",
+        "--column=Address 2=Street",
+        "--column=Town=Town",
+        "--column=Postcode=Postcode"
+      };
+      Path list = file("Member No,Name,House number,Street,Town,Postcode\n" + row + ",Leeds,LS1\n");
+      roll(0, 1, with(parts, "convert", list, "--out", own));
+      refused("the member \"" + (row.contains("Al") ? 1 : 2), with(new Object[] {own}, add));
+    }
     String namesake =
         "member_id,Name,Address 1,Address 2,Town,Postcode\n9,Al,7 Ash Rd,Morley,Leeds,LS1\n";
     roll(0, 1, with(new Object[] {file(namesake)}, add));

@@ -60,6 +60,15 @@ class SessionTest extends ClusterFixture {
   }
 
   @Test
+  void aSealBuysOnePostThatIsNotVerified() {
+    Attempt voter = attempt(3);
+    byte[] committed = voter.ask("/commit", voter.commitRequest(open(voter)));
+    byte[] junk = forged(voter.finish(voter.ask("/respond", voter.respondRequest(committed))));
+    assertEquals(422, status("/ballots", junk), "the board's refusal");
+    assertEquals(421, status("/ballots", junk), "the sealer's own");
+  }
+
+  @Test
   void anotherServerCarriesHerBallotButNoFalseOneEvenIfSheSignsIt() {
     Attempt voter = attempt(3);
     byte[] committed = voter.ask("/commit", voter.commitRequest(open(voter)));

@@ -63,6 +63,11 @@ final class GreedyLiars {
     }
     // Their logs are compared with the others'.
     e.each(liars(e), Machine::lie);
+    for (Machine reformed : e.authorities(2, 4, 6)) {
+      e.await(
+          reformed + " has added its opening, so that the log is whole",
+          () -> e.headPoller.field(reformed, "/status", "opened").equals("true"));
+    }
   }
 
   private static List<Machine> liars(LiveElection e) {

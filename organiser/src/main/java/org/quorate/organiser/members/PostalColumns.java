@@ -113,12 +113,17 @@ public record PostalColumns(List<String> headings, List<Address> addresses) {
   }
 
   /**
-   * The columns that may together hold a street and its number: any line, alone or with a house.
+   * The columns that may together hold a street and its number: any line, alone, with a house, or
+   * with the next line.
    */
   public static List<List<Integer>> numberedStreets(List<String> headings) {
     List<Column> all = columns(headings);
     List<List<Integer>> forms = new ArrayList<>();
-    for (int line : streetsIn(all)) {
+    List<Integer> lines = streetsIn(all);
+    for (int next = 1; next < lines.size(); next++) {
+      forms.add(lines.subList(next - 1, next + 1));
+    }
+    for (int line : lines) {
       forms.add(List.of(line));
       for (Column house : all) {
         if (house.part == Part.HOUSE) {
