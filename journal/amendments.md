@@ -64,6 +64,18 @@ It costs one more copy of the file, and room for both. Nodes keep the old way, s
 Reading the log for `roll waiting` is 9 GB at 4.2M ballots. Replicas serve three bitmaps instead, 1.6 MB together, and the command believes a bit that f + 1 of a quorum
 set. That is no proof, but a reminder needs none, and every change is still settled by the log's order.
 
+## A move between sections
+
+The log first refused an amendment whose two codes were of different bands, so a move took two, and the second could fail ([B740](bugs/B740.md)).
+
+| option | verdict |
+|---|---|
+| One command that reserves the spare, and posts both | A close or a restore between the two still leaves her no code, or two |
+| One amendment, with no cap | A registrar could empty a small section into a large one's spares |
+| One amendment, which counts against the cap of the section that she leaves | Chosen. It allows nothing that a revocation and an addition did not, except that it leaves the whole election's cap alone, as any replacement does |
+
+The tests that held the nodes, the audit and the second verifier to the old rule now hold them to this one.
+
 ## Two registrars
 
 Each registrar's half is an ordinary code, and the member's key is the sum of the two keys. So the mail, the check letters and the register did not change.

@@ -75,7 +75,7 @@ export class VotingPeriod {
   }
 
   amendment(r: Reader, { position }: Place): Equation[] {
-    const { id, members, spares, registrars, protocol } = this.election;
+    const { id, members, spares, registrars } = this.election;
     demand(registrars > 0, "an amendment to a roll that has no registrar");
     const [revoke, activate] = times(2, () =>
       r.flag("an amendment's flag") ? r.number(4, "a credential") : undefined,
@@ -99,10 +99,6 @@ export class VotingPeriod {
       demand(
         members <= activate && activate < members + spares && !this.activated.has(activate),
         "an amendment activates a credential that is not an inactive spare",
-      );
-      demand(
-        revoke === undefined || protocol.mayReplace(revoke, activate),
-        "an amendment replaces a credential with a spare of another band",
       );
       this.activated.add(activate);
     }

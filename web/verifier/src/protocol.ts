@@ -11,8 +11,6 @@ export interface Protocol<Read extends Ballot = Ballot, Sums = unknown> {
   readonly openingTag: number;
   /** The roots of the record's standby tables, if it has any. */
   readonly tableRoots: Bytes[];
-  /** Whether a spare may take the place of this credential. */
-  mayReplace(revoked: number, spare: number): boolean;
   /** `listed` is its member's entry in the roll, and then in each table. */
   readBallot(bytes: Bytes, listed: Bytes): Read;
   sum(ballots: Read[]): Sums;

@@ -21,7 +21,6 @@ export function readProtocol(definition: Definition, id: Bytes, r: Reader): Prot
     ballotTag: Tag.ballot,
     openingTag: Tag.opening,
     tableRoots: [],
-    mayReplace: (revoked, spare) => parameters.bandOf(revoked) === parameters.bandOf(spare),
     readBallot: (bytes, listed) => readBallot(bytes, context, listed),
     sum(ballots) {
       const sums = new BandSums();

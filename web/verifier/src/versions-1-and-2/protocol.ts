@@ -22,7 +22,6 @@ export function readProtocol(definition: Definition, id: Bytes, r: Reader): Prot
     ballotTag: Tag.ballotVersion2,
     openingTag: Tag.openingVersion2,
     tableRoots: times(n, () => r.bytes(32, "a table's root")),
-    mayReplace: () => true,
     readBallot: (bytes, listed) => readBallot(bytes, election, listed),
     sum: (ballots) => sumBallots(parameters, ballots),
     newTally: () => new TallyOfNumbers(parameters),

@@ -63,9 +63,6 @@ final class VotingPeriod {
       require(
           spare >= 0 && spare < definition.spares() && !activatedSpares.get(spare),
           "an amendment activates a credential that is not an inactive spare");
-      require(
-          revoke == Amendment.NONE || parameters.band(revoke) == parameters.band(activate),
-          "an amendment replaces a credential with one of another band");
       activatedSpares.set(spare);
       active.set(activate);
     }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.quorate.audit.SpoiledRecords.Verdict;
 import org.quorate.group.Point;
 import org.quorate.lab.fixture.LocalElection;
@@ -51,10 +52,12 @@ final class FederationRecords {
     test.write(out.resolve("sections-vote-moved"), whole);
     verdicts.put("sections-vote-moved", new Verdict(true, null, ballots, YES, List.of(1)));
 
-    test.write(
-        out.resolve("sections-replaced-across-bands"),
-        test.openLog(List.of(test.election.amendment(3, 15))));
-    verdicts.put("sections-replaced-across-bands", new Verdict(false, 1L, null, null, null));
+    // A member of another band gets spare 14 instead, and her ballot counts as that spare's.
+    int absent =
+        IntStream.range(4, 14).filter(i -> !Federation.VOTERS.contains(i)).max().orElseThrow();
+    entries.set(0, test.election.amendment(absent, 14));
+    test.write(out.resolve("sections-member-moved"), test.wholeLog(entries));
+    verdicts.put("sections-member-moved", new Verdict(true, null, ballots, YES, List.of()));
   }
 
   /** So many that each authority opens in two parts. */

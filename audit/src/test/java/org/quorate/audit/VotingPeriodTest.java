@@ -17,16 +17,14 @@ class VotingPeriodTest {
   private static final Path MANIFEST = Path.of("../testdata/vectors/version-3/record/manifest");
 
   @Test
-  void aReplacementAcrossBandsIsRefused() throws IOException {
+  void aMoveEndsHerOldCodeAndStartsHerNewOne() throws IOException {
     Definition definition = Manifest.decode(Files.readAllBytes(MANIFEST)).definition();
     VotingPeriod period = new VotingPeriod(definition);
-    period.amendment(1, new Amendment(2, 6));
+    period.amendment(1, new Amendment(0, 7));
+    period.ballot(7);
 
-    var refusal =
-        assertThrows(
-            IllegalArgumentException.class, () -> period.amendment(2, new Amendment(0, 7)));
+    var refusal = assertThrows(IllegalArgumentException.class, () -> period.ballot(0));
 
-    assertEquals(
-        "an amendment replaces a credential with one of another band", refusal.getMessage());
+    assertEquals("a ballot of a credential that is revoked or inactive", refusal.getMessage());
   }
 }

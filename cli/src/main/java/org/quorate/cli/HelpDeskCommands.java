@@ -14,6 +14,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.Amender.Action;
+import org.quorate.organiser.registrar.Amender.Permit;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.Links;
@@ -113,8 +114,8 @@ final class HelpDeskCommands {
         description = "With two registrars: the file that the first writes, and the second signs.")
     private @Nullable Path request;
 
-    Amender amender(HelpDesk desk, Action action, boolean anotherPerson) {
-      return new Amender(desk, action, anotherPerson, request);
+    Amender amender(HelpDesk desk, Action action, Permit permit) {
+      return new Amender(desk, action, permit, request);
     }
 
     @Nullable String newId() {
@@ -217,6 +218,12 @@ final class HelpDeskCommands {
         description = "Her id from now on. Use this, and never `revoke` and `add`, to change one.")
     private @Nullable String newId;
 
+    @Option(
+        names = "--move",
+        description =
+            "Let --column or the list change her section or weight. If that is refused, she keeps her code.")
+    private boolean move;
+
     @Override
     @Nullable String newId() {
       return newId;
@@ -224,7 +231,8 @@ final class HelpDeskCommands {
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      return report("Codes replaced", give(desk, amender(desk, Action.REPLACE, false)));
+      Permit permit = move ? Permit.MOVE : Permit.NONE;
+      return report("Codes replaced", give(desk, amender(desk, Action.REPLACE, permit)));
     }
   }
 
@@ -246,7 +254,8 @@ final class HelpDeskCommands {
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      return report("Members added", give(desk, amender(desk, Action.ADD, anotherPerson)));
+      Permit permit = anotherPerson ? Permit.ANOTHER_PERSON : Permit.NONE;
+      return report("Members added", give(desk, amender(desk, Action.ADD, permit)));
     }
   }
 
@@ -254,13 +263,14 @@ final class HelpDeskCommands {
       name = "revoke",
       description = "Registrar: take a member off the roll, unless she has voted.",
       footer = {
+        "%nTo change her id, section or weight, use `quorate roll replace` instead.",
         "%nExample:",
         "  quorate roll revoke 0042 --election election --secret roll.secret"
       })
   static final class Revoke extends Amend {
     @Override
     int run(HelpDesk desk) throws IOException {
-      Amender amender = amender(desk, Action.REVOKE, false);
+      Amender amender = amender(desk, Action.REVOKE, Permit.NONE);
       return report("Codes revoked", amend(amender, new Particulars(), _ -> {}));
     }
   }

@@ -8,12 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
@@ -27,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -35,13 +32,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,110 +43,13 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.protocol.roll.Credential;
-import org.subethamail.smtp.RejectException;
-import org.subethamail.smtp.server.SMTPServer;
 
-/** {@code quorate desk serve}, in a process of its own, against running nodes and a mail server. */
+/** The desk's pages, for staff and for members. */
 @Timeout(300)
-class DeskPagesTest extends DeskFixture {
-  private record Mail(String to, String text) {}
-
-  private final BlockingQueue<Mail> mails = new LinkedBlockingQueue<>();
-  private final Map<String, String> passwords = new HashMap<>();
-  private final SMTPServer relay =
-      SMTPServer.port(0)
-          .bindAddress(InetAddress.getLoopbackAddress())
-          .messageHandler((_, _, to, data) -> take(to, data))
-          .build();
-  private volatile boolean deferring;
-  private volatile Runnable onMail = () -> {};
-  private @Nullable Process desk;
-  private URI address = URI.create("");
-
-  private void take(String to, byte[] data) throws RejectException {
-    if (deferring) {
-      throw new RejectException(451, "later");
-    }
-    mails.add(new Mail(to, new String(data, UTF_8)));
-    onMail.run();
-  }
-
+class DeskPagesTest extends ServedDeskFixture {
   @BeforeEach
-  void openWithStaff() throws Exception {
-    relay.start();
-    open(1, 1000, "");
-    addStaff("olive", "--officer", "--limit=9999");
-    addStaff("carl", "--limit=9999");
-  }
-
-  @AfterEach
-  void stopDesk() {
-    kill();
-    relay.stop();
-  }
-
-  private void addStaff(String name, Object... options) {
-    String said = Cli.run(0, with(options, "desk", "add", name, "--secret", secret(1))).strip();
-    passwords.put(name, said.substring(said.lastIndexOf(' ') + 1));
-  }
-
-  private Object[] serve(Object... more) {
-    String smtp = "--smtp=smtp://127.0.0.1:" + relay.getPortAllocated();
-    return with(
-        more,
-        "desk",
-        "serve",
-        "--election",
-        small.election,
-        "--secret",
-        secret(1),
-        SITE,
-        smtp,
-        "--from=vote@example.org");
-  }
-
-  private void start(Object... more) throws IOException {
-    ProcessBuilder command =
-        new ProcessBuilder(
-            ProcessHandle.current().info().command().orElseThrow(),
-            "--enable-native-access=ALL-UNNAMED",
-            "-XX:TieredStopAtLevel=1",
-            "-Djava.io.tmpdir=" + dir,
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName());
-    Stream.of(serve(with(more, "--listen=127.0.0.1:0")))
-        .map(Object::toString)
-        .forEach(command.command()::add);
-    desk =
-        command
-            .redirectError(ProcessBuilder.Redirect.appendTo(dir.resolve("desk.log").toFile()))
-            .start();
-    String line = desk.inputReader(UTF_8).readLine();
-    assertNotNull(line, Files.readString(dir.resolve("desk.log")));
-    address = URI.create(line.substring(line.indexOf("http")));
-  }
-
-  private void kill() {
-    if (desk != null) {
-      desk.destroyForcibly().onExit().join();
-    }
-  }
-
-  private DeskVisitor as(String name) throws IOException, InterruptedException {
-    return new DeskVisitor(address).signIn(name, requireNonNull(passwords.get(name)));
-  }
-
-  private String mailedCode(String to) throws InterruptedException {
-    Mail mail = mails.take();
-    assertEquals(to, mail.to);
-    return codesIn(mail.text).getFirst();
-  }
-
-  private static void await(DeskVisitor visitor, String path, String wanted) throws Exception {
-    while (!visitor.get(path).contains(wanted)) {
-      Thread.sleep(100);
-    }
+  void openTheUsualElection() throws Exception {
+    openWithStaff("");
   }
 
   private Credential credential(String code) throws IOException {
@@ -190,8 +86,8 @@ class DeskPagesTest extends DeskFixture {
     olive.get("/approvals");
     assertHolds("are corrected", olive.post("/approve"));
     Mail warning = mails.take();
-    assertEquals("bo@example.org", warning.to);
-    assertHolds("being changed", warning.text);
+    assertEquals("bo@example.org", warning.to());
+    assertHolds("being changed", warning.text());
     olive.post("/new-code");
     small.vote(0, mailedCode("bo@example.net"));
 
@@ -281,8 +177,8 @@ class DeskPagesTest extends DeskFixture {
       assertEquals(answer, member.post("/", "who", "05"));
       assertEquals(answer, member.post("/", "who", "Ada@example.org"));
       Mail mail = mails.take();
-      assertEquals("ada@example.org", mail.to);
-      String link = mail.text.substring(mail.text.indexOf("/confirm")).strip();
+      assertEquals("ada@example.org", mail.to());
+      String link = mail.text().substring(mail.text().indexOf("/confirm")).strip();
       assertHolds("too old", member.get(link.replace("id=01", "id=02")));
       assertHolds("too old", member.get(link.replace("until=", "until=9")));
       member.get(link);
@@ -514,11 +410,11 @@ class DeskPagesTest extends DeskFixture {
     CredentialStates states = small.states();
     Map<String, Set<String>> live = new HashMap<>();
     for (Mail mail : arrived) {
-      String code = codesIn(mail.text).getFirst();
+      String code = codesIn(mail.text()).getFirst();
       int index = credential(code).member();
       assertTrue(states.activated().get(index));
       if (!states.revoked().get(index)) {
-        live.computeIfAbsent(mail.to, _ -> new HashSet<>()).add(code);
+        live.computeIfAbsent(mail.to(), _ -> new HashSet<>()).add(code);
       }
     }
     return live;

@@ -158,7 +158,7 @@ class HelpDeskTest {
             NewCodesFile.at(out, links).deliver(fresh);
             throw new IOException("killed");
           };
-      Amender amender = new Amender(desk, Amender.Action.REPLACE, false, null);
+      Amender amender = new Amender(desk, Amender.Action.REPLACE, Amender.Permit.NONE, null);
       assertThrows(IOException.class, () -> amender.run(List.of(Holder.named(id, "", "")), dying));
     }
     return codesIn(Files.readString(out)).getFirst();

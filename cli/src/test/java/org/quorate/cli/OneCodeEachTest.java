@@ -58,7 +58,8 @@ class OneCodeEachTest extends DeskFixture {
       HelpDesk desk =
           HelpDesk.of(small.election, secret(1), network, Duration.ofMinutes(1), _ -> {})
               .withClock(clock);
-      return new Amender(desk, action, false, request).run(List.of(members), delivery);
+      return new Amender(desk, action, Amender.Permit.NONE, request)
+          .run(List.of(members), delivery);
     }
   }
 

@@ -134,7 +134,7 @@ class WhileVotingTest {
       assertThrows(
           IOException.class,
           () ->
-              new Amender(desk, Amender.Action.ADD, false, null)
+              new Amender(desk, Amender.Action.ADD, Amender.Permit.NONE, null)
                   .run(
                       List.of(Holder.named("09", "", "")),
                       fresh -> {

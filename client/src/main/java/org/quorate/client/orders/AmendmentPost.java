@@ -19,7 +19,10 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
   /** One replica gets this long, before all are asked. */
   private static final Duration FIRST_TRY = Duration.ofSeconds(1);
 
-  /** The replicas have logged as many revocations without a new code as they ever take. */
+  /**
+   * The replicas have logged as many revocations, or departures from her section, as they ever
+   * take.
+   */
   public static final class LimitReached extends IllegalStateException {
     LimitReached() {
       super("the board takes no more revocations without a new code");

@@ -102,7 +102,13 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     DeskRefusal.unless(
         wanted.email().isEmpty() || wanted.email().equals(seen.email()) || isBare(wanted.email()),
         Reason.BAD_EMAIL);
-    var proposal = new DeskProposal(staff.name(), DeskProposal.Kind.CORRECTION, wanted);
+    boolean moves = wanted.needsMove(live.banding);
+    Optional<Reason> obstacle = obstacle(seen);
+    if (moves && obstacle.isPresent()) {
+      throw new DeskRefusal(obstacle.get());
+    }
+    var kind = moves ? DeskProposal.Kind.MOVE : DeskProposal.Kind.CORRECTION;
+    var proposal = new DeskProposal(staff.name(), kind, wanted);
     change(staff, Act.ASK_CORRECTION, wanted, () -> live.propose(proposal));
   }
 
@@ -138,7 +144,10 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
             live.correct(proposal, old);
           } else {
             mails.requireServer();
-            mail(live.add(proposal));
+            mail(
+                proposal.kind() == DeskProposal.Kind.MOVE
+                    ? live.move(proposal)
+                    : live.add(proposal));
           }
         });
     return told.get();

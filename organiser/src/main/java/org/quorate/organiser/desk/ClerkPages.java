@@ -69,6 +69,7 @@ record ClerkPages(Casework work, FormSeal seal) {
         "isAsked",
         work.live().proposals().stream().anyMatch(one -> one.member().id().equals(member.id())));
     call.model.put("obstacle", work.obstacle(member).map(call.words::get).orElse(""));
+    call.model.put("hasBands", !work.live().banding.isSingle());
     call.model.putIfAbsent("form", form(member));
     call.show(status, "member");
   }
@@ -164,7 +165,7 @@ record ClerkPages(Casework work, FormSeal seal) {
       all.add(
           Map.of(
               "id", id,
-              "kind", call.words.get(corrects ? "correct_details" : "add_member"),
+              "kind", call.words.get(heading(proposal.kind())),
               "by", proposal.by(),
               "isOwn", proposal.by().equals(staff.name()),
               "hasTwin", proposal.kind() == DeskProposal.Kind.ADDITION_OF_ANOTHER,
@@ -176,6 +177,14 @@ record ClerkPages(Casework work, FormSeal seal) {
     }
     call.model.put("proposals", all);
     call.show("approvals");
+  }
+
+  private static String heading(DeskProposal.Kind kind) {
+    return switch (kind) {
+      case CORRECTION -> "correct_details";
+      case MOVE -> "move_member";
+      case ADDITION, ADDITION_OF_ANOTHER -> "add_member";
+    };
   }
 
   private static List<Map<String, Object>> comparison(DeskWords words, Holder now, Holder wanted) {

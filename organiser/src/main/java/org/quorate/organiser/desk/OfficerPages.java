@@ -55,7 +55,7 @@ record OfficerPages(
 
   private void turnout(PageCall call, LiveDesk.Heard heard) throws IOException {
     Sections sections = live.definition().sections();
-    Banding banding = Banding.of(live.definition());
+    Banding banding = live.banding;
     long[] members = new long[sections.sections().size()];
     long[] ballots = new long[members.length];
     sections.bands().forEach(band -> members[band.section()] += band.members());
@@ -83,7 +83,29 @@ record OfficerPages(
                         hour.ballots(),
                         everyone))
             .toList());
-    call.model.put("spares", call.words.count(heard.sparesLeft()));
+    call.model.put("spares", call.words.count(heard.sparesLeft().cardinality()));
+    if (!banding.isSingle()) {
+      call.model.put("bands", Map.of("rows", sparesByBand(call.words, heard)));
+    }
+  }
+
+  private List<Map<String, Object>> sparesByBand(DeskWords words, LiveDesk.Heard heard) {
+    Sections sections = live.definition().sections();
+    int[] left = new int[sections.bands().size()];
+    heard.sparesLeft().stream().forEach(index -> left[live.banding.bandAt(index)]++);
+    List<Map<String, Object>> rows = new ArrayList<>();
+    for (int b = 0; b < left.length; b++) {
+      Sections.Band band = sections.bands().get(b);
+      rows.add(
+          Map.of(
+              "section",
+              sections.name(band.section()),
+              "weight",
+              words.count(band.weight()),
+              "left",
+              words.count(left[b])));
+    }
+    return rows;
   }
 
   private static Map<String, Object> share(

@@ -55,6 +55,15 @@ public final class Amender {
     }
   }
 
+  /** What the registrar allows that would otherwise be refused as a likely mistake. */
+  public enum Permit {
+    NONE,
+    /** Add a member although someone like her has a code, or the register is too old to tell. */
+    ANOTHER_PERSON,
+    /** Give her a code of the section and weight that her cells name, if hers is of others. */
+    MOVE
+  }
+
   /** A member's new code, from registrar 1 or 2 of two, or 0 for the only one. */
   public record NewCode(Holder holder, String code, int registrar) {}
 
@@ -100,21 +109,19 @@ public final class Amender {
   private final HelpDesk desk;
   private final Manifest manifest;
   private final Action action;
-  private final boolean anotherPerson;
+  private final Permit permit;
   private final @Nullable Path requestFile;
 
   /**
-   * @param anotherPerson add a member although someone like her has a code, or the register is too
-   *     old to tell
    * @param requestFile with two registrars, what the first writes and the second reads
    */
-  public Amender(HelpDesk desk, Action action, boolean anotherPerson, @Nullable Path requestFile) {
+  public Amender(HelpDesk desk, Action action, Permit permit, @Nullable Path requestFile) {
     desk.requireRequestFits(requestFile);
     this.requestFile = requestFile;
     this.desk = desk;
     this.manifest = desk.board().manifest();
     this.action = action;
-    this.anotherPerson = anotherPerson;
+    this.permit = permit;
   }
 
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
@@ -160,7 +167,7 @@ public final class Amender {
     if (idChange != null) {
       ids.add(idChange.former());
     }
-    view.lost().requireNoneInTheWay(ids, action == Action.ADD, anotherPerson);
+    view.lost().requireNoneInTheWay(ids, action == Action.ADD, permit == Permit.ANOTHER_PERSON);
     Optional<Delivery.Earlier> earlier = delivery.earlier();
     if (earlier.isPresent()) {
       return finish(register, states, members, earlier.get());
@@ -176,7 +183,7 @@ public final class Amender {
       ElectionFolder election = ElectionFolder.open(desk.election());
       requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
     }
-    ChangePlan plan = new ChangePlan(desk, register, states, action, anotherPerson, requests);
+    ChangePlan plan = new ChangePlan(desk, register, states, action, permit, requests);
     List<String> refusals = plan.begin(members, delivery.file().isPresent());
     Map<String, Change> pending = register.journal().pending();
     List<Change> changes =
@@ -216,7 +223,7 @@ public final class Amender {
       Register register, CredentialStates states, List<Holder> members, Delivery delivery)
       throws IOException {
     // Two copies at work both take the lowest free spare, so one of them at least gets here.
-    if (action == Action.ADD && !anotherPerson && !members.isEmpty()) {
+    if (action == Action.ADD && permit != Permit.ANOTHER_PERSON && !members.isEmpty()) {
       ChangePlan.requireNewestCopy(register, states, "no code was handed out");
     }
     int registrar = requestFile == null ? 0 : register.number();

@@ -33,6 +33,7 @@ final class ChangePlan {
   private final Banding banding;
   private final Action action;
   private final boolean anotherPerson;
+  private final boolean mayMove;
   private final @Nullable Requests requests;
   private final Map<String, Change> pending;
   private final List<Holder> corrected = new ArrayList<>();
@@ -48,14 +49,15 @@ final class ChangePlan {
       Register register,
       CredentialStates states,
       Action action,
-      boolean anotherPerson,
+      Amender.Permit permit,
       @Nullable Requests requests) {
     this.desk = desk;
     this.register = register;
     this.states = states;
     this.action = action;
     banding = Banding.of(desk.board().manifest().definition());
-    this.anotherPerson = anotherPerson;
+    anotherPerson = permit == Amender.Permit.ANOTHER_PERSON;
+    mayMove = permit == Amender.Permit.MOVE;
     this.requests = requests;
     pending = register.journal().pending();
   }
@@ -169,7 +171,7 @@ final class ChangePlan {
     Holder holder = action == Action.REVOKE ? earlier : asked.over(earlier);
     Change begun = pending.get(asked.id());
     if (begun != null) {
-      if (Action.of(begun) != action) {
+      if (Action.of(begun) != action || moves(holder.at(begun.activate()))) {
         throw new IllegalArgumentException(
             "%s for %s was interrupted. Run that again first."
                 .formatted(Action.of(begun).command(), who));
@@ -177,7 +179,7 @@ final class ChangePlan {
       correct(upToDate.apply(holder), earlier, like);
       return Optional.empty();
     }
-    if (hasNewCode(earlier)) {
+    if (hasNewCode(earlier) && !moves(holder)) {
       boolean held = register.journal().isHeld(earlier.index());
       if (!held) {
         requireSameDetails(holder, earlier);
@@ -209,6 +211,10 @@ final class ChangePlan {
           "the code of " + who + " was revoked. To give her one again, use `quorate roll add`.");
     }
     return Optional.of(holder);
+  }
+
+  private boolean moves(Holder member) {
+    return mayMove && member.needsMove(banding);
   }
 
   private void admit(Holder newcomer, Likeness like) {
@@ -279,6 +285,9 @@ final class ChangePlan {
         requests == null ? Amendment.NONE : requested(requests, holder).amendment().activate();
     if (action == Action.REVOKE) {
       return Amendment.NONE;
+    }
+    if (!mayMove) {
+      holder.requireNoMove(banding);
     }
     int band = holder.band(banding);
     int spare = requests == null ? nextOf(spares, band) : asked;

@@ -38,7 +38,7 @@ record ChangePoster(HelpDesk desk) {
     return limit(definition)
         + (definition.sections().sections().size() == 1
             ? ""
-            : " In the section %s it takes at most %d."
+            : " At most %2$d may be revoked in the section %1$s, or moved out of it."
                 .formatted(
                     DisplayText.quoted(definition.sections().name(section)),
                     Amendment.revocationLimit(definition, section)));

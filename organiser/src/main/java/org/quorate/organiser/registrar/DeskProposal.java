@@ -15,6 +15,8 @@ public record DeskProposal(String by, Kind kind, Holder member) {
   /** What is asked for. */
   public enum Kind {
     CORRECTION,
+    /** A new code, of another section or weight. */
+    MOVE,
     ADDITION,
     /** An addition, although a member has her name and address or an id like hers. */
     ADDITION_OF_ANOTHER

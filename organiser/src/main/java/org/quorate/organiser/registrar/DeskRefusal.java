@@ -11,6 +11,7 @@ public final class DeskRefusal extends IllegalStateException {
     NO_EMAIL,
     BAD_EMAIL,
     NOTHING_NEW,
+    MOVE_ALONE,
     IS_MEMBER,
     LIKE_A_MEMBER,
     OWN_PROPOSAL,

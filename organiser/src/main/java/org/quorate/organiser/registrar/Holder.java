@@ -129,20 +129,27 @@ public record Holder(
         && details.postalWords().equals(other.details.postalWords());
   }
 
-  /** The band that her cells name. Fails if she has a code of another. */
+  /** The band that her cells name. */
   int band(Banding banding) {
-    int band;
     try {
-      band = banding.bandOf(details::get);
+      return banding.bandOf(details::get);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(shown(id) + " " + e.getMessage() + ".", e);
     }
-    if (hasCode() && band != banding.bandAt(index)) {
+  }
+
+  /** Whether her cells name another section or weight than her code has. */
+  public boolean needsMove(Banding banding) {
+    int band = band(banding);
+    return hasCode() && band != banding.bandAt(index);
+  }
+
+  void requireNoMove(Banding banding) {
+    if (needsMove(banding)) {
       throw new IllegalArgumentException(
-          "the code of %s is for %s. To move her, revoke it and then add her."
+          "the code of %s is for %s. To move her, use `quorate roll replace --move`."
               .formatted(shown(id), banding.describe(banding.bandAt(index))));
     }
-    return band;
   }
 
   boolean givesAnAddress() {

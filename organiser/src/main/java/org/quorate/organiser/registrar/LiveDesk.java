@@ -18,10 +18,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
-import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
@@ -45,7 +45,7 @@ public final class LiveDesk implements AutoCloseable {
       Set<String> changing,
       Set<String> renamed,
       Map<String, Holder> olderCodes,
-      int sparesLeft) {}
+      BitSet sparesLeft) {}
 
   private record Order(Holder seen, CompletableFuture<Amender.NewCode> code) {}
 
@@ -71,7 +71,7 @@ public final class LiveDesk implements AutoCloseable {
 
   public final HelpDesk desk;
   private final RegisterReaders readers;
-  private final Banding banding;
+  public final Banding banding;
   private final Queue<Order> orders = new ConcurrentLinkedQueue<>();
 
   /** The new codes that have been mailed, and that the next turn erases. */
@@ -124,13 +124,13 @@ public final class LiveDesk implements AutoCloseable {
             changing,
             register.journal().givenUp(),
             register.unsaved(),
-            HelpDesk.sparesLeft(register, view.states()).cardinality());
+            HelpDesk.sparesLeft(register, view.states()));
     onTheirWay.removeIf(index -> !register.isUnsent(index));
     mailed.removeIf(index -> !register.isUnsent(index));
   }
 
   /** What the board last showed. */
-  public record Heard(Instant at, CredentialStates states, int sparesLeft) {}
+  public record Heard(Instant at, CredentialStates states, BitSet sparesLeft) {}
 
   public Optional<Heard> heard() {
     return Optional.ofNullable(snapshot)
@@ -246,7 +246,7 @@ public final class LiveDesk implements AutoCloseable {
     List<String> refusals;
     try {
       refusals =
-          new Amender(desk, Amender.Action.REPLACE, false, null)
+          new Amender(desk, Amender.Action.REPLACE, Amender.Permit.NONE, null)
               .run(register, view, batch.stream().map(Order::seen).toList(), fresh, null)
               .refusals();
     } catch (IllegalArgumentException | IllegalStateException mistake) {
@@ -286,6 +286,9 @@ public final class LiveDesk implements AutoCloseable {
               !register.journal().proposals().containsKey(member.id()), Reason.ALREADY_ASKED);
           if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
             IdChange.requireCurrent(register, member.id());
+          } else if (proposal.kind() == DeskProposal.Kind.MOVE) {
+            Holder moved = placeOf(member).over(HelpDesk.require(register, member.id()));
+            DeskRefusal.unless(moved.equals(member), Reason.MOVE_ALONE);
           } else {
             DeskRefusal.unless(definition().registrars() == 1, Reason.TWO_REGISTRARS);
             DeskRefusal.unless(
@@ -299,7 +302,9 @@ public final class LiveDesk implements AutoCloseable {
               throw new DeskRefusal(Reason.LIKE_A_MEMBER, twin.get().describe());
             }
           }
-          register.requireSameBand(member, banding);
+          if (proposal.kind() != DeskProposal.Kind.MOVE) {
+            register.requireSameBand(member, banding);
+          }
           register.propose(proposal);
         });
   }
@@ -321,17 +326,44 @@ public final class LiveDesk implements AutoCloseable {
 
   /** Carries out an addition. After a kill the proposal is still there, and gives the same code. */
   public Amender.NewCode add(DeskProposal proposal) throws IOException {
+    Amender.Permit permit =
+        proposal.kind() == DeskProposal.Kind.ADDITION_OF_ANOTHER
+            ? Amender.Permit.ANOTHER_PERSON
+            : Amender.Permit.NONE;
+    return amend(proposal, new Amender(desk, Amender.Action.ADD, permit, null), proposal.member());
+  }
+
+  /** Carries out a move. It takes only her section and weight from the proposal. */
+  public Amender.NewCode move(DeskProposal proposal) throws IOException {
+    return amend(
+        proposal,
+        new Amender(desk, Amender.Action.REPLACE, Amender.Permit.MOVE, null),
+        placeOf(proposal.member()));
+  }
+
+  /** Her id, section and weight alone. */
+  private Holder placeOf(Holder member) {
+    return Holder.named(member.id(), "", "")
+        .with(
+            Stream.of(banding.columns().section(), banding.columns().weight())
+                .filter(heading -> !heading.isEmpty())
+                .distinct()
+                .collect(Collectors.toMap(heading -> heading, member.details()::get)));
+  }
+
+  private Amender.NewCode amend(DeskProposal proposal, Amender amender, Holder member)
+      throws IOException {
     Collected fresh = new Collected();
-    boolean another = proposal.kind() == DeskProposal.Kind.ADDITION_OF_ANOTHER;
     decide(
         proposal,
         register -> {
           HelpDesk.View view = desk.catchUp(register);
-          Amender.Report report =
-              new Amender(desk, Amender.Action.ADD, another, null)
-                  .run(register, view, List.of(proposal.member()), fresh, null);
+          Amender.Report report = amender.run(register, view, List.of(member), fresh, null);
           remember(register, view);
-          Require.that(!fresh.codes.isEmpty(), String.join(" ", report.refusals()));
+          if (fresh.codes.isEmpty() || !report.refusals().isEmpty()) {
+            fresh.codes.values().forEach(this::notMailed);
+            throw new IllegalArgumentException(String.join(" ", report.refusals()));
+          }
         });
     return fresh.codes.values().iterator().next();
   }

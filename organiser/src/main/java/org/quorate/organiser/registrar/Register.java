@@ -184,7 +184,7 @@ final class Register implements AutoCloseable {
   /** Refuses new details that name another section or weight than her code has, or is to have. */
   void requireSameBand(Holder member, Banding banding) {
     int code = journal.pending(member.id()).map(Change::activate).orElse(member.index());
-    var _ = member.at(code).band(banding);
+    member.at(code).requireNoMove(banding);
   }
 
   /** All who resemble any of these and hold a code, and all who are about to hold one. */

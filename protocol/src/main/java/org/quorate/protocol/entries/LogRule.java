@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.function.IntUnaryOperator;
 import org.quorate.protocol.definition.Definition;
 
 /**
@@ -32,21 +31,12 @@ public final class LogRule {
   /** Room for an authority's right opening of a part, and for wrong ones kept as evidence. */
   public static final int MAX_OPENINGS_PER_AUTHORITY = 4;
 
-  /**
-   * The parts of a definition that the rule depends on.
-   *
-   * @param band gives the band of a member's or a spare's index
-   */
+  /** The parts of a definition that the rule depends on. */
   public record Limits(
-      int members,
-      int spares,
-      int minimumTurnout,
-      Instant closes,
-      IntUnaryOperator band,
-      RevocationCaps bySection) {
-    /** With one band. */
+      int members, int spares, int minimumTurnout, Instant closes, RevocationCaps bySection) {
+    /** With one section. */
     public Limits(int members, int spares, int minimumTurnout, Instant closes) {
-      this(members, spares, minimumTurnout, closes, _ -> 0, RevocationCaps.NONE);
+      this(members, spares, minimumTurnout, closes, RevocationCaps.NONE);
     }
 
     public static Limits of(Definition definition) {
@@ -55,7 +45,6 @@ public final class LogRule {
           definition.spares(),
           definition.minimumTurnout(),
           definition.closes(),
-          definition.parameters()::band,
           RevocationCaps.of(definition));
     }
 
@@ -104,8 +93,8 @@ public final class LogRule {
 
   private final Set<LogEvent.Opened> openings = new HashSet<>();
 
-  /** The revocations without a new code, by section. */
-  private final int[] revocations;
+  /** By section, the members who have left it: those revoked, and those moved to another. */
+  private final int[] departures;
 
   private Amendment.Counts amendments = Amendment.Counts.NONE;
   private long deadline;
@@ -116,7 +105,7 @@ public final class LogRule {
   /** The rule for a log that holds its manifest. */
   public LogRule(Limits limits) {
     this.limits = limits;
-    this.revocations = new int[limits.bySection().caps().size()];
+    this.departures = new int[limits.bySection().caps().size()];
     this.deadline = limits.closes().toEpochMilli();
   }
 
@@ -166,21 +155,21 @@ public final class LogRule {
     Fit fit = fit(event);
     if (fit.never()
         || !(event instanceof LogEvent.Amended(int revoke, int activate))
-        || activate != Amendment.NONE) {
+        || !limits.bySection().isDeparture(revoke, activate)) {
       return fit;
     }
-    if (amendments.revoked() >= limits.revocations()) {
-      return pastCap(limits.revocations(), "");
+    if (activate == Amendment.NONE && amendments.revoked() >= limits.revocations()) {
+      return pastCap(limits.revocations(), "revocations without a new code");
     }
     int section = limits.bySection().section().applyAsInt(revoke);
     int cap = limits.bySection().caps().get(section);
-    return revocations[section] < cap ? fit : pastCap(cap, " in this member's section");
+    return departures[section] < cap
+        ? fit
+        : pastCap(cap, "revocations and moves out of this section");
   }
 
-  private static Fit pastCap(int cap, String where) {
-    return Fit.never(
-        "the board takes at most %d revocations without a new code%s, and has logged them"
-            .formatted(cap, where));
+  private static Fit pastCap(int cap, String what) {
+    return Fit.never("the board takes at most %d %s, and has logged them".formatted(cap, what));
   }
 
   /** Only an active credential can vote or be revoked. */
@@ -208,15 +197,7 @@ public final class LogRule {
         && (!isSpare(activate) || activated.get(activate - limits.members()))) {
       return Fit.never("the credential to activate is not an inactive spare");
     }
-    if (revoke == Amendment.NONE) {
-      return Fit.NOW;
-    }
-    Fit use = fitUse(revoke);
-    return use.never()
-            || activate == Amendment.NONE
-            || limits.band.applyAsInt(revoke) == limits.band.applyAsInt(activate)
-        ? use
-        : Fit.never("the new credential is of another section or weight than the revoked one");
+    return revoke == Amendment.NONE ? Fit.NOW : fitUse(revoke);
   }
 
   private Fit fitDeadline(long at) {
@@ -286,8 +267,9 @@ public final class LogRule {
     }
     if (amended.activate() != Amendment.NONE) {
       activated.set(amended.activate() - limits.members());
-    } else {
-      revocations[limits.bySection().section().applyAsInt(amended.revoke())]++;
+    }
+    if (limits.bySection().isDeparture(amended.revoke(), amended.activate())) {
+      departures[limits.bySection().section().applyAsInt(amended.revoke())]++;
     }
     amendments = amendments.plus(amended);
     changes.add(size);

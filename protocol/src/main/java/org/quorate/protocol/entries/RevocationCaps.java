@@ -8,8 +8,8 @@ import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sections;
 
 /**
- * How many revocations without a new code the board takes in each section. No cap is above half of
- * a section, so that a registrar cannot empty one.
+ * How many members the board lets leave each section. No cap is above half of a section, so that a
+ * registrar cannot empty one.
  *
  * @param section gives the section of a member's or a spare's index
  */
@@ -30,6 +30,13 @@ public record RevocationCaps(IntUnaryOperator section, List<Integer> caps) {
         IntStream.range(0, members.length)
             .mapToObj(s -> Math.min(members[s] / 2, ofRoll(members[s], spares[s])))
             .toList());
+  }
+
+  /** Whether an amendment takes a member out of her section: off the roll, or into another. */
+  boolean isDeparture(int revoke, int activate) {
+    return revoke != Amendment.NONE
+        && (activate == Amendment.NONE
+            || section.applyAsInt(revoke) != section.applyAsInt(activate));
   }
 
   /** The cap of a whole election. */

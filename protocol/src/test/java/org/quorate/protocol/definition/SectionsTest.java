@@ -107,12 +107,18 @@ class SectionsTest {
   }
 
   @Test
-  void aReplacementAcrossBandsIsRefused() {
+  void aMoveOutOfASectionSharesItsCapWithRevocations() {
     LogRule rule = new LogRule(LogRule.Limits.of(DEFINITION));
-    assertTrue(rule.fit(new LogEvent.Amended(0, 15)).never(), "another weight");
-    assertTrue(rule.fit(new LogEvent.Amended(0, 16)).never(), "another section");
-    assertTrue(rule.fit(new LogEvent.Amended(14, 15)).never(), "an inactive spare of another band");
-    assertTrue(rule.fit(new LogEvent.Amended(4, 15)).now());
+    assertTrue(rule.fitNew(new LogEvent.Amended(7, 14)).now());
+    rule.append(new LogEvent.Amended(7, 14));
+    assertTrue(rule.fit(new LogEvent.Cast(7)).never());
+    assertTrue(rule.fit(new LogEvent.Cast(14)).now());
+
+    assertTrue(rule.fitNew(new LogEvent.Amended(8, 15)).never(), "a second move");
+    assertTrue(rule.fitNew(new LogEvent.Amended(8, Amendment.NONE)).never(), "a revocation");
+    assertTrue(rule.fitNew(new LogEvent.Amended(8, 16)).now(), "a replacement");
+    assertTrue(rule.fitNew(new LogEvent.Amended(0, 16)).now(), "a move into it");
+    assertTrue(rule.fitNew(new LogEvent.Amended(0, 15)).now(), "another weight");
   }
 
   @Test
