@@ -16,9 +16,9 @@ public interface Application {
   long restoredRound();
 
   /**
-   * The last condition on becoming ready. It is asked only once all the others hold.
+   * The last condition on beginning to vote. It is asked only once all the others hold.
    *
-   * @param vouched whether it has caught up with f + 1 peers that are ready, so with an honest one
+   * @param vouched whether it has caught up with f + 1 peers that vote, so with an honest one
    */
   boolean mayGoOn(boolean vouched);
 

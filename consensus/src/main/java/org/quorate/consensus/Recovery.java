@@ -10,6 +10,10 @@ import java.util.BitSet;
  * Once it has itself reached the rounds that a quorum reports afresh, v is at most its own round
  * plus one. Only certificates move it forward, so a liar who reports too much is merely not
  * counted, and one who reports too little is outnumbered.
+ *
+ * <p>It <em>votes</em> once it holds the blocks that those peers have committed, and is
+ * <em>ready</em> once it has committed them too. An honest peer may have lost the finalization of
+ * its commit, and only new votes can then make another.
  */
 final class Recovery {
   private final Membership members;
@@ -18,10 +22,12 @@ final class Recovery {
   private final Application application;
   private final long[] reportedRound;
   private final long[] reportedCommit;
-  private final long[] commitWhenReady;
+  private final long[] commitWhenVoting;
   private final BitSet goingOnElsewhere = new BitSet();
   private long abstainsThrough = Long.MAX_VALUE;
-  private long graceEndsAt = Timing.NEVER;
+  private final Grace toVote = new Grace();
+  private final Grace toServe = new Grace();
+  private boolean ready;
 
   Recovery(Membership members, Timing timing, long incarnation, Application application) {
     this.application = application;
@@ -31,18 +37,22 @@ final class Recovery {
     reportedRound = new long[members.size() + 1];
     Arrays.fill(reportedRound, Long.MAX_VALUE);
     reportedCommit = reportedRound.clone();
-    commitWhenReady = reportedRound.clone();
+    commitWhenVoting = reportedRound.clone();
   }
 
   long incarnation() {
     return incarnation;
   }
 
-  boolean isReady() {
+  boolean votes() {
     return abstainsThrough != Long.MAX_VALUE;
   }
 
-  /** Returns the last round in which this replica may have voted: every round, until ready. */
+  boolean isReady() {
+    return ready;
+  }
+
+  /** Returns the last round in which this replica may have voted: every round, until it votes. */
   long abstainsThrough() {
     return abstainsThrough;
   }
@@ -55,40 +65,49 @@ final class Recovery {
   /** Any fresh report will do, so the least is kept: the target does not move under load. */
   void report(int peer, Status status) {
     boolean elsewhere = status.committed() < application.restoredRound();
-    boolean ready = status.abstainsThrough() != Long.MAX_VALUE;
-    goingOnElsewhere.set(peer, elsewhere && ready);
+    boolean voting = status.abstainsThrough() != Long.MAX_VALUE;
+    goingOnElsewhere.set(peer, elsewhere && voting);
     if (status.echo() == incarnation && !elsewhere) {
       reportedRound[peer] = Math.min(reportedRound[peer], status.round());
       reportedCommit[peer] = Math.min(reportedCommit[peer], status.committed());
-      if (ready) {
-        commitWhenReady[peer] = Math.min(commitWhenReady[peer], status.committed());
+      if (voting) {
+        commitWhenVoting[peer] = Math.min(commitWhenVoting[peer], status.committed());
       }
     }
   }
 
-  /** Becomes ready if this replica has caught up with enough reports. */
-  boolean tryToFinish(long round, long committed, long now, Effects effects) {
-    int reached = 0;
-    int ready = 0;
-    for (int peer = 1; peer <= members.size(); peer++) {
-      if (reportedRound[peer] <= round && reportedCommit[peer] <= committed) {
-        reached++;
-      }
-      if (commitWhenReady[peer] <= committed) {
-        ready++;
-      }
-    }
+  /**
+   * Begins to vote if this replica has caught up with enough reports.
+   *
+   * @param held the round of the latest notarized block that it holds with all its ancestors
+   */
+  boolean tryToVote(long round, long held, long committed, long now, Effects effects) {
+    int reached = reached(round, held);
+    long vouching = Arrays.stream(commitWhenVoting).filter(theirs -> theirs <= committed).count();
     // On a board of one, nobody can show a joining replica the log.
-    if (!areEnough(reached, now, effects)
+    if (!toVote.areEnough(reached, now, effects)
         || (reached == 0 && application.isJoining())
-        || !application.mayGoOn(ready > members.faults())) {
+        || !application.mayGoOn(vouching > members.faults())) {
       return false;
     }
     abstainsThrough = round + 1;
-    if (now < graceEndsAt) {
-      graceEndsAt = Timing.NEVER;
-    }
+    toVote.cancelIfRunning(now);
     return true;
+  }
+
+  /** Becomes ready if it votes, and has the commits of enough reports. */
+  void tryToFinish(long round, long committed, long now, Effects effects) {
+    ready = toServe.areEnough(reached(round, committed), now, effects) && votes();
+  }
+
+  private int reached(long round, long block) {
+    int reached = 0;
+    for (int peer = 1; peer <= members.size(); peer++) {
+      if (reportedRound[peer] <= round && reportedCommit[peer] <= block) {
+        reached++;
+      }
+    }
+    return reached;
   }
 
   /**
@@ -97,21 +116,31 @@ final class Recovery {
    * finalize vote, because those who have given up leave too few to make a finalization.
    */
   boolean mayNullify(Round round, long now, Effects effects) {
-    return areEnough(round.givenUpCount(), now, effects);
+    return toVote.areEnough(round.givenUpCount(), now, effects);
   }
 
   /**
    * A quorum of others is proof against f liars and a lost disk together. With f replicas down
    * there is none, so after the grace the replica counts itself, and a lost disk is one of the f.
    */
-  private boolean areEnough(int others, long now, Effects effects) {
-    if (others >= Math.min(members.quorum(), members.size() - 1)) {
-      return true;
+  private final class Grace {
+    private long endsAt = Timing.NEVER;
+
+    boolean areEnough(int others, long now, Effects effects) {
+      if (others >= Math.min(members.quorum(), members.size() - 1)) {
+        return true;
+      }
+      if (others + 1 < members.quorum()) {
+        return false;
+      }
+      endsAt = Math.min(endsAt, now + timing.graceMs());
+      return effects.due(endsAt, now);
     }
-    if (others + 1 < members.quorum()) {
-      return false;
+
+    void cancelIfRunning(long now) {
+      if (now < endsAt) {
+        endsAt = Timing.NEVER;
+      }
     }
-    graceEndsAt = Math.min(graceEndsAt, now + timing.graceMs());
-    return effects.due(graceEndsAt, now);
   }
 }

@@ -102,6 +102,11 @@ public final class Simplex {
     return pacemaker.isFar();
   }
 
+  /** Tells whether this replica has begun to vote since it started. It then goes on. */
+  public boolean votes() {
+    return recovery.votes();
+  }
+
   /** Tells whether this replica has caught up with a quorum since it started. It then stays so. */
   public boolean isReady() {
     return recovery.isReady();
@@ -189,13 +194,11 @@ public final class Simplex {
     do {
       round = current;
       commit(now);
-      if (!isReady()
-          && behindSince == Timing.NEVER
-          && recovery.tryToFinish(current, tree.committed().round(), now, effects)) {
-        repair.beatAtOnce();
+      if (!isReady() && behindSince == Timing.NEVER) {
+        recover(now);
       }
       pacemaker.judge(current - tree.highestFinalized(), now, effects);
-      if (isReady()) {
+      if (votes()) {
         play(tree.at(current), now);
       }
     } while (round != current);
@@ -224,6 +227,16 @@ public final class Simplex {
     Effects done = effects;
     effects = new Effects(others);
     return done;
+  }
+
+  private void recover(long now) {
+    long committed = tree.committed().round();
+    BlockId tip = tree.footing(current).block();
+    long held = tip != null && tree.chainTo(tip).absent() == null ? tip.round() : committed;
+    if (!votes() && recovery.tryToVote(current, held, committed, now, effects)) {
+      repair.beatAtOnce();
+    }
+    recovery.tryToFinish(current, committed, now, effects);
   }
 
   private boolean isOpen(long round) {
@@ -300,7 +313,7 @@ public final class Simplex {
       current = number + 1;
       tree.at(current).enteredAt = now;
       effects.broadcast(certificate);
-      if (isReady() && current <= recovery.abstainsThrough()) {
+      if (votes() && current <= recovery.abstainsThrough()) {
         repair.beatAtOnce();
       }
     }

@@ -6,8 +6,8 @@ import org.quorate.base.Disk;
 
 /**
  * Whether this replica began on a copied folder, or with neither a log nor a {@link StartPermit},
- * and has not been ready since. All that it holds may then be an old prefix, so it must not count
- * towards any peer's readiness. A file keeps that across restarts.
+ * and has not begun to vote since. All that it holds may then be an old prefix, so it must not
+ * count towards any peer's readiness. A file keeps that across restarts.
  */
 final class Joining {
   private static final String NAME = "joining";
@@ -45,8 +45,8 @@ final class Joining {
    * @param started whether the disk shows a first block, or this replica's vote for one
    * @param empty whether it shows no entry, nor that it has lost any. A permit counts until then
    */
-  void update(boolean started, boolean empty, boolean ready) {
-    boolean now = !ready && (joining || !started) && !(empty && permit.isGranted());
+  void update(boolean started, boolean empty, boolean votes) {
+    boolean now = !votes && (joining || !started) && !(empty && permit.isGranted());
     if (now != joining) {
       disk.replace(NAME, now ? MARK : new byte[0]);
       joining = now;

@@ -235,7 +235,7 @@ final class SequencerCore implements AutoCloseable {
     if (lacking != null || !isUnderWay()) {
       // A witness may come up after the board. Once that has forked, it must serve the proof.
       Witnesses.Saved beyond = beyondTheLog();
-      if (simplex.isReady()) {
+      if (simplex.votes()) {
         lacking = beyond;
       }
     }
@@ -454,7 +454,7 @@ final class SequencerCore implements AutoCloseable {
     joining.update(
         simplex.hasCommitted() || onceVotedForABlock || !whole,
         ledger.size() == 1 && whole,
-        simplex.isReady());
+        simplex.votes());
   }
 
   private void grewFrom(long size) {

@@ -33,7 +33,7 @@ enum PlantedBug {
   NEVER_ENDS_A_DOUBTFUL_ROUND(
       "consensus",
       "Recovery",
-      "return areEnough(round.givenUpCount(), now, effects);",
+      "return toVote.areEnough(round.givenUpCount(), now, effects);",
       "return false;"),
   NEVER_REPEATS_VOTES("consensus", "Repair", "effects.broadcast(own);", ""),
   FORGETS_BLOCKS_IT_VOTED_FOR("consensus", "Simplex", "effects.record(block); cast(", "cast("),

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 
 /**
  * The quick fixed set of seeds, and the proof that the simulator can fail. A comment on a single
@@ -59,7 +58,6 @@ class SimulatorTest {
 
   /** In this run one of four is dead, and the only replica with a commit loses it from its disk. */
   @Test
-  @KnownBug(id = "B662", failsWith = "not everything was certified")
   void aStretchThatOnlyADamagedReplicaHasDoesNotStopTheBoard() {
     assertTrue(Chaos.runWithShortStretches(77_000_190).healedMs() < 3000);
   }
