@@ -74,6 +74,21 @@ Seed numbers hold only for the code of their time, since any change to the messa
 | seed 68109 | An idle replica took a peer for silent and nullified its round, so an idle board wrote to disk. | With no work, and nobody who has given up, there is no deadline. |
 | seed 74470 | A replica finalized, lost its disk, nullified, and was then restored from a backup whose finalize vote it repeated. | Finalize votes from before a start are not repeated. |
 
+### The test that holds each
+
+A pinned seed stops covering its fault at the next change of the protocol. So each of these has a test that needs no seed. With each fix taken out in turn, that test failed.
+
+| fault | test |
+|---|---|
+| Seeds 2979, 6070 and 74470 | `RepairTest` |
+| Seeds 62588, 68109 and 20948 | The traces `a-round-cannot-be-finalized`, `an-idle-replica-hears-nobody` and `a-dead-leader-follows-bad-ones` |
+| Seed 27856, and B600 | `FetcherTest` |
+| B256 | `StretchExchangeTest` |
+| B258 | `BatchCertifierTest` |
+| B401 | `ChainStoreTest` |
+| B408 | The trace `a-leader-abstains` |
+| B662 | `UnprovenCommitTest` |
+
 ## Can it fail?
 
 `PlantedBug` edits a copy of one source file, compiles it and runs seeds from 0 until one fails. All 18 bugs are

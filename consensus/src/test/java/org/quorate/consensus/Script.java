@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * Gives one real {@link Simplex} its inputs, one line at a time. Replica r leads rounds r, r + 4...
  *
  * <pre>
- * start 4                    replica 4 starts, on an empty disk
+ * start 4                    replica 4 starts
  * 1,2 report round 3         those peers answer its status; add "stale" for a replayed one
  * work A                     it has something to order, which would make block A
  * 1 proposes A in 5 on B     B may be "genesis"; a block named "bad..." is invalid
@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * 1 shows finalize A         a certificate from replicas 1, 2 and 3
  * 2 suspects 1               its status says that it would pass over replica 1
  * 3 abstains through 7       its status says that it may have voted up to that round
+ * 3 falls silent             its heartbeats stop
  * wait 50                    milliseconds pass, in which the peers' heartbeats go on
  * </pre>
  */
@@ -33,6 +34,12 @@ final class Script implements Application, Signatures {
   private static final Membership FOUR = new Membership(4);
   private static final long INCARNATION = 7;
 
+  /** What the replica finds on its disk at its start. */
+  final List<Message> journal = new ArrayList<>();
+
+  final List<Effects.Send> sent = new ArrayList<>();
+
+  private final Set<Integer> silent = new HashSet<>();
   private final Map<String, BlockId> blocks = new HashMap<>(Map.of("genesis", BlockId.GENESIS));
   private final Set<String> said = new HashSet<>();
   private final List<String> effects = new ArrayList<>();
@@ -50,23 +57,32 @@ final class Script implements Application, Signatures {
       case "start" -> {
         self = Integer.parseInt(words[1]);
         var config = new Simplex.Config(self, FOUR, this, Timing.DEFAULT, INCARNATION);
-        simplex = new Simplex(config, this, null, List.of());
+        simplex = new Simplex(config, this, null, journal);
       }
       case "work" -> work = words[1];
       case "wait" -> {
         for (long end = now + Long.parseLong(words[1]); now < end; step()) {
           now++;
           for (int peer : FOUR.others(self)) {
-            simplex.receive(peer, new Status(1, 0, 0, 0, 0, -1, false, 0, 0), now);
+            if (!silent.contains(peer)) {
+              simplex.receive(peer, new Status(1, 0, 0, 0, 0, -1, false, 0, 0), now);
+            }
           }
         }
       }
       default ->
-          Stream.of(words[0].split(",", -1))
-              .forEach(from -> simplex.receive(Integer.parseInt(from), message(words), now));
+          Stream.of(words[0].split(",", -1)).forEach(from -> act(Integer.parseInt(from), words));
     }
     step();
     return List.copyOf(effects);
+  }
+
+  private void act(int peer, String[] words) {
+    if (words[2].equals("silent")) {
+      silent.add(peer);
+    } else {
+      simplex.receive(peer, message(words), now);
+    }
   }
 
   private Message message(String[] words) {
@@ -127,6 +143,7 @@ final class Script implements Application, Signatures {
 
   private void step() {
     for (Effects.Send send : simplex.step(now).sends()) {
+      sent.add(send);
       switch (send.message()) {
         case Block block -> {
           String name = block.payload().length == 0 ? "empty" : new String(block.payload(), UTF_8);

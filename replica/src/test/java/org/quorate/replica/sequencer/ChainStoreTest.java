@@ -194,6 +194,21 @@ class ChainStoreTest {
     assertThrows(IllegalStateException.class, chain::advance);
   }
 
+  /** With no seal, a peer that lags believes only their blocks from this replica alone. */
+  @Test
+  void blocksOutlastARestartUntilTheirStretchIsSealed() {
+    SimDisk disk = new SimDisk();
+    try (ChainStore chain = open(disk, 0)) {
+      commits.forEach(chain::append);
+      chain.sync();
+      chain.compactIfDue(1);
+    }
+    try (ChainStore again = open(disk, 0)) {
+      assertFalse(again.after(0).hasNext(), "the file was not rewritten");
+      assertTrue(again.after(Stretch.decode(again.stretches().read(0)).last().round()).hasNext());
+    }
+  }
+
   /** Alone with such a stretch, it could show nobody that its last block is committed. */
   @Test
   void noStretchOutlivesTheCommitThatEndedIt() {
