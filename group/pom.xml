@@ -10,6 +10,11 @@
   <description>ristretto255, scalars, batch operations and Schnorr signatures</description>
   <dependencies>
     <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>cafe.cryptography</groupId>
       <artifactId>curve25519-elisabeth</artifactId>
       <version>0.1.0</version>

@@ -135,7 +135,7 @@ public final class ByteReader {
 
   /** The exception to throw for a fault in these bytes. */
   public IllegalArgumentException malformed(String cause) {
-    return new IllegalArgumentException("malformed " + noun + ": " + cause);
+    return new Malformed("malformed " + noun + ": " + cause);
   }
 
   private void check(boolean condition, String cause) {

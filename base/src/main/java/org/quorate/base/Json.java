@@ -31,11 +31,11 @@ public final class Json {
     try {
       T value = MAPPER.readValue(json, type);
       if (value == null) {
-        throw new IllegalArgumentException("expected a JSON object, not null");
+        throw new Malformed("expected a JSON object, not null");
       }
       return value;
     } catch (tools.jackson.core.JacksonException e) {
-      throw new IllegalArgumentException(e.getMessage(), e);
+      throw new Malformed(e.getMessage(), e);
     }
   }
 }

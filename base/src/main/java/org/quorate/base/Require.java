@@ -4,10 +4,10 @@ package org.quorate.base;
 public final class Require {
   private Require() {}
 
-  /** Throws {@link IllegalArgumentException} with the cause unless the condition holds. */
+  /** Throws {@link Malformed} with the cause unless the condition holds. */
   public static void that(boolean condition, String cause) {
     if (!condition) {
-      throw new IllegalArgumentException(cause);
+      throw new Malformed(cause);
     }
   }
 }

@@ -6,6 +6,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import org.quorate.base.Malformed;
 
 /** A SHA-256 value. Immutable, and usable as a map key. */
 public final class Digest {
@@ -21,7 +22,7 @@ public final class Digest {
   /** Wraps a copy of exactly 32 bytes. */
   public static Digest of(byte[] bytes) {
     if (bytes.length != BYTES) {
-      throw new IllegalArgumentException("a digest has 32 bytes, not " + bytes.length);
+      throw new Malformed("a digest has 32 bytes, not " + bytes.length);
     }
     return new Digest(bytes.clone());
   }

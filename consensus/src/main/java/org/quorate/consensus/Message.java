@@ -2,6 +2,7 @@ package org.quorate.consensus;
 
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 
 /**
  * What replicas send each other and keep in their journals. The link names the sender, so only
@@ -34,7 +35,7 @@ public sealed interface Message permits Block, Vote, QuorumCertificate, Status, 
       case 4 -> Status.read(in);
       case 5 -> Fetch.read(in);
       case 6 -> History.read(in);
-      default -> throw new IllegalArgumentException("unknown message type");
+      default -> throw new Malformed("unknown message type");
     };
   }
 }

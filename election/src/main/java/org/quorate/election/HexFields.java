@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import org.quorate.base.Malformed;
 import org.quorate.base.SecretDraft;
 import org.quorate.tlog.Sha256;
 import org.slf4j.LoggerFactory;
@@ -51,7 +52,7 @@ public final class HexFields {
   public byte[] get(String name) {
     byte[] value = values.get(name);
     if (value == null) {
-      throw new IllegalArgumentException("it has no field '" + name + "'");
+      throw new Malformed("it has no field '" + name + "'");
     }
     return value.clone();
   }
@@ -59,7 +60,7 @@ public final class HexFields {
   /** Refuses a file of any other kind. */
   public HexFields expect(String expected) {
     if (!kind.equals(expected)) {
-      throw new IllegalArgumentException("its kind is " + kind + ", but this needs " + expected);
+      throw new Malformed("its kind is " + kind + ", but this needs " + expected);
     }
     return this;
   }
@@ -83,12 +84,12 @@ public final class HexFields {
     if (bytes.length > MAX_BYTES
         || lines.size() < 2
         || !lines.getFirst().matches(PREFIX + "[a-z-]{1,40}/[0-9]{1,4}")) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "it is not a Quorate key file, card or signature. Check the path, and that it is saved as plain UTF-8 text.");
     }
     String first = lines.getFirst();
     if (!first.endsWith(VERSION)) {
-      throw new IllegalArgumentException("its format is " + first + "; use a newer Quorate");
+      throw new Malformed("its format is " + first + "; use a newer Quorate");
     }
     HexFields fields = new HexFields(first.substring(PREFIX.length(), first.indexOf('/')));
     for (String line : lines.subList(1, lines.size() - 1)) {
@@ -109,7 +110,7 @@ public final class HexFields {
     try {
       return meaning.apply(decode(SmallFile.read(file, MAX_BYTES)));
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("cannot use " + file + ": " + e.getMessage(), e);
+      throw new Malformed("cannot use " + file + ": " + e.getMessage(), e);
     }
   }
 
@@ -155,6 +156,6 @@ public final class HexFields {
   }
 
   private static IllegalArgumentException damaged() {
-    return new IllegalArgumentException("it is damaged or incomplete. Get another copy.");
+    return new Malformed("it is damaged or incomplete. Get another copy.");
   }
 }

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.quorate.base.Malformed;
 
 /** Reads a file that a user named, which may be of any size, or a folder. */
 public final class SmallFile {
@@ -17,7 +18,7 @@ public final class SmallFile {
   public static String readText(Path file, int maxBytes) throws IOException {
     byte[] bytes = read(file, maxBytes);
     if (bytes.length > maxBytes) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "%s is over %d bytes. Check that it is the right file.".formatted(file, maxBytes));
     }
     try {
@@ -28,7 +29,7 @@ public final class SmallFile {
           .replaceFirst("^\uFEFF", "")
           .replaceAll("\r\n?", "\n");
     } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException(file + " is not UTF-8 text. Save it as UTF-8.", e);
+      throw new Malformed(file + " is not UTF-8 text. Save it as UTF-8.", e);
     }
   }
 

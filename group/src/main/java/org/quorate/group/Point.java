@@ -6,6 +6,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 
 /**
  * An element of ristretto255 (RFC 9496). Immutable and thread-safe. Every operation takes the same
@@ -69,7 +70,7 @@ public final class Point {
     Lengths.within("a point", bytes, offset, BYTES);
     Point point = decodeAll(Arrays.copyOfRange(bytes, offset, offset + BYTES))[0];
     if (point == null) {
-      throw new IllegalArgumentException("not the canonical encoding of a ristretto255 point");
+      throw new Malformed("not the canonical encoding of a ristretto255 point");
     }
     return point;
   }
@@ -81,7 +82,7 @@ public final class Point {
    */
   public static @Nullable Point[] decodeAll(byte[] packed) {
     if (packed.length % BYTES != 0) {
-      throw new IllegalArgumentException(packed.length + " bytes are not a whole number of points");
+      throw new Malformed(packed.length + " bytes are not a whole number of points");
     }
     return Group.backendFor(packed.length / BYTES).scratch().codec.decode(packed);
   }

@@ -4,6 +4,7 @@ import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 
 /**
  * An integer modulo the group order l = 2^252 + 27742317777372353535851937790883648493. Immutable.
@@ -107,7 +108,7 @@ public final class Scalar {
     Lengths.within("a scalar", bytes, offset, BYTES);
     Scalar scalar = decodeOrNull(bytes, offset);
     if (scalar == null) {
-      throw new IllegalArgumentException("not the canonical encoding of a scalar");
+      throw new Malformed("not the canonical encoding of a scalar");
     }
     return scalar;
   }

@@ -3,6 +3,7 @@ package org.quorate.group;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 
 /** A {@link Schnorr} public key: any point but the identity. Immutable and thread-safe. */
 public final class VerifyingKey {
@@ -33,7 +34,7 @@ public final class VerifyingKey {
    */
   public static VerifyingKey of(Point point) {
     if (point.isIdentity()) {
-      throw new IllegalArgumentException("the identity is not a public key");
+      throw new Malformed("the identity is not a public key");
     }
     return new VerifyingKey(point, null);
   }

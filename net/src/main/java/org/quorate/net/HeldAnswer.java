@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 
 /**
  * The body of a response that began with a beat: beats, then the real status and headers, then the
@@ -85,7 +86,7 @@ public final class HeldAnswer {
         case STATUS -> {
           status = field.getChar(0);
           if (status < 200 || status > 599) {
-            throw new IllegalArgumentException("its held answer has the status " + status);
+            throw new Malformed("its held answer has the status " + status);
           }
           expect(Part.HEADERS, field.getChar(2));
         }
@@ -112,7 +113,7 @@ public final class HeldAnswer {
       int separator = text.indexOf(SEPARATOR, at);
       int end = text.indexOf('\n', at);
       if (separator <= at || end < separator) {
-        throw new IllegalArgumentException("its held answer has a malformed header");
+        throw new Malformed("its held answer has a malformed header");
       }
       headers.put(text.substring(at, separator), text.substring(separator + 2, end));
       at = end + 1;

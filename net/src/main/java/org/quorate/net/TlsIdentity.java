@@ -22,6 +22,7 @@ import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.quorate.base.Malformed;
 
 /** A P-256 TLS key with a self-signed certificate. Only the key is ever trusted, by its pin. */
 public final class TlsIdentity {
@@ -75,7 +76,7 @@ public final class TlsIdentity {
     try {
       ByteBuffer in = ByteBuffer.wrap(encoded);
       if (in.get() != VERSION) {
-        throw new IllegalArgumentException("the TLS key has an unknown format version");
+        throw new Malformed("the TLS key has an unknown format version");
       }
       byte[] secret = new byte[in.getChar()];
       byte[] certificate = new byte[in.get(secret).remaining()];
@@ -84,7 +85,7 @@ public final class TlsIdentity {
           KeyFactory.getInstance("EC").generatePrivate(new PKCS8EncodedKeySpec(secret)),
           certificate);
     } catch (GeneralSecurityException | BufferUnderflowException e) {
-      throw new IllegalArgumentException("the TLS key is damaged", e);
+      throw new Malformed("the TLS key is damaged", e);
     }
   }
 

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.group.Ed25519Verifier;
 import org.quorate.group.Ed25519Verifier.SignedBytes;
 
@@ -21,7 +22,7 @@ public final class Ed25519PublicKey {
   public static Ed25519PublicKey of(byte[] bytes) {
     byte[] encoded = bytes.clone();
     if (encoded.length != Ed25519.PUBLIC_KEY_SIZE || !Ed25519.validatePublicKeyFull(encoded, 0)) {
-      throw new IllegalArgumentException("not an Ed25519 public key");
+      throw new Malformed("not an Ed25519 public key");
     }
     return new Ed25519PublicKey(encoded);
   }

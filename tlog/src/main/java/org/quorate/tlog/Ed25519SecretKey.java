@@ -2,6 +2,7 @@ package org.quorate.tlog;
 
 import java.security.SecureRandom;
 import org.bouncycastle.math.ec.rfc8032.Ed25519;
+import org.quorate.base.Malformed;
 
 /** A secret Ed25519 key. It never prints. */
 public final class Ed25519SecretKey {
@@ -24,7 +25,7 @@ public final class Ed25519SecretKey {
   /** The key for the 32-byte private key of RFC 8032. */
   public static Ed25519SecretKey fromSeed(byte[] seed) {
     if (seed.length != Ed25519.SECRET_KEY_SIZE) {
-      throw new IllegalArgumentException("an Ed25519 seed has 32 bytes, not " + seed.length);
+      throw new Malformed("an Ed25519 seed has 32 bytes, not " + seed.length);
     }
     return new Ed25519SecretKey(seed.clone());
   }

@@ -3,6 +3,7 @@ package org.quorate.tlog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.base.Malformed;
 
 /** The entry bundles of c2sp.org/tlog-tiles: each entry follows its 16-bit big-endian length. */
 public final class EntryBundle {
@@ -18,7 +19,7 @@ public final class EntryBundle {
 
     for (byte[] entry : entries) {
       if (entry.length > MAX_ENTRY_BYTES) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "an entry of " + entry.length + " bytes is over the limit of " + MAX_ENTRY_BYTES);
       }
     }
@@ -36,11 +37,11 @@ public final class EntryBundle {
   public static List<byte[]> decode(byte[] bundle, int width) {
     List<byte[]> entries = decodeUpTo(bundle, width);
     if (entries.size() < width) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the bundle ends after " + entries.size() + " of its " + width + " entries");
     }
     if (encodedBytes(entries) < bundle.length) {
-      throw new IllegalArgumentException("the bundle has bytes after its " + width + " entries");
+      throw new Malformed("the bundle has bytes after its " + width + " entries");
     }
     return entries;
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import org.quorate.base.Malformed;
 
 /**
  * Two signed heads that cannot belong to one history, with the proof of that. Every instance has
@@ -33,7 +34,7 @@ public final class ForkEvidence {
       byte[] context, SignedHead smaller, SignedHead larger, Hash otherRoot, List<Hash> proof) {
     Merkle.checkConsistency(new TreeHead(smaller.size(), otherRoot), larger.head(), proof);
     if (otherRoot.equals(smaller.root())) {
-      throw new IllegalArgumentException("the two heads belong to one history");
+      throw new Malformed("the two heads belong to one history");
     }
     this.context = context;
     this.smaller = smaller;
@@ -41,7 +42,7 @@ public final class ForkEvidence {
     this.otherRoot = otherRoot;
     this.proof = List.copyOf(proof);
     if (!smaller.certified() && !larger.certified() && doubleSigners().isEmpty()) {
-      throw new IllegalArgumentException("neither head is certified, and nobody signed both");
+      throw new Malformed("neither head is certified, and nobody signed both");
     }
   }
 
@@ -131,7 +132,7 @@ public final class ForkEvidence {
   private static List<String> lines(byte[] file) {
     List<String> lines = StrictText.lines(file, MAX_BYTES, "the evidence");
     if (!lines.getFirst().equals(HEADER)) {
-      throw new IllegalArgumentException("an evidence file starts with " + HEADER);
+      throw new Malformed("an evidence file starts with " + HEADER);
     }
     return lines;
   }

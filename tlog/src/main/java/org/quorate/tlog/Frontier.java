@@ -3,6 +3,7 @@ package org.quorate.tlog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.quorate.base.Malformed;
 
 /**
  * The right edge of a Merkle tree: enough to append and to compute the root, in one hash for each
@@ -85,11 +86,11 @@ public final class Frontier {
   public static Frontier decode(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     if (bytes.length < HEADER_BYTES || in.get() != VERSION) {
-      throw new IllegalArgumentException("not a version 1 frontier");
+      throw new Malformed("not a version 1 frontier");
     }
     Frontier frontier = new Frontier(in.getLong(), List.of());
     if (frontier.size < 0 || in.remaining() != Long.bitCount(frontier.size) * Hash.SIZE) {
-      throw new IllegalArgumentException("the frontier's length does not fit its size");
+      throw new Malformed("the frontier's length does not fit its size");
     }
     while (in.hasRemaining()) {
       frontier.peaks.add(Hash.read(in));

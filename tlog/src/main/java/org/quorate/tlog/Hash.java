@@ -7,6 +7,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 
 /** An immutable SHA-256 value: a leaf, an inner node or a root. */
 public final class Hash {
@@ -22,7 +23,7 @@ public final class Hash {
   /** Takes ownership of an array that nobody else holds. */
   static Hash wrap(byte[] value) {
     if (value.length != SIZE) {
-      throw new IllegalArgumentException("a hash has 32 bytes, not " + value.length);
+      throw new Malformed("a hash has 32 bytes, not " + value.length);
     }
     return new Hash(value);
   }
@@ -35,7 +36,7 @@ public final class Hash {
   /** Copies the 32 bytes at {@code offset}. */
   public static Hash read(byte[] bytes, int offset) {
     if (offset < 0 || offset > bytes.length - SIZE) {
-      throw new IllegalArgumentException("a hash is cut short");
+      throw new Malformed("a hash is cut short");
     }
     return new Hash(Arrays.copyOfRange(bytes, offset, offset + SIZE));
   }
@@ -43,7 +44,7 @@ public final class Hash {
   /** Consumes the buffer's next 32 bytes. */
   public static Hash read(ByteBuffer buffer) {
     if (buffer.remaining() < SIZE) {
-      throw new IllegalArgumentException("a hash is cut short");
+      throw new Malformed("a hash is cut short");
     }
     byte[] value = new byte[SIZE];
     buffer.get(value);

@@ -3,6 +3,7 @@ package org.quorate.tlog;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 
 /** What one replica contributes to a certified head: its log signature and its cosignature. */
 public final class HeadSignature {
@@ -38,7 +39,7 @@ public final class HeadSignature {
   /** Checks the form only; {@link Policy#check} checks the signatures. */
   public static HeadSignature decode(byte[] bytes) {
     if (bytes.length != BYTES || bytes[0] != VERSION) {
-      throw new IllegalArgumentException("not a version 1 head signature");
+      throw new Malformed("not a version 1 head signature");
     }
     return new HeadSignature(bytes.clone());
   }

@@ -2,6 +2,8 @@ package org.quorate.tlog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.quorate.base.Malformed;
+
 /**
  * Signs heads as one replica. It signs whatever it is given: two conflicting heads are evidence
  * against the replica, so the caller must sign only committed history.
@@ -17,7 +19,7 @@ public final class HeadSigner {
     if (!policy
         .keys(replica)
         .equals(new ReplicaKeys(log.verifyingKey(), cosigner.verifyingKey()))) {
-      throw new IllegalArgumentException("these are not the log keys of replica " + replica);
+      throw new Malformed("these are not the log keys of replica " + replica);
     }
     this.origin = policy.origin();
     this.replica = replica;

@@ -2,6 +2,7 @@ package org.quorate.tlog;
 
 import java.security.MessageDigest;
 import java.util.List;
+import org.quorate.base.Malformed;
 
 /** The hashes of RFC 6962, section 2.1, and the checks of its two kinds of proof. */
 public final class Merkle {
@@ -47,7 +48,7 @@ public final class Merkle {
    */
   public static void checkInclusion(TreeHead head, long index, Hash leaf, List<Hash> path) {
     if (index < 0 || index >= head.size()) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "position " + index + " is outside a tree of " + head.size() + " entries");
     }
     Climb climb = new Climb(index, head.size() - 1);
@@ -56,7 +57,7 @@ public final class Merkle {
       root = climb.nextSiblingIsLeft() ? node(sibling, root) : node(root, sibling);
     }
     if (!climb.atRoot() || !root.equals(head.root())) {
-      throw new IllegalArgumentException("the Merkle path does not lead to the root");
+      throw new Malformed("the Merkle path does not lead to the root");
     }
   }
 
@@ -67,7 +68,7 @@ public final class Merkle {
    */
   public static void checkConsistency(TreeHead older, TreeHead newer, List<Hash> proof) {
     if (!consistent(older, newer, proof)) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the proof does not show that the tree of %d entries extends that of %d"
               .formatted(newer.size(), older.size()));
     }
@@ -119,7 +120,7 @@ public final class Merkle {
 
     boolean nextSiblingIsLeft() {
       if (atRoot()) {
-        throw new IllegalArgumentException("the Merkle proof is longer than the tree is high");
+        throw new Malformed("the Merkle proof is longer than the tree is high");
       }
       while (node == last && (node & 1) == 0) {
         up(); // A last node with no sibling moves up unchanged.

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.quorate.base.Malformed;
 
 /** A checkpoint in a signed note, parsed but not yet verified. */
 record Note(String origin, TreeHead head, List<Signature> signatures) {
@@ -25,13 +26,12 @@ record Note(String origin, TreeHead head, List<Signature> signatures) {
   static Note parse(byte[] note) {
     List<String> lines = StrictText.lines(note, SignedHead.MAX_BYTES, "the checkpoint");
     if (lines.size() < TEXT_LINES + 2 || !lines.get(TEXT_LINES).isEmpty()) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "a checkpoint is an origin, a size, a root, an empty line and signatures");
     }
     List<String> signatureLines = lines.subList(TEXT_LINES + 1, lines.size());
     if (signatureLines.size() > MAX_SIGNATURES) {
-      throw new IllegalArgumentException(
-          "the checkpoint has over " + MAX_SIGNATURES + " signatures");
+      throw new Malformed("the checkpoint has over " + MAX_SIGNATURES + " signatures");
     }
     List<Signature> signatures = new ArrayList<>();
     for (String line : signatureLines) {
@@ -46,13 +46,13 @@ record Note(String origin, TreeHead head, List<Signature> signatures) {
   private static Signature signature(String line) {
     int space = line.lastIndexOf(' ');
     if (!line.startsWith(SIGNATURE_MARK) || space < SIGNATURE_MARK.length()) {
-      throw new IllegalArgumentException("the checkpoint has a malformed signature line");
+      throw new Malformed("the checkpoint has a malformed signature line");
     }
     String name = line.substring(SIGNATURE_MARK.length(), space);
     NoteKey.requireName(name);
     byte[] tagged = StrictText.fromBase64(line.substring(space + 1));
     if (tagged.length <= NoteKey.ID_BYTES) {
-      throw new IllegalArgumentException("the checkpoint has an empty signature");
+      throw new Malformed("the checkpoint has an empty signature");
     }
     return new Signature(
         name,

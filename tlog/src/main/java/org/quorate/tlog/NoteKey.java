@@ -7,6 +7,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.group.Ed25519Verifier.SignedBytes;
 
 /** A named key of c2sp.org/signed-note, and the replica that holds it. */
@@ -41,7 +42,7 @@ record NoteKey(String name, Type type, Ed25519PublicKey key, int id, int replica
     if (name.isEmpty()
         || name.chars()
             .anyMatch(c -> c < ' ' || c == '+' || c == 0x85 || Character.isSpaceChar(c))) {
-      throw new IllegalArgumentException("a key name must be non-empty, with no space or plus");
+      throw new Malformed("a key name must be non-empty, with no space or plus");
     }
   }
 

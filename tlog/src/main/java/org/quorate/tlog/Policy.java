@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.tlog.SignatureCache.Offered;
 
 /**
@@ -43,7 +44,7 @@ public final class Policy {
 
   private Policy(String origin, List<ReplicaKeys> replicas) {
     if (replicas.isEmpty() || replicas.size() > MAX_REPLICAS) {
-      throw new IllegalArgumentException("a log needs 1 to " + MAX_REPLICAS + " replicas");
+      throw new Malformed("a log needs 1 to " + MAX_REPLICAS + " replicas");
     }
     this.origin = origin;
     this.logs = new ArrayList<>();
@@ -58,7 +59,7 @@ public final class Policy {
           NoteKey.of("replica-" + replica, NoteKey.Type.COSIGNER, keys.cosigner(), replica));
       for (NoteKey key : List.of(logs.getLast(), cosigners.getLast())) {
         if (!seen.add(key.key()) || byName.put(new KeyName(key.name(), key.id()), key) != null) {
-          throw new IllegalArgumentException(
+          throw new Malformed(
               "replica " + replica + " repeats a log key or key id; it must make new keys");
         }
       }
@@ -113,7 +114,7 @@ public final class Policy {
     }
     SignedHead head = open(note);
     if (!head.certified()) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the head is not certified: it needs a log signature and %d cosignatures, and is signed by replicas %s"
               .formatted(quorum(), head.signers()));
     }
@@ -129,7 +130,7 @@ public final class Policy {
     byte[] bytes = note.clone();
     Note parsed = Note.parse(bytes);
     if (!parsed.origin().equals(origin)) {
-      throw new IllegalArgumentException("the head belongs to another log than " + origin);
+      throw new Malformed("the head belongs to another log than " + origin);
     }
     List<Offered> signed = new ArrayList<>();
     for (Note.Signature signature : parsed.signatures()) {
@@ -139,7 +140,7 @@ public final class Policy {
       }
     }
     if (signed.isEmpty()) {
-      throw new IllegalArgumentException("no replica has signed the head");
+      throw new Malformed("no replica has signed the head");
     }
     // Repeats are refused first, which bounds the work on a bad note.
     SignedHead head = signedHead(parsed.head(), bytes, signed.stream().map(Offered::key).toList());
@@ -164,7 +165,7 @@ public final class Policy {
    */
   public void checkCosignature(TreeHead head, HeadSignature signature) {
     if (signature.time() < 1 || signature.time() > HeadSignature.LATEST_TIME) {
-      throw new IllegalArgumentException("the cosignature's time is not between 1970 and 9999");
+      throw new Malformed("the cosignature's time is not between 1970 and 9999");
     }
     require(key(cosigners, signature.replica()), head, signature.cosignature());
   }
@@ -175,7 +176,7 @@ public final class Policy {
    */
   public SignedHead assemble(TreeHead head, List<HeadSignature> signatures) {
     if (signatures.isEmpty()) {
-      throw new IllegalArgumentException("a head needs a signature");
+      throw new Malformed("a head needs a signature");
     }
     List<NoteKey> signed = new ArrayList<>();
     signed.add(key(logs, signatures.getFirst().replica()));
@@ -194,8 +195,7 @@ public final class Policy {
     SortedSet<Integer> logged = new TreeSet<>();
     for (NoteKey key : signed) {
       if (!(key.type() == NoteKey.Type.LOG ? logged : cosigned).add(key.replica())) {
-        throw new IllegalArgumentException(
-            "the head repeats a signature of replica " + key.replica());
+        throw new Malformed("the head repeats a signature of replica " + key.replica());
       }
     }
     boolean certified = !logged.isEmpty() && cosigned.size() >= quorum();
@@ -210,14 +210,14 @@ public final class Policy {
   private void require(TreeHead head, List<Offered> signatures) {
     Optional<NoteKey> wrong = cache.findWrong(head, signatures);
     if (wrong.isPresent()) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the signature of replica " + wrong.get().replica() + " on the head is wrong");
     }
   }
 
   private static NoteKey key(List<NoteKey> keys, int replica) {
     if (replica < 1 || replica > keys.size()) {
-      throw new IllegalArgumentException("there is no replica " + replica);
+      throw new Malformed("there is no replica " + replica);
     }
     return keys.get(replica - 1);
   }
@@ -239,7 +239,7 @@ public final class Policy {
     List<String> lines = StrictText.lines(file, MAX_BYTES, "the policy");
     int count = (lines.size() - 2) / 2;
     if (count < 1 || count > MAX_REPLICAS) {
-      throw new IllegalArgumentException("the policy must list 1 to " + MAX_REPLICAS + " replicas");
+      throw new Malformed("the policy must list 1 to " + MAX_REPLICAS + " replicas");
     }
     List<ReplicaKeys> replicas = new ArrayList<>();
     for (int i = 0; i < count; i++) {
@@ -250,7 +250,7 @@ public final class Policy {
     }
     Policy policy = of(StrictText.field(lines, 0, "log").split("\\+", 2)[0], replicas);
     if (!Arrays.equals(policy.encode(), file)) {
-      throw new IllegalArgumentException("the policy is not in the form that Quorate writes");
+      throw new Malformed("the policy is not in the form that Quorate writes");
     }
     return policy;
   }
@@ -259,7 +259,7 @@ public final class Policy {
     String[] parts = vkey.split("\\+", 3);
     byte[] typed = parts.length == 3 ? StrictText.fromBase64(parts[2]) : new byte[0];
     if (typed.length == 0) {
-      throw new IllegalArgumentException("the policy holds a malformed key");
+      throw new Malformed("the policy holds a malformed key");
     }
     return Ed25519PublicKey.of(Arrays.copyOfRange(typed, 1, typed.length));
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.quorate.base.Malformed;
 
 /** A c2sp.org/tlog-proof: an entry's position and its path to a certified head. */
 public record Receipt(long index, List<Hash> path, SignedHead head) {
@@ -46,7 +47,7 @@ public record Receipt(long index, List<Hash> path, SignedHead head) {
     int end = endOfPath(text);
     List<String> lines = StrictText.lines(Arrays.copyOf(text, end), MAX_PATH_BYTES, "the receipt");
     if (!lines.getFirst().equals(HEADER)) {
-      throw new IllegalArgumentException("a receipt starts with " + HEADER);
+      throw new Malformed("a receipt starts with " + HEADER);
     }
     // The optional extra line is not authenticated, so it is skipped.
     int at = lines.size() > 1 && lines.get(1).startsWith("extra ") ? 2 : 1;
@@ -65,6 +66,6 @@ public record Receipt(long index, List<Hash> path, SignedHead head) {
         return at;
       }
     }
-    throw new IllegalArgumentException("not a receipt: no checkpoint follows a Merkle path");
+    throw new Malformed("not a receipt: no checkpoint follows a Merkle path");
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.tlog;
 
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.quorate.base.Malformed;
 
 /**
  * Names a hash tile or an entry bundle of c2sp.org/tlog-tiles.
@@ -32,7 +33,7 @@ public record Tile(int level, long index, int width) {
         || width > WIDTH
         || index < 0
         || index >= 1L << (POSITION_BITS - HEIGHT - height(level))) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "there is no tile " + index + " of width " + width + " at level " + level);
     }
   }
@@ -67,7 +68,7 @@ public record Tile(int level, long index, int width) {
         return tile;
       }
     }
-    throw new IllegalArgumentException("not a tile path such as tile/0/x001/234.p/5");
+    throw new Malformed("not a tile path such as tile/0/x001/234.p/5");
   }
 
   /** The path below the record's root, with no leading slash. */

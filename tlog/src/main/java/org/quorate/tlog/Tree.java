@@ -3,6 +3,7 @@ package org.quorate.tlog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.quorate.base.Malformed;
 
 /**
  * An RFC 6962 tree over any storage of complete subtrees. Roots, proofs and tiles at every past
@@ -130,7 +131,7 @@ public interface Tree {
 
   private static void requireOrder(long least, long value, long most) {
     if (value < least || value > most) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           value + " is outside the tree, which allows " + least + " to " + most + " here");
     }
   }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,11 +27,14 @@ import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.net.Caller;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.encoding.Label;
+import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.escrow.EscrowCommitReply;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskOrder;
 import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.protocol.scheme.BallotScheme;
 
 /** A session's rules, with time in the test's hands. Authority 1 is the sealer. */
@@ -66,6 +70,28 @@ class SessionTest extends ClusterFixture {
     byte[] junk = forged(voter.finish(voter.ask("/respond", voter.respondRequest(committed))));
     assertEquals(422, status("/ballots", junk), "the board's refusal");
     assertEquals(421, status("/ballots", junk), "the sealer's own");
+  }
+
+  /** An exception that is no refusal would fail every request in its round. */
+  @Test
+  void aDamagedStepThatSheSignsGetsAnAnswerOfItsOwn() {
+    Random random = new Random(1);
+    Set<Integer> statuses = new TreeSet<>();
+    for (int i = 0; i < 120; i++) {
+      Attempt voter = attempt(3);
+      byte[] commit = voter.commitRequest(open(voter));
+      boolean commits = i % 3 > 0;
+      byte[] step = commits ? commit : voter.respondRequest(voter.ask("/commit", commit));
+      int signed = step.length - Sizes.SIGNATURE;
+      byte[] damaged = Arrays.copyOf(step, i % 5 > 0 ? signed : signed + 32 - random.nextInt(64));
+      damaged[random.nextInt(damaged.length)] ^= (byte) (1 + random.nextInt(255));
+      var drafts = List.of(new MemberMessage.Draft(parties.key(3), damaged));
+      byte[] request = MemberMessage.all(parties.manifest, Label.REQUEST, drafts).getFirst();
+      statuses.add(status(commits ? "/commit" : "/respond", request));
+      cluster.pass(Duration.ofSeconds(2));
+    }
+    assertTrue(statuses.containsAll(Set.of(400, 422)), statuses.toString());
+    assertTrue(Set.of(200, 400, 403, 404, 422).containsAll(statuses), statuses.toString());
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Pin;
 import org.quorate.protocol.definition.Definition;
@@ -219,7 +220,7 @@ public final class AddressBook {
     ByteBuffer in = ByteBuffer.wrap(other);
     for (int left = servers.size() + workers.size(); in.hasRemaining(); left--) {
       if (left == 0 || in.remaining() < 2 || in.getChar(in.position()) > in.remaining() - 2) {
-        throw new IllegalArgumentException("the list of notices is malformed");
+        throw new Malformed("the list of notices is malformed");
       }
       byte[] bytes = new byte[in.getChar()];
       in.get(bytes);

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import org.quorate.base.Malformed;
 import org.quorate.net.Request;
 import org.quorate.protocol.definition.Definition;
 
@@ -62,7 +63,7 @@ public record CredentialStates(boolean closed, BitSet voted, BitSet revoked, Bit
   public static CredentialStates decode(Definition definition, byte[] bytes) {
     int length = mapBytes(definition);
     if (bytes.length != 2 + 3 * length || bytes[0] != VERSION || (bytes[1] & ~1) != 0) {
-      throw new IllegalArgumentException("not the states of this roll's credentials");
+      throw new Malformed("not the states of this roll's credentials");
     }
     return new CredentialStates(
         bytes[1] == 1,

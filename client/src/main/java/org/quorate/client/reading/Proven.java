@@ -2,6 +2,7 @@ package org.quorate.client.reading;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.quorate.base.Malformed;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.Receipt;
@@ -13,7 +14,7 @@ public record Proven(byte[] entry, byte[] proof) {
 
   public Proven {
     if (entry.length > EntryBundle.MAX_ENTRY_BYTES || proof.length > Receipt.MAX_BYTES) {
-      throw new IllegalArgumentException("the entry or its proof is longer than any in a log");
+      throw new Malformed("the entry or its proof is longer than any in a log");
     }
   }
 
@@ -30,11 +31,11 @@ public record Proven(byte[] entry, byte[] proof) {
   /** The inverse of {@link #encode}; anything else is an IllegalArgumentException. */
   public static Proven decode(byte[] bytes) {
     if (bytes.length < HEADER_BYTES || bytes[0] != VERSION) {
-      throw new IllegalArgumentException("not a version 1 proven entry");
+      throw new Malformed("not a version 1 proven entry");
     }
     int end = HEADER_BYTES + Short.toUnsignedInt(ByteBuffer.wrap(bytes).getShort(1));
     if (end > bytes.length) {
-      throw new IllegalArgumentException("the proven entry is cut short");
+      throw new Malformed("the proven entry is cut short");
     }
     return new Proven(
         Arrays.copyOfRange(bytes, HEADER_BYTES, end), Arrays.copyOfRange(bytes, end, bytes.length));

@@ -15,6 +15,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.quorate.base.Json;
+import org.quorate.base.Malformed;
 import org.quorate.election.SmallFile;
 import org.quorate.protocol.definition.Wording;
 import tools.jackson.core.JacksonException;
@@ -76,7 +77,7 @@ public record Translation(Locale language, Map<String, String> texts, List<Strin
     try {
       return parse(json);
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+      throw new Malformed(file + ": " + e.getMessage(), e);
     }
   }
 
@@ -89,14 +90,14 @@ public record Translation(Locale language, Map<String, String> texts, List<Strin
       String original = english.getValue().asString();
       JsonNode text = given.path(key);
       if (key.equals("version") && !text.equals(english.getValue())) {
-        throw new IllegalArgumentException("the texts must have version \"" + original + "\"");
+        throw new Malformed("the texts must have version \"" + original + "\"");
       }
       if (!text.isString() || text.asString().isBlank()) {
         missing.add(key);
       } else if (placeholders(text.asString()).equals(placeholders(original))) {
         texts.put(key, text.asString());
       } else {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "the text \"" + key + "\" must hold just the placeholders " + placeholders(original));
       }
     }
@@ -106,7 +107,7 @@ public record Translation(Locale language, Map<String, String> texts, List<Strin
           new Locale.Builder().setLanguageTag(texts.getOrDefault("lang", "?")).build();
       return new Translation(language, texts, missing);
     } catch (IllformedLocaleException e) {
-      throw new IllegalArgumentException("\"lang\" must be a language tag, such as de or pt-BR", e);
+      throw new Malformed("\"lang\" must be a language tag, such as de or pt-BR", e);
     }
   }
 
@@ -115,7 +116,7 @@ public record Translation(Locale language, Map<String, String> texts, List<Strin
       return Json.MAPPER.readTree(json);
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : " on line " + e.getLocation().getLineNr();
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the texts have bad JSON"
               + line
               + "; start from a copy of the site's texts.json: "

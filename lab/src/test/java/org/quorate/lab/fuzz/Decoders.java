@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.quorate.base.Malformed;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.client.orders.SignatureList;
@@ -57,7 +58,7 @@ import org.quorate.tlog.TreeHead;
 
 /** Every decoder of outside bytes, with a sample to start from. */
 final class Decoders extends Samples {
-  /** May refuse with IllegalArgumentException or IOException; anything else is a finding. */
+  /** May refuse with Malformed or IOException; anything else is a finding. */
   interface Decode {
     void accept(byte[] input) throws IOException;
   }
@@ -68,7 +69,7 @@ final class Decoders extends Samples {
       try {
         decode.accept(input);
         return true;
-      } catch (IllegalArgumentException | IOException refused) {
+      } catch (Malformed | IOException refused) {
         return false;
       }
     }
@@ -87,9 +88,23 @@ final class Decoders extends Samples {
     targets.addAll(new EscrowDecoders().targets);
     targets.addAll(new TallyDecoders().targets);
     targets.addAll(new BoardDecoders().targets);
-    targets.addAll(FileDecoders.targets(manifest, noise(32)));
+    FileDecoders.targets(manifest, noise(32)).forEach(file -> targets.add(ofOwnFile(file)));
     questions();
     transport();
+  }
+
+  /** A refusal of a user's own file blames nobody, so any IllegalArgumentException will do. */
+  private static Target ofOwnFile(Target file) {
+    return new Target(
+        file.name(),
+        file.sample(),
+        input -> {
+          try {
+            file.decode().accept(input);
+          } catch (IllegalArgumentException refused) {
+            throw new Malformed(file.name(), refused);
+          }
+        });
   }
 
   static Target named(String name) {

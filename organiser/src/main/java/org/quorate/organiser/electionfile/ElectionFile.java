@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.quorate.base.Malformed;
 import org.quorate.client.site.Explanations;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.Card;
@@ -104,7 +105,7 @@ public final class ElectionFile {
   public static Definition read(Path file) throws IOException {
     Cards none =
         (role, number) -> {
-          throw new IllegalArgumentException(
+          throw new Malformed(
               "%s %d has no card. Name its file, or collect the cards with `quorate election coordinate`."
                   .formatted(role, number));
         };
@@ -141,7 +142,7 @@ public final class ElectionFile {
         top -> {
           BallotPaper paper = new BallotPaper(top);
           if (!paper.wordings().equals(signed.wordings())) {
-            throw new IllegalArgumentException(
+            throw new Malformed(
                 "its languages, title, questions or options are not this election's. Compare it"
                     + " with what `quorate election summary --election DIR` shows.");
           }
@@ -158,7 +159,7 @@ public final class ElectionFile {
       return reading.of(new TomlTable("", new TomlMapper().readTree(text), SETTINGS));
     } catch (JacksonException e) {
       String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-      throw new IllegalArgumentException(
+      throw new Malformed(
           file
               + line
               + ": this is not TOML: "
@@ -166,7 +167,7 @@ public final class ElectionFile {
               + (e.getLocation() == null ? TOML_HINT : hint(text, e.getLocation().getLineNr())),
           e);
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+      throw new Malformed(file + ": " + e.getMessage(), e);
     }
   }
 
@@ -245,8 +246,7 @@ public final class ElectionFile {
     NewThreshold.require(definition);
     requireEnoughReplicas(definition);
     if (definition.replicas().size() > MAX_REPLICAS) {
-      throw new IllegalArgumentException(
-          "a board has at most " + MAX_REPLICAS + " replicas. Leave some out.");
+      throw new Malformed("a board has at most " + MAX_REPLICAS + " replicas. Leave some out.");
     }
     requireOwnAddresses(definition);
     requireBrowsersCanConnect(definition);
@@ -311,7 +311,7 @@ public final class ElectionFile {
     // one. Set it for a rehearsal, or if all signers accept that. No journal entry covers it; see
     // Forks in docs/threat-model.md.
     if (!top.flag("allow_fewer_replicas") && definition.replicas().size() < needed) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "a threshold of %d needs %d replicas, and there are %d. With fewer, a group too small to read ballots could fork the board and then read one. Add replicas, or accept that with allow_fewer_replicas = true."
               .formatted(definition.threshold(), needed, definition.replicas().size()));
     }
@@ -339,13 +339,13 @@ public final class ElectionFile {
     Set<String> seen = new HashSet<>();
     for (String address : listeners) {
       if (address.startsWith("0.0.0.0:") || address.startsWith("[::]:")) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "nobody can connect to "
                 + address
                 + ". Give the name by which others reach that machine.");
       }
       if (!seen.add(address.toLowerCase(Locale.ROOT))) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "the address " + address + " is given twice. Each needs its own host or port.");
       }
     }
@@ -364,7 +364,7 @@ public final class ElectionFile {
           BrowserAddress.fault(
               address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
       if (fault.isPresent()) {
-        throw new IllegalArgumentException("no browser could use " + address + ": " + fault.get());
+        throw new Malformed("no browser could use " + address + ": " + fault.get());
       }
     }
   }

@@ -1,5 +1,7 @@
 package org.quorate.protocol.batch;
 
+import org.quorate.base.Malformed;
+
 /** Why one item of a batch was refused. */
 public enum Refusal {
   /** The bytes do not decode. */
@@ -16,7 +18,7 @@ public enum Refusal {
   }
 
   /** Refuses one item from inside a {@link StagedBatch} stage. */
-  public static final class Refused extends IllegalArgumentException {
+  public static final class Refused extends Malformed {
     private final Refusal refusal;
 
     private Refused(Refusal refusal, String cause) {

@@ -1,6 +1,7 @@
 package org.quorate.protocol.batch;
 
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 
 /** The fate of one item of a batch: a value, or a refusal with its cause. */
 public final class Result<T> {
@@ -33,7 +34,7 @@ public final class Result<T> {
    */
   public T value() {
     if (value == null) {
-      throw new IllegalArgumentException(cause);
+      throw new Malformed(cause);
     }
     return value;
   }

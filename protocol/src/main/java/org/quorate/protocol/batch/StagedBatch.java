@@ -9,6 +9,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.group.Bisection;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
@@ -19,8 +20,8 @@ import org.quorate.group.Sums;
  * Independent items that pass through the same stages together. The code of a stage speaks of one
  * item, while its curve arithmetic is done once for all of them, which fills the vector lanes.
  *
- * <p>A stage refuses an item by throwing {@link IllegalArgumentException}. That item keeps its
- * place and its cause, and takes no part in later stages.
+ * <p>A stage refuses an item by throwing {@link Malformed}. That item keeps its place and its
+ * cause, and takes no part in later stages.
  */
 public final class StagedBatch<T> {
   private final List<Result<T>> items;
@@ -187,7 +188,7 @@ public final class StagedBatch<T> {
       return Result.of(stage.apply(item));
     } catch (Refusal.Refused e) {
       return Result.refused(e.refusal(), String.valueOf(e.getMessage()));
-    } catch (IllegalArgumentException e) {
+    } catch (Malformed e) {
       return Result.refused(Refusal.MALFORMED, String.valueOf(e.getMessage()));
     }
   }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import org.quorate.base.Malformed;
 
 /** Answers as a member types them: {@code yes}, {@code no}, {@code abstain}, or {@code 1+3}. */
 public final class AnswerText {
@@ -24,7 +25,7 @@ public final class AnswerText {
         list.matches("[01ynYN]+") && rules.stream().noneMatch(QuestionRule::hasOptions);
     String[] words = compact ? list.split("") : list.split("[,\\s]+", -1);
     if (words.length != rules.size()) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "your ballot has %d questions, but %d answers were given; answer each, as in %s"
               .formatted(rules.size(), words.length, example(rules)));
     }
@@ -33,7 +34,7 @@ public final class AnswerText {
       try {
         boxes.add(boxes(rules.get(q), words[q]));
       } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException("answer " + (q + 1) + " " + e.getMessage(), e);
+        throw new Malformed("answer " + (q + 1) + " " + e.getMessage(), e);
       }
     }
     return layout.mark(boxes);
@@ -58,7 +59,7 @@ public final class AnswerText {
     return switch (word) {
       case "yes", "y", "1" -> List.of(0);
       case "no", "n", "0" -> rule.abstain() ? List.of(1) : List.of();
-      default -> throw new IllegalArgumentException("is not " + allowed(rule));
+      default -> throw new Malformed("is not " + allowed(rule));
     };
   }
 
@@ -115,7 +116,7 @@ public final class AnswerText {
       var _ = QuestionBits.of(rule).mark(choice);
       return choice;
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("is not " + allowed(rule), e);
+      throw new Malformed("is not " + allowed(rule), e);
     }
   }
 
@@ -124,10 +125,10 @@ public final class AnswerText {
     for (String number : word.split("\\+", -1)) {
       int box = number.strip().matches("[0-9]{1,3}") ? Integer.parseInt(number.strip()) - 1 : -1;
       if (box < 0 || box >= rule.boxes() || boxes.size() == rule.choose()) {
-        throw new IllegalArgumentException("is not " + allowed(rule));
+        throw new Malformed("is not " + allowed(rule));
       }
       if (boxes.contains(box)) {
-        throw new IllegalArgumentException("names an option twice");
+        throw new Malformed("names an option twice");
       }
       boxes.add(box);
     }

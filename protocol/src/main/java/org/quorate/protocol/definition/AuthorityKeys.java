@@ -1,5 +1,6 @@
 package org.quorate.protocol.definition;
 
+import org.quorate.base.Malformed;
 import org.quorate.group.VerifyingKey;
 
 /**
@@ -20,7 +21,7 @@ public record AuthorityKeys(byte[] signing, byte[] standby, byte[] session) {
     try {
       var _ = VerifyingKey.decode(key);
     } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(name + " is not a valid public key", e);
+      throw new Malformed(name + " is not a valid public key", e);
     }
   }
 }

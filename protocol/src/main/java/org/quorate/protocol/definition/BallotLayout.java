@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.batch.Refusal;
 
@@ -56,7 +57,7 @@ public final class BallotLayout {
     }
     sent = slack;
     if (bits() > maxBits) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the questions and options take %d bits, and a ballot holds %d: leave some out"
               .formatted(bits(), maxBits));
     }

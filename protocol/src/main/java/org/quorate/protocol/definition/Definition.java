@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.encoding.Sizes;
 import org.quorate.tlog.Sha256;
@@ -182,7 +183,7 @@ public record Definition(
             .map(BallotLayout::ofElection)
             .orElseGet(() -> BallotLayout.plain(questions.size()));
     if (layout.rules().size() != questions.size()) {
-      throw new IllegalArgumentException("each question needs one rule");
+      throw new Malformed("each question needs one rule");
     }
     return layout;
   }

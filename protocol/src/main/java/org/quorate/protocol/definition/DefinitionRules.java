@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Sizes;
 
@@ -48,19 +49,19 @@ public final class DefinitionRules {
   static void checkOptions(List<String> options) {
     options.forEach(option -> text(option, MAX_TEXT_BYTES, "an option"));
     if (Set.copyOf(options).size() != options.size()) {
-      throw new IllegalArgumentException("two options of one question are the same");
+      throw new Malformed("two options of one question are the same");
     }
   }
 
   static void checkTimes(Instant opens, Instant closes, Duration grace) {
     if (opens.isBefore(Instant.EPOCH) || closes.isAfter(FieldCodec.LATEST)) {
-      throw new IllegalArgumentException("the election's times must lie in the years 1970 to 9999");
+      throw new Malformed("the election's times must lie in the years 1970 to 9999");
     }
     if (!opens.isBefore(closes)) {
-      throw new IllegalArgumentException("the election must open before it closes");
+      throw new Malformed("the election must open before it closes");
     }
     if (grace.isNegative() || grace.compareTo(MAX_GRACE) > 0) {
-      throw new IllegalArgumentException("the grace period must be from zero to one day");
+      throw new Malformed("the grace period must be from zero to one day");
     }
   }
 
@@ -68,24 +69,24 @@ public final class DefinitionRules {
     Parameters.within(version, 1, Definition.LATEST_VERSION, "the definition's version");
     if (version == 1) {
       if (!terms.isEmpty()) {
-        throw new IllegalArgumentException("a version 1 definition has no terms");
+        throw new Malformed("a version 1 definition has no terms");
       }
       return;
     }
     if (version == 2 && terms.get(Term.SECTIONS).isPresent()) {
-      throw new IllegalArgumentException("a version 2 definition has no sections");
+      throw new Malformed("a version 2 definition has no sections");
     }
     if (terms.get(Term.LIST_COLUMNS).isPresent() && terms.get(Term.SECTIONS).isEmpty()) {
-      throw new IllegalArgumentException("the member list's columns go only with sections");
+      throw new Malformed("the member list's columns go only with sections");
     }
     if (terms.get(Term.QUORUM).isPresent()
         && terms.get(Term.SECTIONS).filter(s -> s.quorumByWeight() > 0).isPresent()) {
-      throw new IllegalArgumentException("the quorum is in ballots or in weight, and not in both");
+      throw new Malformed("the quorum is in ballots or in weight, and not in both");
     }
     int turnout =
         terms
             .get(Term.MINIMUM_TURNOUT)
-            .orElseThrow(() -> new IllegalArgumentException("the minimum turnout is missing"));
+            .orElseThrow(() -> new Malformed("the minimum turnout is missing"));
     Parameters.within(turnout, 0, members, "the minimum turnout");
     terms
         .get(Term.QUORUM)
@@ -106,7 +107,7 @@ public final class DefinitionRules {
     for (int replica : own) {
       if (Parameters.within(replica, 0, replicas, "an authority's own replica") > 0
           && !taken.add(replica)) {
-        throw new IllegalArgumentException("replica " + replica + " is given to two authorities");
+        throw new Malformed("replica " + replica + " is given to two authorities");
       }
     }
   }
@@ -151,7 +152,7 @@ public final class DefinitionRules {
     for (byte[] key : keys) {
       Sizes.require(key, Sizes.POINT, "a key of " + who);
       if (!seen.add(HexFormat.of().formatHex(key))) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "a key of " + who + " appears twice: each party must make keys of its own");
       }
     }
@@ -159,7 +160,7 @@ public final class DefinitionRules {
 
   public static void address(String address, String who) {
     if (!ADDRESS.matcher(address).matches()) {
-      throw new IllegalArgumentException("an address of " + who + " is not host:port");
+      throw new Malformed("an address of " + who + " is not host:port");
     }
     int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
     Parameters.within(port, 1, 65_535, "a port of " + who);
@@ -167,10 +168,10 @@ public final class DefinitionRules {
 
   private static void text(String text, int maxBytes, String name) {
     if (text.isEmpty() || text.getBytes(StandardCharsets.UTF_8).length > maxBytes) {
-      throw new IllegalArgumentException(name + " must be 1 to " + maxBytes + " bytes of text");
+      throw new Malformed(name + " must be 1 to " + maxBytes + " bytes of text");
     }
     if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
-      throw new IllegalArgumentException(name + " is not valid Unicode");
+      throw new Malformed(name + " is not valid Unicode");
     }
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.protocol.definition;
 
 import java.util.Arrays;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.Point;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
@@ -39,7 +40,7 @@ public final class EscrowKey {
     VerifyingKey key = VerifyingKey.decode(encoded);
     byte[] proof = Arrays.copyOfRange(proven, Sizes.POINT, BYTES);
     if (!key.verifies(Label.ESCROW_KEY_PROOF.text(), statement(definitionHash, authority), proof)) {
-      throw new IllegalArgumentException(name + " is not proven for this definition");
+      throw new Malformed(name + " is not proven for this definition");
     }
     return key.point();
   }

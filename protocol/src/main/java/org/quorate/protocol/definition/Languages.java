@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 
 /**
  * The languages of an election.
@@ -33,7 +34,7 @@ public record Languages(String first, List<Wording> translations) {
     for (Wording translation : translations) {
       if (translation.questions().size() != rules.size()
           || !translation.options().stream().map(List::size).toList().equals(shape)) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "the translation into " + translation.language() + " has other questions or options");
       }
       DefinitionRules.checkTexts(translation.title(), translation.questions());
@@ -52,10 +53,10 @@ public record Languages(String first, List<Wording> translations) {
 
   private static void checkTag(String tag, Set<String> seen) {
     if (!TAG.matcher(tag).matches()) {
-      throw new IllegalArgumentException("a language must be a tag such as en, fr or pt-BR");
+      throw new Malformed("a language must be a tag such as en, fr or pt-BR");
     }
     if (!seen.add(tag.toLowerCase(Locale.ROOT))) {
-      throw new IllegalArgumentException("the language " + tag + " is given twice");
+      throw new Malformed("the language " + tag + " is given twice");
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.VerifyingKey;
@@ -39,7 +40,7 @@ public final class Manifest {
       int bytes = partBytes(definition);
       parts.forEach(part -> Sizes.require(part, bytes, "an authority's part of the manifest"));
       if (parts.size() != definition.authorities().size()) {
-        throw new IllegalArgumentException("a manifest needs one part from each authority");
+        throw new Malformed("a manifest needs one part from each authority");
       }
     }
 
@@ -70,7 +71,7 @@ public final class Manifest {
       if (!escrowKeys().isEmpty()
           && !Arrays.equals(
               parts.get(authority - 1), signer.escrowKey(definition.hash(), authority))) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "the manifest gives authority " + authority + " an escrow key that is not its own");
       }
       return signer.signRepeatably(Label.MANIFEST, encode());
@@ -83,7 +84,7 @@ public final class Manifest {
       for (byte[] part : parts.subList(definition.tables(), parts.size())) {
         Point key = EscrowKey.verify(part, definitionHash, keys.size() + 1);
         if (keys.contains(key)) {
-          throw new IllegalArgumentException("two authorities have the same escrow key");
+          throw new Malformed("two authorities have the same escrow key");
         }
         keys.add(key);
       }
@@ -99,7 +100,7 @@ public final class Manifest {
       Definition.Authority signer = definition.authority(authority);
       if (!VerifyingKey.decode(signer.keys().signing())
           .verifies(Label.MANIFEST.text(), encode(), signature)) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "authority " + authority + " (" + signer.name() + ") did not sign this manifest");
       }
     }
@@ -107,7 +108,7 @@ public final class Manifest {
     /** Makes the manifest from every authority's signature, in order. */
     public Manifest seal(List<byte[]> signatures) {
       if (signatures.size() != parts.size()) {
-        throw new IllegalArgumentException("a manifest needs every authority's signature");
+        throw new Malformed("a manifest needs every authority's signature");
       }
       signatures.forEach(signature -> Sizes.require(signature, Sizes.SIGNATURE, "a signature"));
       return Manifest.decode(write(Format.MANIFEST.writer()).raw(signatures).bytes());
@@ -171,7 +172,7 @@ public final class Manifest {
 
   private static void requireFits(int bytes) {
     if (bytes > Entry.MAX_BYTES) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the manifest takes %d bytes and a log entry holds %d: shorten the questions"
               .formatted(bytes, Entry.MAX_BYTES));
     }
@@ -196,7 +197,7 @@ public final class Manifest {
   /** Reads the manifest of the election with this id, and refuses any other. */
   public static Manifest decode(byte[] entry, byte[] expectedId) {
     if (!Arrays.equals(Sha256.of(entry), expectedId)) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "this manifest is not that of election "
               + HexFormat.of().formatHex(expectedId)
               + ": check the election id, and where the manifest came from");

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.encoding.Entry;
 
 /** The numbers that fix the shape of each member's ballot. Immutable. */
@@ -67,10 +68,10 @@ public final class Parameters {
     digitBits = scheme.digitBits(members, sections);
     if (layout.rules().stream().anyMatch(rule -> rule.method() != CountingMethod.VOTES)) {
       if (scheme == Scheme.STANDBY) {
-        throw new IllegalArgumentException("scores and rankings need a definition of version 3");
+        throw new Malformed("scores and rankings need a definition of version 3");
       }
       if (digitBits > MAX_BITS_WITH_POINTS) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "with scores or rankings, the weights must add up to less than 2^"
                 + MAX_BITS_WITH_POINTS
                 + ": scale them down");
@@ -97,7 +98,7 @@ public final class Parameters {
             .max()
             .orElseThrow();
     if (maxBallotBytes > Entry.MAX_BYTES) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "a ballot would take %d bytes and a log entry holds %d: %s"
               .formatted(
                   maxBallotBytes,
@@ -263,8 +264,7 @@ public final class Parameters {
 
   public static int within(int value, int least, int most, String name) {
     if (value < least || value > most) {
-      throw new IllegalArgumentException(
-          name + " must be from " + least + " to " + most + ", not " + value);
+      throw new Malformed(name + " must be from " + least + " to " + most + ", not " + value);
     }
     return value;
   }

@@ -3,6 +3,7 @@ package org.quorate.protocol.definition;
 import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 
 /**
  * How a question is answered and decided.
@@ -47,7 +48,7 @@ public record QuestionRule(
       Parameters.within(options.size(), 2, MAX_OPTIONS, "the number of options");
       DefinitionRules.checkOptions(options);
       if (!abstain) {
-        throw new IllegalArgumentException("a member may always choose none of the options");
+        throw new Malformed("a member may always choose none of the options");
       }
     }
     Parameters.within(choose, 1, Math.max(1, options.size()), "the number to choose");
@@ -57,7 +58,7 @@ public record QuestionRule(
       Parameters.within(
           options.size(), 2, scored ? MAX_OPTIONS : MAX_RANKED, "the number of options");
       if (!majority.equals(Majority.PLURALITY)) {
-        throw new IllegalArgumentException("a scored or ranked question has no majority");
+        throw new Malformed("a scored or ranked question has no majority");
       }
     }
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.base.Malformed;
 
 /** A bit for each pair of options, set if she prefers the earlier, and then one for abstention. */
 record RankBits(int options) implements QuestionBits {
@@ -35,7 +36,7 @@ record RankBits(int options) implements QuestionBits {
   @Override
   public boolean[] mark(List<Integer> order) {
     if (!order.isEmpty() && !order.stream().sorted().toList().equals(all())) {
-      throw new IllegalArgumentException("a ranking has " + limit());
+      throw new Malformed("a ranking has " + limit());
     }
     boolean[] answers = new boolean[answers()];
     for (int a = 0; a < options; a++) {

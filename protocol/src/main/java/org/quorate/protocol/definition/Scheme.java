@@ -1,5 +1,6 @@
 package org.quorate.protocol.definition;
 
+import org.quorate.base.Malformed;
 import org.quorate.protocol.encoding.Sizes;
 
 /** How a ballot carries an absent authority's share, and the limits that follow from that. */
@@ -35,7 +36,7 @@ public enum Scheme {
     int digitBits(int rollSize, Sections sections) {
       long weight = sections.totalWeight();
       if (bitLength(weight) > ESCROW_LANE_BITS) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "the weights add up to 2^" + ESCROW_LANE_BITS + " or more: scale them down");
       }
       return bitLength(weight);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.base.Malformed;
 
 /** For each option, a bit for each score from 1 to {@code top}. Then one for abstention. */
 record ScoreBits(int options, int top) implements QuestionBits {
@@ -27,7 +28,7 @@ record ScoreBits(int options, int top) implements QuestionBits {
   @Override
   public boolean[] mark(List<Integer> scores) {
     if (!scores.isEmpty() && scores.size() != options) {
-      throw new IllegalArgumentException("a scored question takes " + limit());
+      throw new Malformed("a scored question takes " + limit());
     }
     boolean[] answers = new boolean[answers()];
     for (int bit = 0; bit < scores.size() * top; bit++) {

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.ToIntFunction;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 
 /**
  * Who answers which questions, and with what weight. Papers, sections and bands count from 0. The
@@ -132,7 +133,7 @@ public record Sections(
     requireTotal("the bands", bands.stream().mapToLong(Band::spares).sum(), spares, "spare codes");
     long weight = totalWeight();
     if (quorumByWeight < 0 || quorumByWeight > weight) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the quorum by weight must be from 1 to " + weight + ", not " + quorumByWeight);
     }
   }
@@ -183,10 +184,10 @@ public record Sections(
     for (Section section : sections) {
       DefinitionRules.checkName(section.name, "a section's name");
       if (!names.add(section.name)) {
-        throw new IllegalArgumentException("two sections are named " + section.name);
+        throw new Malformed("two sections are named " + section.name);
       }
       if (section.papers.isEmpty()) {
-        throw new IllegalArgumentException("section " + section.name + " has no paper");
+        throw new Malformed("section " + section.name + " has no paper");
       }
       int least = 0;
       for (int paper : section.papers) {
@@ -196,7 +197,7 @@ public record Sections(
       }
     }
     if (given.size() < papers) {
-      throw new IllegalArgumentException("a paper is in no section");
+      throw new Malformed("a paper is in no section");
     }
   }
 
@@ -209,25 +210,25 @@ public record Sections(
       Parameters.within(band.members, 0, Integer.MAX_VALUE, "a band's members");
       Parameters.within(band.spares, 0, Integer.MAX_VALUE, "a band's spare codes");
       if (band.members == 0 && band.spares == 0) {
-        throw new IllegalArgumentException("a band has neither members nor spare codes");
+        throw new Malformed("a band has neither members nor spare codes");
       }
       hasMembers[band.section] |= band.members > 0;
     }
     for (int b = 1; b < bands.size(); b++) {
       if (BAND_ORDER.compare(bands.get(b - 1), bands.get(b)) >= 0) {
-        throw new IllegalArgumentException("the bands must rise by section, weight and flag");
+        throw new Malformed("the bands must rise by section, weight and flag");
       }
     }
     for (int s = 0; s < hasMembers.length; s++) {
       if (!hasMembers[s]) {
-        throw new IllegalArgumentException("section " + sections.get(s).name + " has no member");
+        throw new Malformed("section " + sections.get(s).name + " has no member");
       }
     }
   }
 
   private static void requireTotal(String parts, long sum, int total, String what) {
     if (sum != total) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "%s have %d %s, and the election has %d".formatted(parts, sum, what, total));
     }
   }

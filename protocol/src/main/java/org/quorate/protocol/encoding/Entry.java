@@ -3,6 +3,7 @@ package org.quorate.protocol.encoding;
 import java.util.List;
 import java.util.Map;
 import org.quorate.base.ByteReader;
+import org.quorate.base.Malformed;
 
 /** What can be read from a log entry without knowing the election or doing curve arithmetic. */
 public final class Entry {
@@ -44,7 +45,7 @@ public final class Entry {
         return kind.getValue();
       }
     }
-    throw new IllegalArgumentException("malformed log entry: unknown version or kind");
+    throw new Malformed("malformed log entry: unknown version or kind");
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.quorate.protocol.encoding;
 
+import org.quorate.base.Malformed;
+
 /** Field widths, in bytes. */
 public final class Sizes {
   public static final int POINT = 32;
@@ -17,8 +19,7 @@ public final class Sizes {
 
   public static void require(byte[] field, int bytes, String name) {
     if (field.length != bytes) {
-      throw new IllegalArgumentException(
-          name + " must be " + bytes + " bytes, not " + field.length);
+      throw new Malformed(name + " must be " + bytes + " bytes, not " + field.length);
     }
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.protocol.entries;
 import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.VerifyingKey;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -42,7 +43,7 @@ public record Amendment(int revoke, int activate) {
 
   public Amendment {
     if (revoke < NONE || activate < NONE || revoke == activate) {
-      throw new IllegalArgumentException("an amendment names one credential, or two that differ");
+      throw new Malformed("an amendment names one credential, or two that differ");
     }
   }
 
@@ -64,7 +65,7 @@ public record Amendment(int revoke, int activate) {
         in -> {
           Amendment amendment = read(in);
           if (definition.registrars() == 0) {
-            throw new IllegalArgumentException("this election's roll cannot be amended");
+            throw new Malformed("this election's roll cannot be amended");
           }
           for (int k = 1; k <= definition.registrars(); k++) {
             amendment.verify(manifest, files, k, FieldCodec.signature(in));
@@ -105,7 +106,7 @@ public record Amendment(int revoke, int activate) {
   public void verify(Manifest manifest, PublicFiles files, int k, byte[] signature) {
     VerifyingKey key = VerifyingKey.decode(files.rollKey(manifest.definition().registrarIndex(k)));
     if (!key.verifies(Label.AMENDMENT.text(), statement(manifest), signature)) {
-      throw new IllegalArgumentException("the amendment is not signed by registrar " + k);
+      throw new Malformed("the amendment is not signed by registrar " + k);
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
 import org.quorate.protocol.definition.Manifest;
@@ -161,11 +162,10 @@ public sealed interface Close {
   private static void checkOrder(Manifest manifest, Label label, byte[] statement, byte[] order) {
     byte[] key = manifest.definition().officerKey();
     if (key == null) {
-      throw new IllegalArgumentException(
-          "this election names no officer: it closes at its closing time");
+      throw new Malformed("this election names no officer: it closes at its closing time");
     }
     if (!VerifyingKey.decode(key).verifies(label.text(), statement, order)) {
-      throw new IllegalArgumentException("the order to close is not signed by the officer's key");
+      throw new Malformed("the order to close is not signed by the officer's key");
     }
   }
 }

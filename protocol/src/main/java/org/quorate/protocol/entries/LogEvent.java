@@ -1,6 +1,7 @@
 package org.quorate.protocol.entries;
 
 import org.quorate.base.ByteReader;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.encoding.Format;
@@ -42,7 +43,7 @@ public sealed interface LogEvent {
       case EXTENSION -> Extension.event(entry);
       case CLOSE -> close(entry);
       case OPENING -> new Opened(Entry.authority(entry), Entry.part(entry), Merkle.leaf(entry));
-      case MANIFEST -> throw new IllegalArgumentException("only entry 0 is a manifest");
+      case MANIFEST -> throw new Malformed("only entry 0 is a manifest");
     };
   }
 

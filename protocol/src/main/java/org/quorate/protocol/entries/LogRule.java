@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.definition.Definition;
 
 /**
@@ -126,7 +127,7 @@ public final class LogRule {
     rule.voted.or(voted);
     rule.ballots = voted.cardinality();
     if (1 + rule.ballots + others.size() != size || voted.intersects(rule.revoked)) {
-      throw new IllegalArgumentException("its parts disagree");
+      throw new Malformed("its parts disagree");
     }
     return rule;
   }
@@ -242,7 +243,7 @@ public final class LogRule {
   public synchronized void append(LogEvent event) {
     Fit fit = fit(event);
     if (!fit.now()) {
-      throw new IllegalArgumentException(fit.cause());
+      throw new Malformed(fit.cause());
     }
     switch (event) {
       case LogEvent.Cast(int member) -> {

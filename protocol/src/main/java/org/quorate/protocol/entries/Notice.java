@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
 import org.quorate.protocol.definition.AuthoritySigner;
@@ -104,8 +105,7 @@ public final class Notice {
     this.changes = List.copyOf(changes);
     this.bytes = bytes;
     if (bytes.length > MAX_BYTES) {
-      throw new IllegalArgumentException(
-          "an organisation's changes may take " + MAX_BYTES + " bytes in all");
+      throw new Malformed("an organisation's changes may take " + MAX_BYTES + " bytes in all");
     }
     processes = list(definition);
     changes.forEach(this::apply);
@@ -128,7 +128,7 @@ public final class Notice {
 
   private void apply(Change change) {
     if (!(change instanceof Move) && change instanceof AddWorker == party.isAuthority()) {
-      throw new IllegalArgumentException("an authority adds servers, and a replica workers");
+      throw new Malformed("an authority adds servers, and a replica workers");
     }
     switch (change) {
       case AddServer(String address) -> {
@@ -144,7 +144,7 @@ public final class Notice {
       case RemoveServer(String address) -> {
         String first = firstAddress(address);
         if (!addedServers.values().remove(first)) {
-          throw new IllegalArgumentException(
+          throw new Malformed(
               address + " is the definition's. Only a server that a notice added can be removed");
         }
         places.remove(first);
@@ -156,13 +156,13 @@ public final class Notice {
     return places.keySet().stream()
         .filter(first -> now.equals(places.get(first)))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException(party + " has nothing at " + now));
+        .orElseThrow(() -> new Malformed(party + " has nothing at " + now));
   }
 
   private void put(@Nullable String first, String address) {
     DefinitionRules.address(address, party.toString());
     if (places.containsValue(address) || (first == null && places.containsKey(address))) {
-      throw new IllegalArgumentException(party + " has used the address " + address + " already");
+      throw new Malformed(party + " has used the address " + address + " already");
     }
     places.put(first == null ? address : first, address);
   }

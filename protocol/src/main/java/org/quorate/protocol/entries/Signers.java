@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.quorate.base.ByteReader;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Label;
 
@@ -34,11 +35,11 @@ final class Signers {
   static void verify(
       Manifest manifest, int authority, Label label, byte[] statement, byte[] signature) {
     if (manifest.definition().version() == 1) {
-      throw new IllegalArgumentException("a version 1 election has one deadline, and no signers");
+      throw new Malformed("a version 1 election has one deadline, and no signers");
     }
     manifest.parameters().checkAuthority(authority);
     if (!manifest.signingKey(authority).verifies(label.text(), statement, signature)) {
-      throw new IllegalArgumentException("the signature of authority " + authority + " is wrong");
+      throw new Malformed("the signature of authority " + authority + " is wrong");
     }
   }
 }

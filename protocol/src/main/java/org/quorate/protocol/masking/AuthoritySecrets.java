@@ -5,6 +5,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.Entropy;
 import org.quorate.group.Scalar;
 import org.quorate.group.SigningKey;
@@ -113,7 +114,7 @@ public final class AuthoritySecrets implements AuthoritySigner {
     if (!Arrays.equals(listed.signing(), own.signing())
         || !Arrays.equals(listed.standby(), own.standby())
         || !Arrays.equals(listed.session(), own.session())) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "these are not the keys of authority " + authority + ": use that authority's key file");
     }
     return this;

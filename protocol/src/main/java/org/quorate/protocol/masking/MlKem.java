@@ -10,6 +10,7 @@ import java.security.spec.NamedParameterSpec;
 import java.util.Arrays;
 import java.util.random.RandomGenerator;
 import javax.crypto.KEM;
+import org.quorate.base.Malformed;
 import org.quorate.group.Entropy;
 
 /** The JDK's ML-KEM-768 (FIPS 203), on raw bytes. An instance is one decapsulation key. */
@@ -72,7 +73,7 @@ final class MlKem {
       KEM.Encapsulated made = SCHEME.newEncapsulator(new RawKey(publicKey), SECURE).encapsulate();
       return new Encapsulated(made.encapsulation(), made.key().getEncoded());
     } catch (InvalidKeyException e) {
-      throw new IllegalArgumentException("the ML-KEM key is malformed", e);
+      throw new Malformed("the ML-KEM key is malformed", e);
     }
   }
 
@@ -85,7 +86,7 @@ final class MlKem {
     try {
       return decapsulator.decapsulate(ciphertext).getEncoded();
     } catch (GeneralSecurityException e) {
-      throw new IllegalArgumentException("the ML-KEM ciphertext is malformed", e);
+      throw new Malformed("the ML-KEM ciphertext is malformed", e);
     }
   }
 

@@ -2,6 +2,7 @@ package org.quorate.protocol.masking;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Malformed;
 
 /** What one of the voter's steps gave: a value, or a failure with whoever provably caused it. */
 public final class Step<T> {
@@ -34,7 +35,7 @@ public final class Step<T> {
    */
   public T value() {
     if (value == null) {
-      throw new IllegalArgumentException(cause);
+      throw new Malformed(cause);
     }
     return value;
   }

@@ -7,6 +7,7 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Hashes;
@@ -38,7 +39,7 @@ public final class SumsCipher {
   /** Throws IllegalArgumentException if the bytes are damaged, or are under another key. */
   public byte[] decrypt(byte[] sealed) {
     if (sealed.length < NONCE_BYTES + TAG_BYTES) {
-      throw new IllegalArgumentException("it is cut short");
+      throw new Malformed("it is cut short");
     }
     return crypt(
         Cipher.DECRYPT_MODE,
@@ -52,7 +53,7 @@ public final class SumsCipher {
       cipher.init(mode, key, new GCMParameterSpec(TAG_BYTES * Byte.SIZE, nonce));
       return cipher.doFinal(input);
     } catch (AEADBadTagException e) {
-      throw new IllegalArgumentException("it is damaged, or is another authority's", e);
+      throw new Malformed("it is damaged, or is another authority's", e);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JDK lacks AES-GCM", e);
     }

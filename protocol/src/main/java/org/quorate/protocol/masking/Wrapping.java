@@ -7,6 +7,7 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.Point;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.definition.Manifest;
@@ -59,7 +60,7 @@ public final class Wrapping {
   /** The voter's side: the wrapping that these bytes would have, if they were the authority's. */
   static Wrapping of(Context context, MlKem kem, byte[] wrapped) {
     if (wrapped.length < OVERHEAD) {
-      throw new IllegalArgumentException("a wrapped note is too short");
+      throw new Malformed("a wrapped note is too short");
     }
     byte[] ciphertext = Arrays.copyOfRange(wrapped, Sizes.SERIAL, HEAD_BYTES);
     byte[] serial = Arrays.copyOf(wrapped, Sizes.SERIAL);
@@ -77,7 +78,7 @@ public final class Wrapping {
       cipher.init(Cipher.DECRYPT_MODE, key, GCM);
       return cipher.doFinal(wrapped, HEAD_BYTES, wrapped.length - HEAD_BYTES);
     } catch (AEADBadTagException e) {
-      throw new IllegalArgumentException("a wrapped note does not open", e);
+      throw new Malformed("a wrapped note does not open", e);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot decrypt with " + TRANSFORMATION, e);
     }

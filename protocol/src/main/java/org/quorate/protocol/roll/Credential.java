@@ -8,6 +8,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.Entropy;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -100,7 +101,7 @@ public final class Credential {
         return credential;
       }
     }
-    throw new IllegalArgumentException(
+    throw new Malformed(
         "the code is mistyped, or is for another election: check it against your letter");
   }
 
@@ -116,11 +117,11 @@ public final class Credential {
    */
   public Credential and(Credential other) {
     if (member != other.member) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the two codes do not belong together: use the latest from each registrar");
     }
     if (MessageDigest.isEqual(secret, other.secret)) {
-      throw new IllegalArgumentException("that is the same code again: give the other registrar's");
+      throw new Malformed("that is the same code again: give the other registrar's");
     }
     return new Credential(member, secret, other.secret);
   }

@@ -3,6 +3,7 @@ package org.quorate.protocol.roll;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.Point;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.encoding.Sizes;
@@ -39,7 +40,7 @@ public final class Roll {
       Point one = left[i];
       Point other = right[i];
       if (one == null || other == null) {
-        throw new IllegalArgumentException("a half of the roll holds something that is not a key");
+        throw new Malformed("a half of the roll holds something that is not a key");
       }
       sums[i] = subtract ? one.subtract(other) : one.add(other);
     }
@@ -53,14 +54,14 @@ public final class Roll {
 
   public static Point[] decode(byte[] keys, int firstMember) {
     if (keys.length % Sizes.POINT != 0) {
-      throw new IllegalArgumentException("the roll is not a whole number of 32-byte keys");
+      throw new Malformed("the roll is not a whole number of 32-byte keys");
     }
     @Nullable Point[] decoded = Point.decodeAll(keys);
     Point[] points = new Point[decoded.length];
     for (int i = 0; i < points.length; i++) {
       Point point = decoded[i];
       if (point == null || point.isIdentity()) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "the roll's key for member " + (firstMember + i) + " is not a valid public key");
       }
       points[i] = point;

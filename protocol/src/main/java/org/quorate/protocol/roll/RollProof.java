@@ -1,6 +1,7 @@
 package org.quorate.protocol.roll;
 
 import java.util.List;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Format;
 
@@ -22,7 +23,7 @@ public record RollProof(int member, byte[] key, List<byte[]> path) {
    */
   public void verify(Manifest manifest, int expectedMember) {
     if (member != expectedMember) {
-      throw new IllegalArgumentException("the roll proof is for another member");
+      throw new Malformed("the roll proof is for another member");
     }
     MerklePath.verify(manifest, manifest.rollRoot(), expectedMember, key, path);
   }

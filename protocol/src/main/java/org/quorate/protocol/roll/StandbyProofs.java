@@ -2,6 +2,7 @@ package org.quorate.protocol.roll;
 
 import java.util.List;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Format;
 
@@ -32,7 +33,7 @@ public record StandbyProofs(int member, List<Item> items) {
    */
   public void verify(Manifest manifest, int expectedMember) {
     if (member != expectedMember) {
-      throw new IllegalArgumentException("the standby entries are for another member");
+      throw new Malformed("the standby entries are for another member");
     }
     for (Item item : items) {
       byte[] root = manifest.tableRoot(item.authority);

@@ -1,5 +1,7 @@
 package org.quorate.protocol.roll;
 
+import org.quorate.base.Malformed;
+
 /** 25 bytes as 40 letters of Crockford's base 32, which has no two that look alike. */
 final class TypedCode {
   static final int BYTES = 25;
@@ -32,7 +34,7 @@ final class TypedCode {
   static byte[] parse(String typed) {
     int[] letters = typed.codePoints().filter(c -> !isSeparator(c)).toArray();
     if (letters.length != LETTERS) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "the code is mistyped: it should have %d letters and digits, and has %d"
               .formatted(LETTERS, letters.length));
     }
@@ -40,7 +42,7 @@ final class TypedCode {
     for (int at = 0; at < LETTERS; at++) {
       int value = value(letters[at]);
       if (value < 0) {
-        throw new IllegalArgumentException(
+        throw new Malformed(
             "the code is mistyped: check group " + (at / GROUP + 1) + " against your letter");
       }
       for (int i = 0; i < LETTER_BITS; i++) {

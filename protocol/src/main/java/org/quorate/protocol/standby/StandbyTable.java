@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.FixedBase;
 import org.quorate.group.Point;
 import org.quorate.group.Sums;
@@ -91,7 +92,7 @@ public final class StandbyTable {
     VerifyingKey key = VerifyingKey.decode(definition.authority(authority).keys().signing());
     byte[] statement = statement(definition, authority, rollRoot, tableRoot);
     if (!key.verifies(Label.TABLE.text(), statement, signature)) {
-      throw new IllegalArgumentException(
+      throw new Malformed(
           "authority " + authority + " did not sign this table for this definition and roll");
     }
   }

@@ -2,6 +2,7 @@ package org.quorate.protocol.tally;
 
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.definition.AuthoritySigner;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.FieldCodec;
@@ -39,7 +40,7 @@ public interface Opening {
     if (!manifest
         .signingKey(authority())
         .verifies(Label.OPENING.text(), statement, FieldCodec.signature(in))) {
-      throw new IllegalArgumentException("the opening is not signed by authority " + authority());
+      throw new Malformed("the opening is not signed by authority " + authority());
     }
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.replica.worker;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.quorate.base.Malformed;
 import org.quorate.consensus.Digest;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Item;
@@ -38,7 +39,7 @@ public final class Batch {
 
   public static Batch decode(byte[] encoded) {
     if (encoded.length < PREFIX_BYTES || encoded.length > MAX_BYTES || encoded[0] != VERSION) {
-      throw new IllegalArgumentException("not a batch of a known version and size");
+      throw new Malformed("not a batch of a known version and size");
     }
     ByteBuffer in = ByteBuffer.wrap(encoded).position(1);
     int origin = in.getChar();

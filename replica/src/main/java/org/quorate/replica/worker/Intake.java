@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.quorate.base.Batcher;
+import org.quorate.base.Malformed;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.Proven;
@@ -96,12 +97,12 @@ final class Intake implements AutoCloseable {
     try {
       candidate = Candidate.of(request.body());
       if (candidate.item().kind() != expected) {
-        throw new IllegalArgumentException("this route takes another kind of entry");
+        throw new Malformed("this route takes another kind of entry");
       }
       if (expected == Item.Kind.BALLOT) {
         replica.member(candidate.item().key());
       }
-    } catch (IllegalArgumentException e) {
+    } catch (Malformed e) {
       return refuse(expected, Verdict.invalid(String.valueOf(e.getMessage())));
     }
     Item item = candidate.item();

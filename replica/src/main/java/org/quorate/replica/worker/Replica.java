@@ -2,6 +2,7 @@ package org.quorate.replica.worker;
 
 import java.time.Clock;
 import java.util.function.Consumer;
+import org.quorate.base.Malformed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.Metrics;
@@ -27,7 +28,7 @@ public record Replica(
   int member(long number) {
     int members = election.definition().rollSize();
     if (number < 0 || number >= members) {
-      throw new IllegalArgumentException("members are numbered from 0 to " + (members - 1));
+      throw new Malformed("members are numbered from 0 to " + (members - 1));
     }
     return (int) number;
   }

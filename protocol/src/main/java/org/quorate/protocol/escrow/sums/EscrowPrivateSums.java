@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.FixedBase;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
@@ -87,7 +88,7 @@ public final class EscrowPrivateSums implements PrivateSums {
     if (!(other instanceof EscrowPrivateSums that)
         || that.authority != authority
         || !Arrays.equals(that.manifest.id(), manifest.id())) {
-      throw new IllegalArgumentException("these sums are of another election or authority");
+      throw new Malformed("these sums are of another election or authority");
     }
     bands.merge(that.bands);
   }

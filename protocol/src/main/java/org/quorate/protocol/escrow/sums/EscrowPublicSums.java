@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quorate.base.Malformed;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Format;
@@ -61,7 +62,7 @@ public final class EscrowPublicSums implements PublicSums {
   public void merge(PublicSums other) {
     if (!(other instanceof EscrowPublicSums that)
         || !Arrays.equals(that.manifest.id(), manifest.id())) {
-      throw new IllegalArgumentException("these sums are of another election");
+      throw new Malformed("these sums are of another election");
     }
     bands.merge(that.bands);
   }

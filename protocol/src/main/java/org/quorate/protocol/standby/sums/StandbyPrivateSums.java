@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.Point;
 import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.ballot.Slot;
@@ -82,7 +83,7 @@ public final class StandbyPrivateSums implements PrivateSums {
     if (!(any instanceof StandbyPrivateSums other)
         || other.authority != authority
         || !Arrays.equals(other.manifest.id(), manifest.id())) {
-      throw new IllegalArgumentException("these sums are of another election or authority");
+      throw new Malformed("these sums are of another election or authority");
     }
     sum = sum.plus(other.sum);
     ballots += other.ballots;

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
@@ -75,7 +76,7 @@ public final class StandbyPublicSums implements PublicSums, FinalSums {
   @Override
   public void merge(PublicSums any) {
     if (!(any instanceof StandbyPublicSums other) || !other.parameters.equals(parameters)) {
-      throw new IllegalArgumentException("these sums are of another election");
+      throw new Malformed("these sums are of another election");
     }
     add(other.ballots, List.of(other.commitments), other.shares);
   }
