@@ -46,7 +46,7 @@ final class SimLoader extends ClassLoader {
   private static final Pattern OWN =
       Pattern.compile(
           "org\\.quorate\\.(replica(?!\\.whole\\.SimElection)|client"
-              + "|base(?!\\.(ByteReader|ByteWriter|Content|Overloaded|AwaitingRepair)))\\..*");
+              + "|base(?!\\.(ByteReader|ByteWriter|Content|Malformed|Overloaded|AwaitingRepair)))\\..*");
 
   private static final ClassDesc JDK = ClassDesc.of(SimJdk.class.getName());
   private static final ClassDesc MONITORS = ClassDesc.of(SimMonitors.class.getName());
