@@ -11,4 +11,4 @@ State: fixed
 - **Fix:** A sealer that no replica has answered for 8 s hands her post back at once, so posts cannot shut its gate (`SessionTest.aSealerThatReachesNoReplicaHandsHerPostBack`). One that hears of a board with no quorum still holds her.
   A failed probe is its own kind of fault, `no_board`, which neither reader holds against sealing. Each probes the board for itself: the page believes more than f replicas.
   `status` still exits with 1 while the counters are cut off, and then says that the count lacks authorities.
-- **Cost:** While the whole board is down, members try the replicas with their usual growing gaps, and do not wait at their sealers.
+- **Cost:** While the whole board is down, members try the replicas with their usual growing gaps, and do not wait at their sealers. That became [B680](B680.md), whose fix replaced the handing back and its test.

@@ -371,3 +371,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B662](B662.md) | A stretch that only a damaged replica has can stop the board | fixed |
 | [B750](B750.md) | A late member whose house number has a column of its own is not seen to be on the roll | fixed |
 | [B740](B740.md) | A move between sections can leave a member with no code | fixed |
+| [B662](B662.md) | A stretch that only a damaged replica has can stop the board | open |
+| [B680](B680.md) | A member with a saved ballot sleeps through the board's return | fixed |

@@ -56,6 +56,10 @@ export class ReplyJudge {
       case 413:
       case 422:
         return asked === "post" ? { kind: "refused", verdict: { kind: "invalid" } } : FAILED;
+      case 421:
+      case 429:
+      case 503:
+        return asked === "post" || asked === "look-up" ? { kind: "busy" } : FAILED;
       default:
         return FAILED;
     }

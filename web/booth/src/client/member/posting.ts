@@ -1,5 +1,10 @@
-import { BEAT_SLACK, GIVE_UP } from "../../protocol/casting-limits.ts";
-import { type Ask, NEVER, type Peer, worker } from "./ask.ts";
+import {
+  BEAT_SLACK,
+  FIRST_CONNECTION_GAP,
+  GIVE_UP,
+  SEARCH_GAP,
+} from "../../protocol/casting-limits.ts";
+import { type Ask, NEVER, type Peer, server, worker } from "./ask.ts";
 import { Errand, Place, provesWithin } from "./errand.ts";
 import type { Standing } from "./standing.ts";
 import { Turns } from "./turns.ts";
@@ -9,6 +14,9 @@ import type { Answer, Carriers, World } from "./world.ts";
  * A member's way to the board's verdict on her ballot, or on whether she has one. A certified entry
  * settles it, whoever brings it. A replica's own word counts once f + 1 have given it, and a
  * sealer's never does.
+ *
+ * She sleeps through a long gap only if a node holds her request, or has said that it is busy.
+ * Otherwise she searches: she tries another replica and another carrier each second.
  */
 export class Posting extends Errand {
   private readonly replicas: Turns;
@@ -18,6 +26,11 @@ export class Posting extends Errand {
   private readonly others: Peer[] = [];
   private hedgedAt = NEVER;
   private hasCalledOff = false;
+  /** When the search may next try each kind of node. A refusal stops it until her next paced try. */
+  private carrierSearchAt = NEVER;
+  private replicaSearchAt = NEVER;
+  private authorities: Turns | undefined;
+  private hasSpentATry = false;
   private sealer: Peer | undefined;
   private readonly roundTrip: number = 0;
   private readonly beatsWithin: number = 0;
@@ -34,6 +47,7 @@ export class Posting extends Errand {
     this.replicas = new Turns(this.sizes.replicas, world);
     for (const replica of standing.sayClosed) this.said.set(replica, "closed");
     this.replicas.putLast(standing.askedReplicas);
+    if (kind === "post") this.replicaSearchAt = world.now() + FIRST_CONNECTION_GAP;
     if (typeof first !== "number") {
       this.sealer = first.sealer;
       this.beatsWithin = first.beatsWithin;
@@ -51,7 +65,8 @@ export class Posting extends Errand {
   }
 
   protected connect(): void {
-    const { kind, sealer, replicas, world } = this;
+    const { sealer, world } = this;
+    this.restartSearch();
     if (sealer) {
       this.standing.waiveGap(world.now());
       this.postThrough(new Place(sealer), this.beatsWithin);
@@ -60,13 +75,85 @@ export class Posting extends Errand {
     }
     const [older] = this.places;
     if (older) this.probed(older);
+    this.askNextReplica(true);
+  }
+
+  /**
+   * It replaces her newest replica, and never a carrier, which keeps trying for her. The search
+   * leaves the older replica alone, or a slow one would never answer.
+   */
+  private askNextReplica(isReliedOn: boolean): void {
+    const { kind, replicas, world } = this;
     const replica = replicas.next((r) => !this.said.has(r) && !this.isAt(false, r));
     this.standing.asks(replica);
-    const index = replicas.index(this.member, world.workers(replica));
-    this.enter(new Place(worker(replica, index)), { kind });
+    const place = new Place(worker(replica, replicas.index(this.member, world.workers(replica))));
+    place.isReliedOn = isReliedOn;
+    const kept = isReliedOn && this.placesAt(true).length > 0 ? 0 : 1;
+    const newest = this.placesAt(false).slice(kept).pop();
+    if (newest) this.leave(newest);
+    this.places = [...this.places, place];
+    this.ask(place, place.peer, { kind });
+  }
+
+  private placesAt(isAuthority: boolean): Place[] {
+    return this.places.filter(({ peer }) => peer.isAuthority === isAuthority);
+  }
+
+  private nextCarrier(): Place {
+    this.authorities ??= new Turns(this.sizes.authorities, this.world);
+    const j = this.authorities.next((j) => !this.isAt(true, j));
+    return new Place(server(j, this.authorities.index(this.member, this.world.servers(j))));
   }
 
   protected hedgeAt(): number {
+    return Math.min(this.otherCarriersAt(), this.searchAt());
+  }
+
+  protected hedge(): void {
+    if (this.world.now() >= this.otherCarriersAt()) this.turnToOtherCarriers();
+    else this.search();
+  }
+
+  private searchAt(): number {
+    if (this.sealer || this.standing.recentTries(this.world.now()) <= this.enoughNodes())
+      return NEVER;
+    const held = this.places.filter((place) => place.heldSince !== NEVER);
+    const at = Math.min(this.nextCarrierAt(), this.replicaSearchAt);
+    return Math.max(at, ...held.map((place) => this.doubtAt(place)));
+  }
+
+  /** The search hangs up on no carrier, since one that has just started is slow to shake hands. */
+  private nextCarrierAt(): number {
+    const hasRoom = this.placesAt(true).length < this.sizes.threshold;
+    return hasRoom && this.kind === "post" ? this.carrierSearchAt : NEVER;
+  }
+
+  private search(): void {
+    const now = this.world.now();
+    if (!this.hasSpentATry) {
+      // A reload has ended her requests. The first new one comes out of her pace.
+      this.spendTry();
+      this.connect();
+      return;
+    }
+    if (now >= this.replicaSearchAt) {
+      this.replicaSearchAt = now + SEARCH_GAP;
+      this.askNextReplica(false);
+      return;
+    }
+    this.carrierSearchAt = now + SEARCH_GAP;
+    const place = this.nextCarrier();
+    place.isReliedOn = false;
+    this.postThrough(place, GIVE_UP);
+  }
+
+  private restartSearch(): void {
+    this.hasSpentATry = true;
+    this.carrierSearchAt = this.world.now() + SEARCH_GAP;
+    this.replicaSearchAt = this.carrierSearchAt;
+  }
+
+  private otherCarriersAt(): number {
     if (this.sealer || this.others.length === 0) return NEVER;
     if (this.hedgedAt !== NEVER && !this.reserves.isOneReady) return NEVER;
     // A carrier that she dialled together with the reserves should answer when they do.
@@ -81,7 +168,7 @@ export class Posting extends Errand {
    * A greeting shows which carriers are alive, so after silence she sends the board one copy at a
    * time. Nothing shows which would hold her post, so once one has done that she posts to all.
    */
-  protected hedge(): void {
+  private turnToOtherCarriers(): void {
     const ready = this.reserves.take();
     if (ready) {
       this.postThrough(ready.place, this.beatsWithin);
@@ -114,10 +201,17 @@ export class Posting extends Errand {
    * the hedge off, once, if they have not left yet. Otherwise she keeps every place.
    */
   protected held(place: Place): void {
+    if (place.ask?.lacksBoard) place.isReliedOn = false;
     const now = this.world.now();
     const isDialling = this.hedgedAt <= now && now - this.hedgedAt < 2 * this.roundTrip;
     const isSealer = place.peer.isAuthority && !this.others.includes(place.peer);
-    if (isDialling && isSealer && !this.hasCalledOff && now < this.letDownAt(place)) {
+    if (
+      isDialling &&
+      isSealer &&
+      place.isReliedOn &&
+      !this.hasCalledOff &&
+      now < this.letDownAt(place)
+    ) {
       for (const other of this.places.slice(1)) this.leave(other);
       this.reserves.hangUp();
       this.hedgedAt = NEVER;
@@ -128,6 +222,7 @@ export class Posting extends Errand {
   protected take(place: Place, _: Ask, answer: Answer): void {
     this.leave(place);
     const { isAuthority, number } = place.peer;
+    if (answer.kind !== "failed") this[isAuthority ? "carrierSearchAt" : "replicaSearchAt"] = NEVER;
     if (isAuthority) return;
     if (answer.kind === "refused") {
       if (answer.verdict.kind === "closed") this.standing.saysClosed(number);

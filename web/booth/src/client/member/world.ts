@@ -42,10 +42,13 @@ export interface Masks {
 
 /**
  * What came of an Ask, once her device has checked it. A certified entry is "settled", and one
- * node's word is "refused" or "no-ballot". "failed" blames nobody.
+ * node's word is "refused" or "no-ballot". "failed" blames nobody. A "busy" node is there, and
+ * cannot take her post or look-up just now.
  */
 export type Answer =
-  | { readonly kind: "failed" | "unrecognised" | "no-ballot" | "sealer-lied" | "committed" }
+  | {
+      readonly kind: "failed" | "busy" | "unrecognised" | "no-ballot" | "sealer-lied" | "committed";
+    }
   | { readonly kind: "come-back"; readonly beat: Beat }
   | { readonly kind: "settled" | "refused"; readonly verdict: Verdict }
   | {

@@ -22,8 +22,6 @@ import org.quorate.protocol.scheme.BallotScheme;
 final class PostDesk {
   private static final Response NOT_CARRIED =
       Response.text(421, "this server does not carry that ballot; ask a replica");
-  private static final Response NO_BOARD =
-      Response.text(421, "this server reaches no replica; ask one yourself");
 
   private final BallotScheme scheme;
   private final BallotVerifier verifier;
@@ -58,10 +56,6 @@ final class PostDesk {
   /** It may run on an event loop. */
   void take(Request http, HeldRequest waiting) {
     Ballot ballot = scheme.decode(http.body());
-    if (!board.isReached().getAsBoolean()) {
-      waiting.answer(NO_BOARD);
-      return;
-    }
     waiting.tell(() -> work.askGate(gate -> gate.beatForPost(uptime.getAsLong())));
     if (seals.spend(ballot.seal())) {
       long since = uptime.getAsLong();

@@ -1,5 +1,6 @@
 package org.quorate.authority.voters;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,6 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.quorate.net.Hold;
+import org.quorate.net.Request;
+import org.quorate.protocol.line.Beat;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
@@ -112,16 +117,20 @@ class SessionTest extends ClusterFixture {
   }
 
   @Test
-  void aSealerThatReachesNoReplicaHandsHerPostBack() {
+  void aSealerThatReachesNoReplicaSaysSoAndKeepsHerPost() {
     Attempt voter = attempt(3);
     byte[] opened = voter.ask("/open", voter.openRequest());
     byte[] committed = voter.ask("/commit", voter.commitRequest(opened));
     byte[] ballot = voter.finish(voter.ask("/respond", voter.respondRequest(committed)));
     cluster.serversReachBoard = false;
-    assertEquals(421, status("/ballots", ballot));
-    assertEquals(0, cluster.board.ballots());
-    cluster.serversReachBoard = true;
-    assertEquals(200, status("/ballots", ballot));
+    cluster.conduct = (call, honest) -> call.toAuthority() ? honest.get() : Cluster.dead();
+    List<Beat> beats = new CopyOnWriteArrayList<>();
+    Hold hold = new Hold(beat -> beats.add(Beat.decode(beat)));
+    var reply = cluster.handle(1, Request.post("/ballots", ballot).withHold(hold));
+    assertFalse(reply.isDone());
+    assertEquals(new Beat(Beat.Cause.BOARD, Beat.NOT_MOVING), beats.getFirst());
+    cluster.conduct = Cluster.HONEST;
+    assertEquals(200, reply.join().status());
   }
 
   @Test

@@ -53,6 +53,7 @@ record ReplyJudge(ClientParts parts, int member, byte @Nullable [] ballot) {
         case 404 -> question instanceof Ask.LookUp ? new Answer.NoBallot() : FAILED;
         case 400, 413, 422 ->
             post ? new Answer.Refused(new Verdict.Invalid(printable(reply.text()))) : FAILED;
+        case 421, 429, 503 -> post || question instanceof Ask.LookUp ? new Answer.Busy() : FAILED;
         default -> FAILED;
       };
     } catch (IllegalArgumentException unproven) {

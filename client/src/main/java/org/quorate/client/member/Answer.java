@@ -11,6 +11,9 @@ public sealed interface Answer {
   /** There was no answer, or none that she can use. It blames nobody. */
   record Failed() implements Answer {}
 
+  /** The node is there, and cannot take her post or look-up just now. */
+  record Busy() implements Answer {}
+
   /** The server says that her signature is not on the roll. */
   record Unrecognised() implements Answer {}
 

@@ -19,6 +19,9 @@ class Place {
   /** Whether the server must prove a line if it holds her request. */
   boolean owesProof;
 
+  /** Whether her next try waits for this place. If not, she keeps it only in case it answers. */
+  boolean isReliedOn = true;
+
   /** How long after a held request she expects its first beat, in milliseconds. */
   int beatsWithin = CastingLimits.GIVE_UP;
 

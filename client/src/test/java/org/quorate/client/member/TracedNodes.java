@@ -109,6 +109,9 @@ final class TracedNodes {
   }
 
   private Answer boardsWord(boolean post) {
+    if (has(Fault.SILENCE, 75)) {
+      return dice.nextInt(3) == 0 ? new Answer.Busy() : new Answer.Failed();
+    }
     if (has(Fault.REFUSALS, 85) || has(Fault.LIES, 50)) {
       return new Answer.Refused(
           post && dice.nextBoolean() ? new Verdict.Invalid("") : new Verdict.Closed(1));

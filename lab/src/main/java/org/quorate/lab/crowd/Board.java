@@ -15,6 +15,9 @@ final class Board {
   static final Answer CLOSED = new Answer.Refused(new Verdict.Closed(0));
   static final Answer NOT_CAST = new Answer.Settled(new Verdict.Closed(0));
 
+  /** How long a server's probes take to find that no replica answers. */
+  private static final int UNREACHED_AFTER = 8_000;
+
   private record Post(HeldCall call, Consumer<Answer> then) {}
 
   private final Crowd crowd;
@@ -29,6 +32,7 @@ final class Board {
 
   boolean hasQuorum = true;
   boolean closed;
+  int killedAt = Setting.NEVER;
 
   Board(Crowd crowd) {
     this.crowd = crowd;
@@ -39,6 +43,10 @@ final class Board {
     if (!call.voter().isSpare()) {
       queue.add(new Post(call, then));
     }
+  }
+
+  boolean isReached() {
+    return crowd.now() - killedAt < UNREACHED_AFTER;
   }
 
   /** Call it each millisecond. */

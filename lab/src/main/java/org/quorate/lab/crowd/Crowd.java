@@ -120,6 +120,19 @@ final class Crowd {
     servers.get(authority - 1).replaceAll(old -> cold(old.self));
   }
 
+  void killBoard() {
+    board.hasQuorum = false;
+    board.killedAt = now();
+    workers.forEach(replica -> replica.forEach(worker -> worker.port.kill()));
+  }
+
+  /** These replicas start again, and are a quorum. */
+  void restartBoard(IntStream replicas) {
+    board.hasQuorum = true;
+    board.killedAt = Setting.NEVER;
+    replicas.forEach(r -> workers.get(r - 1).replaceAll(_ -> new ReplicaPort(this)));
+  }
+
   /** It lists as many servers again, which start cold. */
   void doubleServers(int authority) {
     int had = listed(authority);
@@ -175,8 +188,10 @@ final class Crowd {
       }
     }
     for (int r = 1; r <= SIZES.replicas(); r++) {
-      workers.add(
-          IntStream.range(0, setting.workers).mapToObj(_ -> new ReplicaPort(this)).toList());
+      workers.add(new ArrayList<>());
+      for (int i = 0; i < setting.workers; i++) {
+        workers.getLast().add(new ReplicaPort(this));
+      }
     }
     setting.events.forEach(event -> time.after(event.at(), () -> event.action().accept(this)));
   }

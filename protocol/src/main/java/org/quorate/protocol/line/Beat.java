@@ -18,6 +18,9 @@ public record Beat(Cause cause, int quote, int returnIn) {
 
   public static final Beat WORKING = new Beat(Cause.WORK, 0);
 
+  /** As a post's first beat, it says that the server reaches no replica. */
+  public static final Beat NO_BOARD = new Beat(Cause.BOARD, NOT_MOVING);
+
   /** What she is waiting for. */
   public enum Cause {
     /** Her own request, which is being served. */
