@@ -373,3 +373,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B740](B740.md) | A move between sections can leave a member with no code | fixed |
 | [B662](B662.md) | A stretch that only a damaged replica has can stop the board | open |
 | [B680](B680.md) | A member with a saved ballot sleeps through the board's return | fixed |
+| [B681](B681.md) | An officer's close refuses members who pressed Cast well before it | fixed |

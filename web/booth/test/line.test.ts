@@ -152,7 +152,7 @@ test("the close reaches her in the line, and she asks no replica for it", async 
   page.on("request", (request) => paths.push(new URL(request.url()).pathname));
   await arrive(page);
   await untilWaiting(2);
-  await quorate("close", ...cluster.asOperator("officer"), "--yes");
+  await quorate("close", ...cluster.asOperator("officer"), "--yes", "--now");
   await page.getByText("No ballot was cast from this device").waitFor();
   assert.deepEqual(
     paths.filter((path) => path.startsWith("/members/")),

@@ -369,7 +369,7 @@ test("her sealer proves that her post was too late, with f + 1 replicas' signatu
     // She would try replicas during the close. They stay silent, so only the proof can end it.
     if (!ALL.map(addressOf).includes(call.address)) return new Promise(() => {});
     const beats = setInterval(() => call.onBeat?.(concat(u8(0), u8(0), u32(0))), 100);
-    await quorate("close", ...cluster.asOperator("officer"), "--yes");
+    await quorate("close", ...cluster.asOperator("officer"), "--yes", "--now");
     proof = await send(call).finally(() => clearInterval(beats));
     return proof;
   }, member);

@@ -8,6 +8,7 @@ import org.quorate.election.OfficerKeyring;
 import org.quorate.election.SafeText;
 import org.quorate.net.Network;
 import org.quorate.organiser.operators.Backup;
+import org.quorate.organiser.operators.WaitForMembers;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Command;
@@ -16,10 +17,11 @@ import picocli.CommandLine.Option;
 
 @Command(
     name = "close",
-    description = "Officer: close the election now, with no grace. It cannot be reopened.",
+    description = "Officer: close the election early. It cannot be reopened.",
     footer = {
       "%nOnly an election that names an officer can be closed before its closing time,",
       "and only once the minimum turnout of its definition has voted.",
+      "Members who have already pressed Cast finish first. Others get no grace.",
       "%nExample:",
       "  quorate close --election election --keys officer.key"
     })
@@ -33,8 +35,23 @@ final class CloseCommand implements Callable<Integer> {
       description = "How long to try for the board's receipt. Default: 60.")
   private int seconds;
 
+  @Option(
+      names = "--wait-for-members",
+      paramLabel = "SECONDS",
+      defaultValue = "300",
+      description = "The longest wait for members who have pressed Cast. Default: 300.")
+  private int membersSeconds;
+
+  // It saves the wait for members. It is off since they then lose their votes. Use it when
+  // the moment matters more, or an authority lies about its line. See journal/bugs/B681.md.
+  @Option(names = "--now", description = "Close at once, and refuse members who are waiting.")
+  private boolean now;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (membersSeconds < 0) {
+      throw new IllegalArgumentException("--wait-for-members cannot be negative");
+    }
     Manifest manifest = operator.manifest();
     Definition definition = manifest.definition();
     OfficerKeyring officer = OfficerKeyring.read(operator.keys);
@@ -42,6 +59,10 @@ final class CloseCommand implements Callable<Integer> {
     operator.confirmation.require(
         "Close \"" + SafeText.spelled(definition.title()) + "\" for good?");
     try (Network network = operator.network()) {
+      if (!now) {
+        WaitForMembers.of(manifest, network, System.out::println)
+            .await(Duration.ofSeconds(membersSeconds));
+      }
       long position =
           new ClosingOrder(manifest, officer.signing(), network).post(Duration.ofSeconds(seconds));
       System.out.println("Closed: the close entry is at log position " + position + ".");

@@ -29,6 +29,7 @@ final class PostDesk {
   private final NotCastProofs notCast;
   private final WorkLoop work;
   private final RecentSeals seals;
+  private final UnfinishedMembers unfinished;
   private final RateLimit forgeries;
   private final LongSupplier uptime;
   private final CarriedPosts<Job.Carried> carried;
@@ -39,6 +40,7 @@ final class PostDesk {
       NotCastProofs notCast,
       WorkLoop work,
       RecentSeals seals,
+      UnfinishedMembers unfinished,
       RateLimit forgeries,
       int cores,
       LongSupplier uptime) {
@@ -46,6 +48,7 @@ final class PostDesk {
     this.notCast = notCast;
     this.work = work;
     this.seals = seals;
+    this.unfinished = unfinished;
     this.forgeries = forgeries;
     this.uptime = uptime;
     scheme = BallotScheme.of(self.manifest());
@@ -56,6 +59,7 @@ final class PostDesk {
   /** It may run on an event loop. */
   void take(Request http, HeldRequest waiting) {
     Ballot ballot = scheme.decode(http.body());
+    unfinished.post(ballot.member(), waiting);
     waiting.tell(() -> work.askGate(gate -> gate.beatForPost(uptime.getAsLong())));
     if (seals.spend(ballot.seal())) {
       long since = uptime.getAsLong();

@@ -86,7 +86,10 @@ final class BoardReturnsTest {
   void silentNodesHoldSixCopiesAtMostAndReplicasTwo() {
     for (int second = 0; second < 60; second++) {
       play(1, _ -> {});
-      List<Ask> open = world.asks.stream().filter(ask -> ask.question instanceof Ask.Post && !world.cancelled.contains(ask)).toList();
+      List<Ask> open =
+          world.asks.stream()
+              .filter(ask -> ask.question instanceof Ask.Post && !world.cancelled.contains(ask))
+              .toList();
       assertTrue(open.size() <= 6);
       assertTrue(open.stream().filter(ask -> !ask.to.isAuthority()).count() <= 2);
     }

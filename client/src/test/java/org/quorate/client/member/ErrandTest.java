@@ -189,7 +189,8 @@ final class ErrandTest {
     Posting posting = Posting.direct(world, standing, 0, 1);
     posting.wake();
     world.pass(300_000, posting);
-    for (int asked = world.asks.size(); world.asks.size() == asked || world.asks.getLast().to.isAuthority(); ) {
+    for (int asked = world.asks.size();
+        world.asks.size() == asked || world.asks.getLast().to.isAuthority(); ) {
       world.pass(100, posting);
     }
     for (int replicas = 0; replicas < 4; replicas++) {
