@@ -95,7 +95,7 @@ Three things to follow up:
 
 - The healthy p99 is 270 ms above the median. The 5% of hasty members are in it, and they add their session's round trips.
 - The window after the pause also holds those who cast just before the three sites were cut. That probably explains its p99, and was not checked.
-- The last answer comes 5.0 s after the close in every run, which looks like one timer. We have not found it.
+- The last answer comes 5.0 s after the close in every run, which looks like one timer. It was [the drill's own error](bugs/B682.md).
 
 The checker of the promises also saw a sealer that cannot call out hold each open for about 5 s, even with its `/health` at `cut_off`. With three such, 18 of 57 members waited 5 to 11.7 s.
 

@@ -1,7 +1,9 @@
 package org.quorate.lab.drill.report;
 
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,8 @@ public record AfterClose(
 
   private static final int EARLY_MS = 2000;
 
-  static AfterClose of(List<AttemptRecord> history, long closeMs, int[] memberAt) {
+  static AfterClose of(List<AttemptRecord> scheduled, long closeMs, int[] memberAt) {
+    List<AttemptRecord> history = asPlayed(scheduled, closeMs);
     List<AttemptRecord> waiting =
         history.stream().filter(a -> a.castMs() < closeMs && a.endedMs() >= closeMs).toList();
     List<AttemptRecord> later = history.stream().filter(a -> a.castMs() >= closeMs).toList();
@@ -45,6 +48,34 @@ public record AfterClose(
         longest(later, AttemptRecord::waitMs),
         history.stream().filter(AttemptRecord::isLost).count(),
         IntStream.of(memberAt).filter(member -> member >= 0 && !holders.get(member)).count());
+  }
+
+  /**
+   * A repeat is not cast until its member's first visit has ended, which may be after the close.
+   */
+  private static List<AttemptRecord> asPlayed(List<AttemptRecord> scheduled, long closeMs) {
+    Map<Integer, Integer> firstEnded = new HashMap<>();
+    for (AttemptRecord a : scheduled) {
+      if ((a.kind() == Kind.FIRST || a.kind() == Kind.RACE) && a.endedMs() >= closeMs) {
+        firstEnded.merge(a.member(), a.endedMs(), Math::max);
+      }
+    }
+    return scheduled.stream()
+        .map(a -> a.kind() == Kind.REPEAT ? castFrom(a, firstEnded.getOrDefault(a.member(), 0)) : a)
+        .toList();
+  }
+
+  private static AttemptRecord castFrom(AttemptRecord a, int earliestMs) {
+    int castMs = Math.max(a.castMs(), Math.min(earliestMs, a.endedMs()));
+    return new AttemptRecord(
+        a.member(),
+        a.kind(),
+        a.answers(),
+        a.arrivedMs(),
+        castMs,
+        a.endedMs(),
+        a.outcome(),
+        a.position());
   }
 
   private static long refused(List<AttemptRecord> history, long castBeforeMs) {

@@ -103,6 +103,18 @@ class ReportsTest {
   }
 
   @Test
+  void aRepeatDoesNotWaitWhileItsMemberIsStillReading() {
+    List<AttemptRecord> history =
+        List.of(
+            receipt(0, 9900, 10_200),
+            new AttemptRecord(1, Kind.FIRST, "10", 0, 15_000, 15_100, Outcome.CLOSED, null),
+            new AttemptRecord(1, Kind.REPEAT, "01", 9000, 9000, 15_400, Outcome.CLOSED, null));
+    assertEquals(
+        new AfterClose(1, 0, 0, 0.2, 0.3, 0, 0),
+        AfterClose.of(history, 10_000, new int[] {RecordFacts.NO_BALLOT, 0}));
+  }
+
+  @Test
   void thoseWhoCastInTimeAndWereRefusedAreCountedAndHaveWaited() {
     List<AttemptRecord> history =
         List.of(
