@@ -23,7 +23,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [question-kinds](question-kinds.md) | Abstentions and options as bits, and how each is decided |
 | [sections-from-end-to-end](sections-from-end-to-end.md) | Sections and weights from the member list to the result, and the registrar's limits in each |
 | [scores-and-rankings](scores-and-rankings.md) | Their bits, abstention, ties, and the control on the page |
-| [paper-and-device-check](paper-and-device-check.md) | What two unbuilt features need from version 3's format |
+| [paper-and-device-check](paper-and-device-check.md) | Envelope codes, groups and stand-in counts for paper; closing the device check's holes |
+| [presentation](presentation.md) | Which of logo, photos and order are signed, and what each could leak |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
 | [help-desk](help-desk.md) | The register in SQLite, and pages for clerks and members |
 | [lost-amendments](lost-amendments.md) | Putting back the amendments that a restore would lose |

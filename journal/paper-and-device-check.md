@@ -1,21 +1,32 @@
-# Paper ballots and the device check: what the format needs
+# Paper ballots and the device check
 
-Neither is built. The question was whether version 3 can be frozen without them. It can: neither changes a ballot, an opening or the log's rule.
-Each adds a term to the definition, which only the elections that use it have. An older verifier refuses a term that it does not know, which is right here.
+A federation's ballot needs postal votes, and nothing protected a member from her own device. Neither feature changes a ballot, an opening or the log's rule. Each adds a term that only the elections that use it have.
 
 ## Paper beside online
 
-The design said that it needs no change. It needs a term, for which `0x22` is kept: the key that signs the paper counts.
+The design said that paper needs no change of format. It needs term `0x22`: without it the page and the audit would announce decisions from the online ballots alone.
 
-- Without it the page and the audit would announce decisions from the online ballots alone, and nobody would have signed for paper being added.
-- It must not be the officer's key, which can also close the election early.
-- The signed counts are a file beside the record, under a new label. It names the close's head, the accepted indexes, and counts for each paper and group. An index gives its weight.
-- An envelope is set aside if its index has a ballot or is revoked at the close. That needs no amendment, so it does not touch the cap on revocations.
-- Still to be settled when it is built: paper counts are published apart from the online ones, so they need merging of their own, by the same rule over the accepted indexes.
+| question | options | taken |
+|---|---|---|
+| Who signs the counts? | The officer, who can also close early. Or another key. | Another key. |
+| What is on the outer envelope? | Her index, as designed: anyone could then post paper for any member. Her voting code: whoever handles the post could vote online. A tag under the registrar's secret: the registrar must be at the count. A signature: too long to type. | 40 bits of a hash of the Diffie-Hellman point between her key and the paper officer's. The officer needs only her key and the record. |
+| Two registrars | A tag from each, checked against the halves of the roll, which the record lacks. | Not built. The election file is refused. |
+| How are counts entered? | A total for each of the tally's answers, which for a ranking are pairs. Or papers for each distinct answer. | The second. Any sheet that adds up is then a set of valid ballots. It is more work where members choose several of many. |
+| Groups | The online groups, which can leave one paper ballot alone in a group. Groups over both kinds, which the authorities would have to await. The same rule over the envelopes alone. | The last. Totals are given for the whole election only, since the two kinds of group need not coincide. |
+| Too few paper ballots in all | Publish them with a warning: the online counts are public, so one postal vote would be too. Drop them: she loses her vote. Publish only the officer's decisions: one envelope could then overturn a landslide unchecked. | Stand-in counts that give the same decisions. Every verifier's bounds and arithmetic stay as they are. |
+
+The stand-ins are a random walk from the real papers. It moves two at a time, since no single move keeps a tie. There is no proof that it forgets where it began. `PaperPrivacyTest` shows that
+two different sets of papers end at the same stand-ins, for a motion. When the paper changes no decision, there is no walk, and the file says nothing.
 
 ## Check this device
 
-- A term, for which `0x23` is kept, with no bytes. Sealers refuse a test without it. The review's second hole, a coercer as the second device, is then the election's signed choice.
-- A request with step 5 and its reply. Those are messages, and are not stored, so they can come with any release.
-- `Mark` is computed from the first `t` fresh slots and the veil. Every ballot has both today, since at most `n - t` slots are in escrow. **A cheaper ballot must keep each fresh slot's `C_j`, and the sealer's knowledge of each `sigma_j` at the commit.**
-- The review's first hole is closed outside the format: the checker takes her index from her letter, and the id from its own host.
+| question | options | taken |
+|---|---|---|
+| The review's first hole: the suspect device supplies the id and the index | Print her index in every letter, which codes from the help desk would lack. Or read it from her code's first 7 letters. | The second. It costs 3 of her secret's 128 bits. The id is in the checker's own page. |
+| Its second: a coercer as the second device | | Term `0x23`, off by default. Sealers refuse a test without it. |
+| How does she learn the checker's address? | An option of `mail`, which could be forgotten. | It is the term's value, so every mail has it and every signer sees it. |
+| How does the mark cross? | A camera in the checker, which needs a decoder. A link, which the suspect device can point at a false checker. | A link whose tab only passes it to the tab that she opened. A false host cannot reach that tab. |
+| A device that delays the mark until it knows her choice | | She tells the checker her choice first, and it asks only once it has the mark. |
+| A sealer fails after Cast | Go on with a new session, as usual: the checker would then find another ballot, with no remedy. | The new session stops at its mark too. |
+
+Without the term a sealer does no more arithmetic than before.

@@ -28,7 +28,7 @@ export async function bundle(): Promise<Map<string, string>> {
   const licence = await readFile(here("node_modules/@noble/curves/LICENSE"), "utf8");
   const banner = `/* Generated from web/booth/src by \`npm run bundle\`. Do not edit.
 May include Comlink (Copyright 2019 Google LLC, https://www.apache.org/licenses/LICENSE-2.0),
-and the @noble libraries, under this licence:\n\n${licence.trim()}\n*/`;
+uqr (Copyright Project Nayuki, and 2023 Anthony Fu) and the @noble libraries, under this licence:\n\n${licence.trim()}\n*/`;
   const scripts = new Map<string, string>();
   for (const { name, source, target } of SCRIPTS) {
     const { outputFiles } = await build({

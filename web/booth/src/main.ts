@@ -5,7 +5,8 @@ import { wordFiles } from "./device/language-choice.ts";
 import { TabMemory } from "./device/tab-memory.ts";
 import { startClient } from "./device/worker-link.ts";
 import { readManifest } from "./protocol/manifest.ts";
-import { Frame, type PageName } from "./ui/frame.ts";
+import { CheckerPage } from "./ui/checker-page.ts";
+import { Frame, type PageName, type Starters } from "./ui/frame.ts";
 import { inHerLanguage } from "./ui/language.ts";
 import { receiptPage } from "./ui/receipt-page.ts";
 import { Screen } from "./ui/screen.ts";
@@ -40,11 +41,13 @@ async function start(): Promise<void> {
     console.error(error);
     screen.showFailure("error.load");
   };
-  new Frame(site, {
+  const members: Starters = {
     vote: (screen, frame) => new VotePage(site, screen, frame, tab).start(),
     receipt: (screen) => receiptPage(site, screen),
     status: (screen) => statusPage(site, screen).catch(reported(screen)),
-  }).mount(page as PageName);
+  };
+  const checker: Starters = { checker: (screen) => new CheckerPage(site, screen).start() };
+  new Frame(site, page === "checker" ? checker : members).mount(page as PageName);
   site.outbox.resume().catch(console.error);
   await client;
 }

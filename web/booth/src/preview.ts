@@ -35,6 +35,8 @@ function tour(screen: Screen): void {
   const begin = () => {
     const form = new BallotForm(site, at(bands, band.selectedIndex), show, {
       review() {},
+      check: (_, showMark) => showMark(new Uint8Array(32)),
+      test: (showDisclosure) => showDisclosure(new Uint8Array(33)),
       cast: () => show({ title: "preview.title", step: "receipt", body: [again] }),
     });
     window.addEventListener("popstate", ({ state }) => state && form.arrive(state));

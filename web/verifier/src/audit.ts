@@ -15,6 +15,7 @@ import type { Place } from "./period.ts";
 import { Pool } from "./pool.ts";
 import type { Help } from "./protocol.ts";
 import { checkReceipt } from "./receipt.ts";
+import { addPaper } from "./version-3/paper.ts";
 
 /** Entries in one job: enough to make each point cheap, and few enough to search quickly. */
 const BATCH = 512;
@@ -30,7 +31,7 @@ export type Options = Partial<Help> & {
   batch?: number;
 };
 
-/** A receipt or a mirror's `result` that did not pass. It says nothing against the record. */
+/** A receipt, a mirror's `result` or the paper counts, that did not pass. It says nothing against the record. */
 type Finding = { file: string; verdict: "wrong" | "unknown"; cause: string };
 
 export type Report = Result & {
@@ -101,15 +102,23 @@ async function check(
   );
   const mirrored = apart("result", () => folder.find("result"));
   const claimed = mirrored && parsed(mirrored);
-  const { result, published } = count.finish({ hints: [...hints, claimed], progress });
+  const { result, published, online } = count.finish({ hints: [...hints, claimed], progress });
   apart("result", () => {
     if (!mirrored || isDeepStrictEqual(claimed, published)) return;
     const now = policy.certifiedHead(folder.read("checkpoint"));
     if (now.size !== head.size) throw new Error("the record has grown since the audit began");
     throw new Fault("it differs from this count");
   });
+  const withPaper = apart("paper", () => {
+    const counts = election.paperVoting && folder.find("paper");
+    if (!counts || !online) return null;
+    const envelopes = folder.find("envelopes");
+    if (!envelopes) throw new Error("the file envelopes, which goes with it, is missing");
+    return addPaper(election, online, counts, envelopes);
+  });
   return {
     ...result,
+    ...withPaper,
     election: id,
     ...(receipts.length > 0 && { receipts: positions }),
     ...(beside.length > 0 && { beside }),

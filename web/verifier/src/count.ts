@@ -9,12 +9,15 @@ import type { Election } from "./manifest.ts";
 import { type Place, type Proceedings, VotingPeriod } from "./period.ts";
 import type { GroupCounts, Help, Tally } from "./protocol.ts";
 import { decide } from "./questions.ts";
+import type { addPaper, Online } from "./version-3/paper.ts";
 
 export type Result = {
   ballots: number;
   yes: number[] | null;
   questions?: ReturnType<typeof decide> | null;
   groups?: GroupCounts[];
+  /** With it, `questions` includes the paper ballots. */
+  paper?: ReturnType<typeof addPaper>["paper"];
   /** Why there are no counts, if the openings fix them and they were not found. */
   no_result?: string;
   excluded_authorities: number[];
@@ -69,7 +72,7 @@ export class Count {
   }
 
   /** `published` is what a mirror's file `result` must hold, and is null while there are no counts. */
-  finish(help: Help): { result: Result; published: object | null } {
+  finish(help: Help): { result: Result; published: object | null; online?: Online } {
     const { rules, quorum } = this.election;
     const ballots = this.period.voted.size;
     const proceedings = this.period.proceedings();
@@ -87,8 +90,13 @@ export class Count {
       return { result: { ...result, no_result: counts.noResult }, published: null };
     }
     const { yes, cast, tooLight, used, groups } = counts;
-    const questions = decide(rules, yes, cast, ballots >= quorum && !tooLight);
+    // Where members may vote on paper, the log alone decides nothing.
+    const questions = this.election.paperVoting
+      ? null
+      : decide(rules, yes, cast, ballots >= quorum && !tooLight);
+    const mayUsePaper = (index: number) => this.period.mayUsePaper(index);
     return {
+      online: { ...counts, ballots, close: this.closeHead, mayUsePaper },
       result: { ...result, yes, questions, ...(groups && { groups }) },
       published: {
         state: "final",

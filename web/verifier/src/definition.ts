@@ -65,6 +65,9 @@ export function readDefinition(bytes: Bytes) {
   demand(new Set(keys.map(hex)).size === keys.length, "a key appears twice in the definition");
   demand(new Set(pins.map(hex)).size === pins.length, "two replicas have one pin");
 
+  const paperKey = terms.paperVoting?.key.point;
+  demand(!(paperKey && officer?.point.equals(paperKey)), "the two officers have one key");
+
   const rollSize = members + terms.spares + terms.registrars;
   const hash: Bytes = sha256(bytes);
   return {

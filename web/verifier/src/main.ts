@@ -6,7 +6,7 @@ const USAGE = `Usage: npx tsx src/main.ts DIR [--id ID] [--receipt FILE]... [--h
 Checks the public record in DIR and any receipts, and prints one line of JSON.
 A hint is a published result. Its counts are checked, which saves a search for them.
 Exits 0 if the record is valid, 1 if it is not, and 2 if something could not be checked.
-Exits 3 if the record is valid, and a receipt or the file "result" beside it is wrong.`;
+Exits 3 if the record is valid, and a receipt or the file "result" or "paper" beside it is wrong.`;
 
 /** A search that ends sooner shows nothing. */
 const PROGRESS_MS = 2000;

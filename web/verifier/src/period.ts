@@ -68,6 +68,10 @@ export class VotingPeriod {
     return (i < this.election.members || this.activated.has(i)) && !this.revoked.has(i);
   }
 
+  mayUsePaper(i: number): boolean {
+    return this.isActive(i) && !this.voted.has(i);
+  }
+
   ballot(member: number): void {
     demand(!this.voted.has(member), `member ${member} has a second ballot`);
     demand(this.isActive(member), `credential ${member} is revoked or inactive`);

@@ -4,6 +4,8 @@ import { demand } from "./fault.ts";
 import { decideGraded, type Grading, gradedAnswers, gradedImplied } from "./scores-and-rankings.ts";
 
 const MAX_BITS = 1024;
+/** The kind of a sole candidate, who is counted as a motion is. */
+const UNOPPOSED = 5;
 const LANGUAGE = /^[a-z]{2,3}(-[A-Za-z0-9]{2,8}){0,3}$/;
 
 /** `m` options, of which she chooses up to `k`, and a majority of `p / d`. */
@@ -19,8 +21,8 @@ export type Rule = {
 };
 export const PLAIN: Rule = { abstain: false, m: 0, k: 1, p: 1, d: 2, atLeast: false };
 
-export function readRule(r: Reader): Rule {
-  const kind = r.number(1, "a question's kind", 0, 4);
+export function readRule(r: Reader, version: number): Rule {
+  const kind = r.number(1, "a question's kind", 0, version < 3 ? 4 : UNOPPOSED);
   const abstain = kind > 0;
   const m = readOptions(r);
   demand(m === 0 || (m >= 2 && abstain), "a question has one option, or options and no abstention");
@@ -32,7 +34,8 @@ export function readRule(r: Reader): Rule {
   const atLeast = r.flag("a majority's flag");
   demand(atLeast ? 0 < p && p <= d : p < d, "a majority is out of range");
   const rule = { abstain, m, k, p, d, atLeast };
-  if (kind < 2) return rule;
+  demand(kind !== UNOPPOSED || m === 0, "an unopposed candidate has options");
+  if (kind < 2 || kind === UNOPPOSED) return rule;
   demand(
     m >= 2 && (kind === 2 || m <= 12),
     "a scored or ranked question has too few or too many options",

@@ -1,7 +1,7 @@
 // Specification, section 3: the terms at the end of a definition, from version 2 on.
-import { type Bytes, Reader, times } from "./bytes.ts";
+import { type Bytes, nth, Reader, times } from "./bytes.ts";
 import { demand } from "./fault.ts";
-import { PLAIN, readLanguages, readRule } from "./questions.ts";
+import { PLAIN, type Rule, readLanguages, readRule } from "./questions.ts";
 
 export const TermTag = {
   minimumTurnout: 0x01,
@@ -12,8 +12,21 @@ export const TermTag = {
   languages: 0x12,
   layout: 0x20,
   listColumns: 0x21,
+  paperVoting: 0x22,
+  deviceCheck: 0x23,
+  randomOrder: 0x24,
   ownReplicas: 0x38,
 };
+
+const CHECKER = /^https?:\/\/[A-Za-z0-9.-]{1,253}(:[0-9]{1,5})?\/[A-Za-z0-9._~/-]{0,200}$/;
+
+function readRandomOrder(r: Reader, rules: Rule[]): void {
+  let q = -1;
+  for (let left = r.number(2, "the number of questions in random order", 1); left > 0; left--) {
+    q = r.number(2, "the next question in random order", q + 1, rules.length - 1);
+    demand(nth(rules, q).m > 0, "a question in random order has no options");
+  }
+}
 
 export function readTerms(
   r: Reader,
@@ -44,7 +57,7 @@ export function readTerms(
   demand(version === 1 || turnout !== undefined, "the minimum turnout is missing");
   const rules =
     term(TermTag.rules, (f) =>
-      times(f.number(2, "the number of rules", Q, Q), () => readRule(f)),
+      times(f.number(2, "the number of rules", Q, Q), () => readRule(f, version)),
     ) ?? times(Q, () => PLAIN);
   demand(
     version >= 3 || rules.every((rule) => !rule.grading),
@@ -64,10 +77,21 @@ export function readTerms(
   const layoutTerm =
     version < 3 ? undefined : term(TermTag.layout, (f) => f.bytes(f.all.length, "a term"));
   if (layoutTerm) term(TermTag.listColumns, (f) => times(2, () => f.text("a heading", 0, 200)));
+  const later = <T>(tag: number, read: (field: Reader) => T) =>
+    version < 3 ? undefined : term(tag, read);
+  const paperVoting = later(TermTag.paperVoting, (f) => ({
+    key: f.key("the paper officer's key"),
+    minimum: f.number(4, "the fewest paper ballots in a group", 1),
+  }));
+  later(TermTag.deviceCheck, (f) =>
+    demand(CHECKER.test(f.text("an address", 1, 500)), "the checker's address is malformed"),
+  );
+  later(TermTag.randomOrder, (f) => readRandomOrder(f, rules));
   demand(unread.size === 0, `term ${[...unread.keys()][0]} is unknown`);
   return {
     rules,
     layoutTerm,
+    paperVoting,
     quorum,
     minimumTurnout: turnout ?? 0,
     registrars,

@@ -9,9 +9,10 @@ import { authorityOf, type Manifest } from "../protocol/manifest.ts";
 import { leafHash } from "../tlog/merkle.ts";
 import { checkLeaf, readReceipt } from "../tlog/receipt.ts";
 import { Board, type Verdict } from "./board.ts";
+import { disclosedAnswers, hasMark, MarkedSessions } from "./device-check.ts";
 import { addressOf, type End, ErrandRunner, type Hooks, type Made } from "./errand-runner.ts";
 import { type Peer, server } from "./member/ask.ts";
-import { BallotMaker } from "./member/ballot-maker.ts";
+import { CheckingMaker } from "./member/checking-maker.ts";
 import { patienceOn } from "./member/errand.ts";
 import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
@@ -19,10 +20,11 @@ import { random, shuffled } from "./member/turns.ts";
 import { type Answer, type Carriers, FAILED, type World } from "./member/world.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
+import { fetchPaper, type Paper } from "./paper.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
 import { PublicRecord } from "./record.ts";
 import { ReplyJudge } from "./reply-judge.ts";
-import { type Ending, fetchEnding, fetchMirroredEnding } from "./result.ts";
+import { type Ending, fetchEnding, fetchMirroredEnding, type Result } from "./result.ts";
 import { SCHEMES, type Scheme } from "./scheme.ts";
 import { SpareSession } from "./spare-session.ts";
 import { REQUEST, sleep } from "./timing.ts";
@@ -37,7 +39,8 @@ export class Client {
   private readonly board: Board;
   private readonly scheme: Scheme;
   private visit: Visit | undefined;
-  private making: ErrandRunner<BallotMaker> | undefined;
+  private making: ErrandRunner<CheckingMaker> | undefined;
+  private marked: MarkedSessions | undefined;
   private made: Made | undefined;
   private sawNotices = false;
   /** The server that was last asked for the hours, to which the page may still be connected. */
@@ -71,7 +74,7 @@ export class Client {
     });
   }
 
-  private get maker(): BallotMaker | undefined {
+  private get maker(): CheckingMaker | undefined {
     return this.making?.errand;
   }
 
@@ -82,6 +85,7 @@ export class Client {
   attend(member: number, kept: Kept | undefined, observer: Observer): void {
     this.making?.stop();
     this.making = undefined;
+    this.marked = undefined;
     this.visit?.leave();
     this.visit = new Visit(this.board, member, kept, observer);
   }
@@ -167,7 +171,7 @@ export class Client {
       this.roundTrip,
       hooks,
       (world) =>
-        new BallotMaker(
+        new CheckingMaker(
           world,
           visit.standing,
           read.member,
@@ -196,6 +200,24 @@ export class Client {
   cast(answers: boolean[]): void {
     if (this.visit) this.visit.hasReviewed = true;
     this.maker?.cast(answers);
+  }
+
+  /** From now until her next review, each session stops at its mark, until she tests or casts it. */
+  checkDevice(answers: boolean[], show: (mark: Bytes) => void): void {
+    this.marked = new MarkedSessions(this.board);
+    if (this.making) this.marked.begin(this.making, answers, show);
+  }
+
+  async testMark(): Promise<Bytes | undefined> {
+    return this.marked?.test();
+  }
+
+  disclosedAnswers(member: number, mark: Bytes, disclosure: Bytes): boolean[] | undefined {
+    return disclosedAnswers(this.board.manifest, member, mark, disclosure);
+  }
+
+  async hasMark(member: number, mark: Bytes): Promise<boolean | undefined> {
+    return hasMark(this.board.manifest, await this.lookUp(member), mark);
   }
 
   /** Posts a ballot until the verdict is final, first through its sealer if this tab has just made it. */
@@ -296,6 +318,10 @@ export class Client {
 
   mirroredEnding(): Promise<Ending> {
     return fetchMirroredEnding(this.board);
+  }
+
+  paper(result: Result): Promise<Paper | undefined> {
+    return fetchPaper(this.board.manifest, this.board.network, result);
   }
 
   nodes(): Promise<Nodes> {

@@ -45,7 +45,7 @@ export class ErrandRunner<E extends Errand> implements World {
   readonly random = random;
   private readonly manifest: Manifest;
   private readonly inFlight = new Map<Ask, AbortController>();
-  private readonly sessions = new Map<number, SessionSteps>();
+  readonly sessions = new Map<number, SessionSteps>();
   private give = (_: End) => {};
   private fail = (_: unknown) => {};
   private cancelAlarm = () => {};

@@ -1,6 +1,6 @@
 // How voting ended and what was counted, as far as a browser can learn it. It does not recount.
 import { bytesToHex } from "@noble/curves/utils.js";
-import { at, check } from "../protocol/bytes.ts";
+import { at, check, times } from "../protocol/bytes.ts";
 import type { Close } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { decide, type QuestionCount } from "../protocol/questions.ts";
@@ -181,6 +181,21 @@ export function questionCounts(
   const { total, cast } = weights ?? { total: ballots, cast: layout.rules.map(() => ballots) };
   const isQuorate = ballots >= ballotsForQuorum && total >= sections.weightForQuorum;
   return decide(layout, isQuorate, cast, yes);
+}
+
+/** Several counts as one. */
+export function added({ layout }: Manifest, parts: (Result | Group)[]): Group {
+  const sum = (figure: (part: Result | Group) => number) =>
+    parts.reduce((all, part) => all + figure(part), 0);
+  return {
+    sections: [],
+    ballots: sum(({ ballots }) => ballots),
+    yes: times(layout.answers, (answer) => sum(({ yes }) => at(yes, answer))),
+    weights: {
+      total: sum(({ ballots, weights }) => weights?.total ?? ballots),
+      cast: layout.rules.map((_, q) => sum(({ ballots, weights }) => weights?.cast[q] ?? ballots)),
+    },
+  };
 }
 
 /** Whether any set of valid ballots could give these figures. Only an audit can tell that the log's do. */

@@ -30,7 +30,7 @@ export class SessionSteps<S extends Session = Session> {
 
   constructor(
     protected readonly manifest: Manifest,
-    protected readonly session: S,
+    readonly session: S,
   ) {
     this.key = new UnwrapKey(manifest);
   }

@@ -62,6 +62,7 @@ export const Tag = {
   signedClose: 0x06,
   definition: 0x10,
   draft: 0x11,
+  paperCounts: 0x17,
   request: 0x20,
   openReply: 0x21,
   maskReply: 0x22,
@@ -71,6 +72,7 @@ export const Tag = {
   opened: 0x26,
   greeting: 0x29,
   notCast: 0x2a,
+  testReply: 0x2f,
 } as const;
 
 export const header = (tag: number): Bytes => Uint8Array.of(VERSION, tag);

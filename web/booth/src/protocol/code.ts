@@ -15,6 +15,7 @@ export type Mistyped =
   | { readonly slip: "check" | "pair" | "same" };
 
 export const CODE_LETTERS = 40;
+const INDEX_LETTERS = 7;
 const GROUP_LETTERS = 5;
 const ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const CHECK_BYTES = 5;
@@ -33,7 +34,7 @@ export function readCode(manifest: Manifest, typed: string): Code | Mistyped {
 
 /** Case, spaces and dashes do not matter. */
 export function readOneCode(manifest: Manifest, typed: string): Code | Mistyped {
-  const letters = [...typed.replace(/[\s\p{Z}\p{Pd}]/gu, "")];
+  const letters = lettersOf(typed);
   if (letters.length !== CODE_LETTERS) return { slip: "length", found: letters.length };
   const values = letters.map(valueOfLetter);
   const wrong = values.indexOf(-1);
@@ -50,6 +51,16 @@ export function readOneCode(manifest: Manifest, typed: string): Code | Mistyped 
   if (member >= manifest.rollSize || !fits) return { slip: "check" };
   return { member, bodies: [body] };
 }
+
+/** The roll index that a code's first letters spell. They hold only three bits of her secret. */
+export function readIndex(manifest: Manifest, typed: string): number | undefined {
+  const values = lettersOf(typed).map(valueOfLetter);
+  if (values.length !== INDEX_LETTERS || values.includes(-1)) return undefined;
+  const member = new Reader(pack([...values, 0])).u32();
+  return member < manifest.rollSize - manifest.registrars ? member : undefined;
+}
+
+const lettersOf = (typed: string) => [...typed.replace(/[\s\p{Z}\p{Pd}]/gu, "")];
 
 function valueOfLetter(letter: string): number {
   const upper = letter.replace(/[a-z]/, (lower) => lower.toUpperCase());

@@ -81,11 +81,16 @@ function readDefinition(input: Reader) {
   const listed = terms.get(Term.rules);
   const rules = listed ? times(listed.u16(), () => readRule(listed)) : questions.map(() => PLAIN);
   const options = rules.map((rule) => rule.options);
+  const [paper, shuffled] = [terms.get(Term.paperVoting), terms.get(Term.randomOrder)];
   const asked = {
     layout: layoutOf(rules),
     wordings: readWordings({ title, questions, options }, terms.get(Term.languages)),
     sections: readSections(questions.length, members, spares, terms.get(Term.sections)),
     ballotsForQuorum: terms.get(Term.quorum)?.u32() ?? 0,
+    paperVoting: paper && { key: paper.bytes32(), minimum: paper.u32() },
+    /** The address of the page that checks her device, if the election has one. */
+    checker: terms.get(Term.deviceCheck)?.text(),
+    inRandomOrder: shuffled ? times(shuffled.u16(), shuffled.u16) : [],
   };
   const election = { version, title, questions, members, opens, closes, zone, minimumTurnout };
   return {
@@ -111,6 +116,9 @@ const Term = {
   quorum: 0x11,
   languages: 0x12,
   sections: 0x20,
+  paperVoting: 0x22,
+  deviceCheck: 0x23,
+  randomOrder: 0x24,
 } as const;
 
 function readTerms(count: number, input: Reader): Map<number, Reader> {

@@ -18,10 +18,13 @@ export interface Rule {
   readonly method: (typeof METHODS)[number];
   /** 0 unless she gives scores. */
   readonly topScore: number;
+  /** Its yes or no is to a sole candidate. */
+  readonly unopposed?: true;
 }
 
 /** By a rule's first byte. Only with 0 may she not abstain. */
-const METHODS = ["votes", "votes", "score", "borda", "schulze"] as const;
+const METHODS = ["votes", "votes", "score", "borda", "schulze", "votes"] as const;
+const UNOPPOSED = 5;
 
 export const PLAIN: Rule = {
   abstain: false,
@@ -41,7 +44,15 @@ export function readRule(input: Reader): Rule {
   };
   const method = at(METHODS, kind);
   const topScore = method === "score" ? input.u8() : 0;
-  return { abstain: kind > 0, options, choose, majority, method, topScore };
+  return {
+    abstain: kind > 0,
+    options,
+    choose,
+    majority,
+    method,
+    topScore,
+    ...(kind === UNOPPOSED && { unopposed: true }),
+  };
 }
 
 /** The boxes that she can mark: yes alone, yes and no, or the options. */
@@ -107,6 +118,26 @@ export function answersOf({ rules }: Layout, choices: Choice[]): boolean[] {
     const marks = times(boxes(rule), (box) => marked.some((each) => each === box));
     return rule.choose > 1 ? [...marks, marked.length === 0] : marks;
   });
+}
+
+/** The reverse, for valid answers. */
+export function choicesOf({ rules, firstAnswers }: Layout, answers: boolean[]): Choice[] {
+  return rules.map((rule, q) => {
+    const own = answers.slice(at(firstAnswers, q), firstAnswers[q + 1]);
+    if (rule.method !== "votes")
+      return own[own.length - 1] ? "abstain" : { grades: gradesOf(rule, own) };
+    const marked = times(boxes(rule), (box) => box).filter((box) => own[box]);
+    if (marked.length === 0) return rule.abstain ? "abstain" : "no";
+    return rule.options.length > 0 ? marked : own[0] ? "yes" : "no";
+  });
+}
+
+/** One ballot's table gives each option's score, or those that stand above it. */
+function gradesOf(rule: Rule, answers: boolean[]): number[] {
+  const { table = [] } = gradedCount(rule, answers.map(Number), 1);
+  return table.map((row, o) =>
+    rule.method === "score" ? row.indexOf(1) : table.filter((other) => other[o] === 1).length,
+  );
 }
 
 /** The answers, and the slack and implied bits that make them valid. Throws if none do. */

@@ -27,7 +27,7 @@ export interface Sections {
   readonly weightForQuorum: number;
 }
 
-const total = (numbers: number[]) => numbers.reduce((sum, number) => sum + number, 0);
+export const total = (numbers: number[]) => numbers.reduce((sum, number) => sum + number, 0);
 
 /** `term` is the definition's, if it has one. */
 export function readSections(

@@ -40,7 +40,7 @@ export class FalseMasks extends Error {
   }
 }
 
-export const Step = { open: 1, mask: 2, commit: 3, respond: 4 } as const;
+export const Step = { open: 1, mask: 2, commit: 3, respond: 4, test: 5 } as const;
 
 export interface Opened {
   /** E. */

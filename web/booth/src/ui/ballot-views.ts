@@ -7,7 +7,9 @@ import { type Band, isWeighted } from "../protocol/sections.ts";
 import { actions, button, type Child, form, h, hint, notice, setText, submit } from "./dom.ts";
 import { type Explanation, type Explanations, explained } from "./explanations.ts";
 import { gradeComplaint, gradeInputs, gradeInstruction, gradeReview } from "./grade-views.ts";
+import { picture } from "./look.ts";
 import { commonRuleText, ruleText } from "./majority.ts";
+import type { Orders } from "./option-order.ts";
 import type { View } from "./screen.ts";
 import { isolated, listOf, number, t } from "./texts.ts";
 
@@ -63,10 +65,16 @@ function complaint(rule: Rule, choice: Choice | undefined, done: boolean) {
   return t(abstain ? "questions.missing.abstain" : "questions.missing");
 }
 
+function withPhoto(about: Explanation | undefined, name: HTMLElement): HTMLElement {
+  const photo = picture(about, "photo");
+  return photo ? h("span", { class: "candidate" }, photo, name) : name;
+}
+
 /** A question's radio buttons or check boxes. Marking an option clears Abstain, and the reverse. */
 function inputs(
   manifest: Manifest,
   q: number,
+  order: number[],
   about: Explanation[],
   choices: Choices,
   changed: () => void,
@@ -75,7 +83,8 @@ function inputs(
   const { abstain, options, choose } = rule;
   if (rule.method !== "votes") {
     const more = options.map((_, o) => explained(about[o], `about-${q}-${o}`));
-    return gradeInputs(rule, optionNames(manifest, q), more, choices[q], (choice) => {
+    const names = optionNames(manifest, q).map((name, o) => withPhoto(about[o], name));
+    return gradeInputs(rule, names, order, more, choices[q], (choice) => {
       choices[q] = choice;
       changed();
     });
@@ -101,10 +110,14 @@ function inputs(
     for (const [i, box] of boxes.entries()) box.checked = chosen().includes(at(answers, i));
   };
   draw();
-  const labels = answers.flatMap((answer, i) => {
+  const labels = answers.flatMap((_, place) => {
+    const i = order[place] ?? place;
+    const answer = at(answers, i);
     const text =
-      typeof answer === "string" ? t(`questions.${answer}`) : option(manifest, q, answer);
-    const more = explained(about[i], `about-${q}-${i}`);
+      typeof answer === "string"
+        ? t(`questions.${answer}`)
+        : withPhoto(about[i], option(manifest, q, answer));
+    const more = typeof answer !== "string" && explained(about[i], `about-${q}-${i}`);
     if (more) at(boxes, i).setAttribute("aria-describedby", more.id);
     return [h("label", {}, at(boxes, i), text), more];
   });
@@ -114,6 +127,7 @@ function inputs(
 export function questionsView(
   manifest: Manifest,
   asked: number[],
+  orders: Orders,
   about: Explanations | undefined,
   choices: Choices,
   review: () => void,
@@ -124,7 +138,9 @@ export function questionsView(
     const rule = at(manifest.layout.rules, q);
     const { choose, options } = rule;
     const error = h("p", { id: `error-${q}`, class: "error", "aria-live": "polite" });
+    const sole = rule.unopposed && about?.options[q]?.[0];
     const terms = [
+      rule.unopposed && t("questions.unopposed"),
       rule.method === "votes"
         ? options.length > 0 && t(choose > 1 ? "questions.several" : "questions.one", { choose })
         : gradeInstruction(rule),
@@ -132,6 +148,7 @@ export function questionsView(
     ].filter(Boolean);
     const notes = [
       explained(about?.questions[q], `about-${q}`),
+      explained(sole, `about-${q}-0`),
       terms.length > 0 && h("p", { id: `limit-${q}`, class: "hint limit" }, terms.join(" ")),
     ].filter((note) => note !== false);
     const changed = () => {
@@ -142,8 +159,9 @@ export function questionsView(
       "fieldset",
       { "aria-describedby": [...notes, error].map(({ id }) => id).join(" ") },
       question("legend", manifest, q),
+      picture(sole, "photo"),
       ...notes,
-      inputs(manifest, q, about?.options[q] ?? [], choices, changed),
+      inputs(manifest, q, at(orders, q), about?.options[q] ?? [], choices, changed),
       error,
     );
     return { q, error, group, fault: () => complaint(rule, choices[q], true) };
@@ -168,13 +186,12 @@ export function questionsView(
   };
 }
 
-export function reviewView(
+export function answerList(
   manifest: Manifest,
   asked: number[],
+  orders: Orders,
   choices: Choices,
-  cast: () => void,
-  back: () => void,
-): View {
+): HTMLElement {
   const rows = asked.map((q) => {
     const rule = at(manifest.layout.rules, q);
     const { choose } = rule;
@@ -189,12 +206,19 @@ export function reviewView(
       return h("li", { class: "pair" }, wording, tag);
     }
     if (isGraded(choice)) {
-      return h("li", {}, wording, gradeReview(rule, optionNames(manifest, q), choice.grades));
+      return h(
+        "li",
+        {},
+        wording,
+        gradeReview(rule, optionNames(manifest, q), at(orders, q), choice.grades),
+      );
     }
     const names = h(
       "ul",
       { class: "chosen" },
-      ...choice.map((o) => h("li", {}, option(manifest, q, o))),
+      ...at(orders, q)
+        .filter((o) => choice.includes(o))
+        .map((o) => h("li", {}, option(manifest, q, o))),
     );
     const fewer = t("review.fewer", { chosen: choice.length, choose });
     return h(
@@ -205,7 +229,23 @@ export function reviewView(
       choice.length < choose && h("p", { class: "hint limit" }, fewer),
     );
   });
-  const buttons = actions(button(t("review.cast"), cast), button(t("review.back"), back, true));
+  return h("ol", { class: "rows tight" }, ...rows);
+}
+
+export function reviewView(
+  manifest: Manifest,
+  asked: number[],
+  orders: Orders,
+  choices: Choices,
+  cast: () => void,
+  back: () => void,
+  check: () => void,
+): View {
+  const buttons = actions(
+    button(t("review.cast"), cast),
+    button(t("review.back"), back, true),
+    manifest.checker !== undefined && button(t("device.title"), check, true),
+  );
   const ignored = h("p", { class: "notice warn", role: "status" });
   // While a new view guards against double taps, a press passes through its button to this row.
   buttons.addEventListener("pointerdown", ({ target }) => {
@@ -216,6 +256,6 @@ export function reviewView(
   return {
     title: "review.title",
     step: "review",
-    body: [hint(t("review.hint")), h("ol", { class: "rows tight" }, ...rows), buttons, ignored],
+    body: [hint(t("review.hint")), answerList(manifest, asked, orders, choices), buttons, ignored],
   };
 }

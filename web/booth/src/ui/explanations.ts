@@ -6,6 +6,8 @@ import { isolated, t } from "./texts.ts";
 export interface Explanation {
   readonly description: string;
   readonly link: string;
+  /** The file of the election's logo, or of a candidate's photo. */
+  readonly picture?: string;
 }
 
 export interface Explanations {
@@ -13,7 +15,9 @@ export interface Explanations {
   readonly election: Explanation;
   readonly contact: string;
   readonly questions: Explanation[];
+  /** An unopposed candidate has one too. */
   readonly options: Explanation[][];
+  readonly palette?: Record<string, string>;
 }
 
 /** Nothing, if there is nothing to say. A link opens a new tab, since leaving would clear her answers. */

@@ -3,11 +3,17 @@
 import { signedText } from "./ballot-views.ts";
 import { h } from "./dom.ts";
 import { languageLinks } from "./language.ts";
+import { picture, useColour } from "./look.ts";
 import { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { isolated, t } from "./texts.ts";
 
-const ADDRESSES = { vote: "./", receipt: "receipt.html", status: "status.html" } as const;
+const ADDRESSES = {
+  vote: "./",
+  receipt: "receipt.html",
+  status: "status.html",
+  checker: "./",
+} as const;
 
 export type PageName = keyof typeof ADDRESSES;
 
@@ -20,6 +26,8 @@ export interface Place {
 /** A history entry's state. It hands on what the tab's memory may have put in the last one. */
 export const entryFor = (place: Place) => ({ ...place, visit: history.state?.visit });
 
+export type Starters = Partial<Record<PageName, (screen: Screen, frame: Frame) => void>>;
+
 export class Frame {
   private readonly screens = new Map<PageName, Screen>();
   private readonly links = new Map<PageName, HTMLElement>();
@@ -28,12 +36,14 @@ export class Frame {
   /** `starters` fill each page's screen, when she first goes there. */
   constructor(
     private readonly site: Site,
-    private readonly starters: Partial<Record<PageName, (screen: Screen, frame: Frame) => void>>,
+    private readonly starters: Starters,
   ) {}
 
   mount(first: PageName): void {
     Object.assign(document.documentElement, { lang: t("lang"), dir: t("dir") });
     const { explanations } = this.site;
+    useColour(explanations);
+    const logo = picture(explanations?.election, "logo");
     const pages = Object.keys(this.starters) as PageName[];
     const { title, idHex } = this.site.manifest;
     const name = h("p", { class: "election", dir: "auto" }, signedText(this.site.manifest, title));
@@ -42,7 +52,7 @@ export class Frame {
       h(
         "header",
         {},
-        h("div", {}, languageLinks(), name, this.site.closeLine, this.site.outboxLine, nav),
+        h("div", {}, languageLinks(), logo, name, this.site.closeLine, this.site.outboxLine, nav),
       ),
       this.shown,
       h(

@@ -26,6 +26,7 @@ export function gradeComplaint(rule: Rule, choice: Choice | undefined, done: boo
 export function gradeInputs(
   rule: Rule,
   names: HTMLElement[],
+  order: number[],
   about: (HTMLElement | false)[],
   before: Choice | undefined,
   changed: (choice: Choice | undefined) => void,
@@ -59,19 +60,24 @@ export function gradeInputs(
   return h(
     "div",
     { class: "choices options grades" },
-    ...lists.flatMap((list, o) => [h("label", {}, list, at(names, o)), at(about, o)]),
+    ...order.flatMap((o) => [h("label", {}, at(lists, o), at(names, o)), at(about, o)]),
     h("label", {}, abstain, t("questions.abstain")),
   );
 }
 
 /** A ranking from her first choice down, or the scores in the ballot's order. */
-export function gradeReview(rule: Rule, names: HTMLElement[], grades: number[]): HTMLElement {
+export function gradeReview(
+  rule: Rule,
+  names: HTMLElement[],
+  order: number[],
+  grades: number[],
+): HTMLElement {
   if (isRanked(rule)) {
     const ranked = grades.map((_, rank) => h("li", {}, at(names, grades.indexOf(rank))));
     return h("ol", { class: "chosen ranked" }, ...ranked);
   }
-  const scored = grades.map((score, o) =>
-    h("li", {}, at(names, o), `: ${number(score)} / ${number(rule.topScore)}`),
+  const scored = order.map((o) =>
+    h("li", {}, at(names, o), `: ${number(at(grades, o))} / ${number(rule.topScore)}`),
   );
   return h("ul", { class: "chosen" }, ...scored);
 }

@@ -50,7 +50,12 @@ export function outcomeView(site: Site, { outcome, news, finish, retry }: Conclu
     case "closed":
       return {
         title: "late.title",
-        body: [notice("warn", t("closed.text")), news, done],
+        body: [
+          notice("warn", t("closed.text")),
+          site.manifest.paperVoting && hint(t("paper.elsewhere")),
+          news,
+          done,
+        ],
       };
     case "ended": {
       const next = actions(

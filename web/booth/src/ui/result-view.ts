@@ -1,14 +1,15 @@
 // Turnout, and each question's result.
-import { type Group, questionCounts, type Result } from "../client/result.ts";
+import type { Paper } from "../client/paper.ts";
+import { added, type Group, questionCounts, type Result } from "../client/result.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import type { Decision, QuestionCount } from "../protocol/questions.ts";
 import { isWeighted } from "../protocol/sections.ts";
 import { option, optionNames, question } from "./ballot-views.ts";
-import { type Child, h, hint } from "./dom.ts";
+import { type Child, h, hint, notice } from "./dom.ts";
 import { gradeTable } from "./grade-views.ts";
 import { ruleText } from "./majority.ts";
-import { type Key, percent, t } from "./texts.ts";
+import { type Key, moment, percent, t } from "./texts.ts";
 
 function bar(part: number, whole: number): HTMLElement {
   const filled = h("div");
@@ -38,43 +39,90 @@ const FOR_OPTIONS: Partial<Record<Decision, Key>> = {
   lost: "result.not elected",
 };
 
-export function resultParts(manifest: Manifest, result: Result): Child[] {
-  const [{ ballots, weights, groups = [] }, quorum] = [result, manifest.ballotsForQuorum];
-  const { sections, weightForQuorum } = manifest.sections;
-  const cast = weights?.total ?? ballots;
-  const byWeight = cast < weightForQuorum ? "result.inquorate.weight" : "result.quorate.weight";
-  const rows = questionCounts(manifest, result).map((count, q) =>
-    h("li", {}, ...questionParts(manifest, q, count, true)),
-  );
-  const shown = sections.length > 1 ? groups.filter((group) => group.ballots > 0) : [];
+/** Where members may vote on paper, nothing is decided without `paper`. */
+export function resultParts(manifest: Manifest, result: Result, paper?: Paper): Child[] {
+  const { paperVoting, sections, zone } = manifest;
+  const groups = (all: Group[], channel: Key, withheld?: number[]) =>
+    all
+      .filter(({ ballots }) => ballots > 0 && sections.sections.length > 1)
+      .map((group) => groupPart(manifest, group, paperVoting ? ` – ${t(channel)}` : "", withheld));
+  const shown = [
+    ...groups(result.groups ?? [], "result.online"),
+    ...groups(paper?.groups ?? [], "result.paper", paper?.withheld),
+  ];
+  const channel = (name: Key, part: Result | Group, note = "", withheld?: number[]) => [
+    h("h2", {}, t(name)),
+    hint(`${t("result.ballots", { ballots: part.ballots })} ${note}`),
+    votesOf(manifest, part, withheld),
+  ];
+  const signed = paper && t("paper.unverified", { time: moment(paper.signedAt, zone) });
   return [
-    h("h2", {}, t("status.result")),
-    isWeighted(manifest.sections) && hint(t("result.weighted", { cast })),
-    quorum > 0 && hint(t(ballots < quorum ? "result.inquorate" : "result.quorate", { quorum })),
-    weightForQuorum > 0 && hint(t(byWeight, { quorum: weightForQuorum })),
-    h("ol", { class: "rows" }, ...rows),
+    ...(paperVoting && !paper ? [] : totalParts(manifest, result, paper)),
+    ...(paperVoting ? channel("result.online", result) : []),
+    ...(paper
+      ? channel("result.paper", added(manifest, paper.groups), signed, paper.withheld)
+      : []),
     shown.length > 0 && h("h2", {}, t("result.sections")),
-    ...shown.map((group) => groupPart(manifest, group)),
+    ...shown,
   ];
 }
 
+function totalParts(manifest: Manifest, online: Result, paper: Paper | undefined): Child[] {
+  const all = added(manifest, [online, ...(paper?.groups ?? [])]);
+  const { ballotsForQuorum: quorum, sections, paperVoting } = manifest;
+  const [{ weightForQuorum }, cast] = [sections, all.weights.total];
+  const byWeight = cast < weightForQuorum ? "result.inquorate.weight" : "result.quorate.weight";
+  const alone = questionCounts(manifest, online);
+  const rows = questionCounts(manifest, all).map((count, q) => {
+    const minimum = paper?.withheld.includes(q) ? paperVoting?.minimum : undefined;
+    const shown = minimum ? { ...at(alone, q), decisions: count.decisions } : count;
+    const note = minimum !== undefined && notice("warn", t("paper.withheld", { minimum }));
+    return h("li", {}, ...questionParts(manifest, q, shown, true), note);
+  });
+  return [
+    h("h2", {}, t("status.result")),
+    paper &&
+      hint(t("paper.total", { online: online.ballots, paper: all.ballots - online.ballots })),
+    isWeighted(sections) && hint(t("result.weighted", { cast })),
+    quorum > 0 && hint(t(all.ballots < quorum ? "result.inquorate" : "result.quorate", { quorum })),
+    weightForQuorum > 0 && hint(t(byWeight, { quorum: weightForQuorum })),
+    h("ol", { class: "rows" }, ...rows),
+  ];
+}
+
+/** Some ballots' votes on the questions that they hold, with no decisions. */
+function votesOf(manifest: Manifest, part: Result | Group, withheld: number[] = []): HTMLElement {
+  const rows = questionCounts(manifest, part).map(
+    (count, q) =>
+      count.voting + count.abstain > 0 &&
+      !withheld.includes(q) &&
+      h("li", {}, ...questionParts(manifest, q, count, false)),
+  );
+  return h("ol", { class: "rows" }, ...rows);
+}
+
 /** Its figures are drawn when she opens it, since there may be thousands of groups. */
-function groupPart(manifest: Manifest, group: Group): HTMLElement {
+function groupPart(
+  manifest: Manifest,
+  group: Group,
+  channel: string,
+  withheld?: number[],
+): HTMLElement {
   const { sections, minimum } = manifest.sections;
   const { ballots, weights } = group;
   const names = group.sections.map((section) => at(sections, section).name);
-  const part = h("details", { class: "group" }, h("summary", {}, h("bdi", {}, names.join(" + "))));
+  const part = h(
+    "details",
+    { class: "group" },
+    h("summary", {}, h("bdi", {}, names.join(" + ")), channel),
+  );
   const draw = () => {
     const notes = [
       t("result.ballots", { ballots }),
       isWeighted(manifest.sections) && t("result.weighted", { cast: weights.total }),
       names.length > 1 && t("result.merged", { minimum }),
     ];
-    const rows = questionCounts(manifest, group).map(
-      (count, q) =>
-        at(weights.cast, q) > 0 && h("li", {}, ...questionParts(manifest, q, count, false)),
-    );
-    part.append(hint(notes.filter(Boolean).join(" ")), h("ol", { class: "rows" }, ...rows));
+    part.append(hint(notes.filter(Boolean).join(" ")), votesOf(manifest, group, withheld));
   };
   part.addEventListener("toggle", draw, { once: true });
   return part;
@@ -105,7 +153,8 @@ function questionParts(
   const row = (i: number, name: HTMLElement, ...texts: string[]) => {
     const decision = at(count.decisions, i);
     const word =
-      (rule.options.length > 0 && FOR_OPTIONS[decision]) || (`result.${decision}` as const);
+      ((rule.options.length > 0 || rule.unopposed) && FOR_OPTIONS[decision]) ||
+      (`result.${decision}` as const);
     // The figures come before the bar, so that they stand by their own name and not by the next.
     return [
       h("div", { class: "pair" }, name, decides && h("span", { class: TAGS[decision] }, t(word))),

@@ -1,5 +1,6 @@
 import type { Health, Nodes, Turnout } from "../client/nodes.ts";
-import type { Count, Ending } from "../client/result.ts";
+import type { Paper } from "../client/paper.ts";
+import { added, type Count, type Ending } from "../client/result.ts";
 import { sleep } from "../client/timing.ts";
 import { hasEnded } from "../device/known-ending.ts";
 import { at } from "../protocol/bytes.ts";
@@ -31,8 +32,13 @@ function names(manifest: Manifest, authorities: number[]): string {
 }
 
 /** "Open" is said only where a member could cast a ballot now. */
-function headline(site: Site, ending: Ending | undefined, nodes: Nodes | undefined): [Tone, Key] {
-  if (ending?.count.result) return ["good", "status.final"];
+function headline(
+  site: Site,
+  ending: Ending | undefined,
+  nodes: Nodes | undefined,
+  isFinal: boolean,
+): [Tone, Key] {
+  if (ending?.count.result) return isFinal ? ["good", "status.final"] : ["warn", "paper.awaited"];
   if (ending && hasEnded(ending)) {
     return ending.count.answered ? ["good", "status.closed"] : ["warn", "status.unread"];
   }
@@ -60,9 +66,17 @@ function sourceParts(manifest: Manifest, { result, agreeing }: Count): Child[] {
   ];
 }
 
-function countParts({ manifest }: Site, ending: Ending, running: Turnout | undefined): Child[] {
+function countParts(
+  { manifest }: Site,
+  ending: Ending,
+  running: Turnout | undefined,
+  paper: Paper | undefined,
+): Child[] {
   const { result, excluded, waitingFor } = ending.count;
-  const turnout = result ? { ...result, confirmed: true } : running;
+  const onPaper = added(manifest, paper?.groups ?? []).ballots;
+  const turnout = result
+    ? { ...result, ballots: result.ballots + onPaper, confirmed: true }
+    : running;
   const needed = { threshold: manifest.threshold, authorities: manifest.authorities.length };
   return [
     !result && hint(t("status.when", needed)),
@@ -73,7 +87,7 @@ function countParts({ manifest }: Site, ending: Ending, running: Turnout | undef
       notice("bad", t("status.excluded", { names: names(manifest, excluded) })),
     ...(turnout ? turnoutParts(turnout.ballots, turnout.members) : []),
     turnout?.confirmed === false && hint(t("status.unconfirmed")),
-    ...(result ? resultParts(manifest, result) : []),
+    ...(result ? resultParts(manifest, result, paper) : []),
     ...sourceParts(manifest, ending.count),
   ];
 }
@@ -110,18 +124,22 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
   let ending = site.ended;
   let nodes: Nodes | undefined;
   let turnout: Turnout | undefined;
+  let paper: Paper | undefined;
+  const isFinal = () => Boolean(ending?.count.result && (paper || !site.manifest.paperVoting));
   const draw = () => {
-    const [tone, key] = headline(site, ending, nodes);
+    const [tone, key] = headline(site, ending, nodes, isFinal());
     setText(state, key === "status.unknown" ? withConnection(t(key)) : t(key));
     state.className = `notice ${tone}`;
     hours.textContent = site.hours();
-    count.replaceChildren(...present(ending ? countParts(site, ending, turnout) : []));
+    count.replaceChildren(...present(ending ? countParts(site, ending, turnout, paper) : []));
     // Once the result is out, the servers may be switched off, and that is no fault.
     const matter = nodes && !ending?.count.result ? nodeParts(site.manifest, nodes) : [];
     health.replaceChildren(...present(matter));
   };
   const ask = async () => {
-    const ended = site.refreshEnding().then((news) => {
+    const ended = site.refreshEnding().then(async (news) => {
+      const { result } = news.count;
+      if (result && site.manifest.paperVoting) paper = await (await site.client).paper(result);
       ending = news;
       if (hasEnded(news)) draw();
     });
@@ -130,7 +148,7 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
   };
   draw();
   screen.show({ title: "status.title", body: [state, hours, count, health, toggle, age] });
-  for (let first = true; first || !ending?.count.result; first = false) {
+  for (let first = true; first || !isFinal(); first = false) {
     // Another of the site's pages may have learnt of the close meanwhile.
     if (site.ended && !(ending && hasEnded(ending))) {
       ending = site.ended;
@@ -147,7 +165,7 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
       draw();
     }
     setText(age, live.checked ? "" : t("status.age", { time: site.moment(updated) }));
-    if (!ending?.count.result) await sleep(GLANCE);
+    if (!isFinal()) await sleep(GLANCE);
   }
   toggle.remove();
   age.remove();

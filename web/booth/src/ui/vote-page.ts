@@ -281,6 +281,8 @@ export class VotePage {
         this.form = new BallotForm(this.site, band, (view) => this.showForm(view), {
           review: (answers) => this.run(casting.review(answers)),
           cast: (answers) => this.run(casting.cast(answers)),
+          check: (answers, show) => this.run(casting.check(answers, show)),
+          test: (show) => this.run(casting.test().then(show)),
         });
         this.form.draw();
       },

@@ -17,6 +17,7 @@ import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Sections.Band;
 import org.quorate.protocol.definition.Sections.Section;
+import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Wording;
 
 /**
@@ -24,7 +25,8 @@ import org.quorate.protocol.definition.Wording;
  * Arguments: folder, members, hours until it opens, a file with the title and the questions between form feeds, the
  * authorities' addresses, the replicas' public and peer addresses in turn, the version or 0 for
  * a new election's, whether its three questions are of mixed kinds, with a French translation, whether it is in
- * its grace period, with spare codes, whether it has sections, and whether its questions are ranked and scored.
+ * its grace period, with spare codes, whether it has sections, whether its questions are ranked and scored,
+ * and the device checker's address or nothing. With an address, the first and fourth questions are in random order.
  */
 final class MakeElection {
   public static void main(String[] args) throws Exception {
@@ -79,6 +81,9 @@ final class MakeElection {
               QuestionRule.counted(CountingMethod.BORDA, names.subList(0, 3), 2, 0),
               QuestionRule.counted(CountingMethod.SCORE, names.subList(0, 2), 1, 10),
               QuestionRule.among(names, 3, Majority.PLURALITY)));
+    }
+    if (!args[11].isEmpty()) {
+      builder.term(Term.DEVICE_CHECK, args[11]).term(Term.RANDOM_ORDER, List.of(0, 3));
     }
     LocalElection election = builder.create(Path.of(args[0]));
     System.out.println(election.folder().manifest().idHex());

@@ -36,6 +36,8 @@ export interface Plan {
   readonly sections?: boolean;
   /** Gives four questions the rankings and scores that MakeElection.java lists. */
   readonly graded?: boolean;
+  /** The device checker's address. It needs `graded`. */
+  readonly checker?: string;
   /** Gives three questions the kinds and the French that MakeElection.java lists. */
   readonly mixed?: boolean;
   /** Its deadline has just passed, and its grace period has not. It has spare codes. */
@@ -85,6 +87,7 @@ export class Cluster {
         plan.overdue ?? false,
         plan.sections ?? false,
         plan.graded ?? false,
+        plan.checker ?? "",
       ].map(String),
     );
     if (plan.twoRegistrars) {

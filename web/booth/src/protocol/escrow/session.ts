@@ -34,6 +34,7 @@ import {
   readLinkResponses,
   readSealersPairs,
 } from "./link-proof.ts";
+import { encodeDisclosure, markOf, markWeights } from "./mark.ts";
 import { type Shares, Slots } from "./slots.ts";
 
 const NONE = new Uint8Array();
@@ -54,6 +55,7 @@ interface Drawn {
 interface Committed extends Drawn, Opened {
   readonly slots: Slots;
   readonly bitProof: BitProof;
+  readonly answers: boolean[];
   readonly offset: Scalar[];
   readonly tau: Scalar;
   readonly hv: Bytes;
@@ -135,7 +137,17 @@ export class EscrowSession extends Session {
       secretSum(...bases.com(combine(kappa, masks), sumOfRhos(kappa, slots))),
     );
 
-    this.committed.value = { ...state, slots, bitProof, offset, tau, hv, masked, escrowed };
+    this.committed.value = {
+      ...state,
+      slots,
+      answers,
+      bitProof,
+      offset,
+      tau,
+      hv,
+      masked,
+      escrowed,
+    };
     return this.request(
       Step.commit,
       this.sealer,
@@ -185,6 +197,23 @@ export class EscrowSession extends Session {
       state.salt,
       linkProof?.respond(e) ?? NONE,
     );
+  }
+
+  /** Known once she has the commit reply. */
+  mark(): Bytes {
+    const { name, veil, slots, shares } = this.responded.peek();
+    return markOf(this.manifest, name, veil, slots.fresh, shares.y);
+  }
+
+  /** In place of her response: the request that ends the session, and what turns its reply into a disclosure. */
+  test(): { body: Bytes; disclose(reply: Bytes): Bytes } {
+    const { id, tau, slots, answers } = this.responded.take();
+    const hers = tau + sumOfRhos(markWeights(this.manifest, slots.fresh), slots);
+    return {
+      body: this.request(Step.test, this.sealer, id),
+      disclose: (reply) =>
+        encodeDisclosure(hers + Reader.whole(Tag.testReply, reply, readScalar), answers),
+    };
   }
 
   finish(sealReply: Bytes): Bytes {

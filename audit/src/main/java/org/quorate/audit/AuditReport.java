@@ -7,11 +7,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.election.SafeText;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.Scheme;
@@ -25,6 +27,7 @@ import org.quorate.tlog.SignedHead;
  * @param head the head that was audited; null if the audit failed before it had one
  * @param sealing null if there is a problem
  * @param sections empty if there is a problem, or the definition lists none
+ * @param paper null if there is a problem, or members cannot vote on paper
  */
 public record AuditReport(
     @Nullable Problem problem,
@@ -32,7 +35,20 @@ public record AuditReport(
     @Nullable SignedHead head,
     Outcome outcome,
     @Nullable Sealing sealing,
-    List<SectionTurnout> sections) {
+    List<SectionTurnout> sections,
+    @Nullable PaperAudit paper) {
+  AuditReport with(PaperAudit checked, List<SectionTurnout> turnout) {
+    return new AuditReport(problem, manifest, head, outcome, sealing, turnout, checked);
+  }
+
+  /** Null until {@link PaperAudit} has added right paper counts. */
+  public @Nullable PaperResult paperResult() {
+    return paper == null ? null : paper.result();
+  }
+
+  public Optional<String> paperFault() {
+    return Optional.ofNullable(paper).map(PaperAudit::fault);
+  }
 
   /** Whether the record is right. It may still be open, or waiting for openings. */
   public boolean ok() {
@@ -62,6 +78,10 @@ public record AuditReport(
 
   /** Each question's votes and what they decide; none until there is a result. */
   public List<QuestionCount> questions() {
+    if (paper != null) {
+      PaperResult all = paper.result();
+      return all == null ? List.of() : all.totals();
+    }
     return manifest == null ? List.of() : outcome.questions(manifest.definition());
   }
 
@@ -70,7 +90,12 @@ public record AuditReport(
     List<GroupCount> groups = outcome.groups();
     return manifest == null || groups == null
         ? Optional.empty()
-        : Optional.of(Breakdown.of(manifest.definition(), sections, groups));
+        : Optional.of(
+            Breakdown.of(
+                manifest.definition(),
+                sections,
+                groups,
+                Optional.ofNullable(paperResult()).map(PaperResult::groups).orElse(List.of())));
   }
 
   public List<Integer> excludedAuthorities() {
@@ -89,7 +114,11 @@ public record AuditReport(
     } else {
       fields.put(
           "questions",
-          yes() == null ? null : questions().stream().map(AuditReport::fields).toList());
+          questions().isEmpty() ? null : questions().stream().map(AuditReport::fields).toList());
+      if (paper != null) {
+        fields.put("paper", paperResult());
+        paperFault().ifPresent(fault -> fields.put("paper_error", fault));
+      }
       if (outcome.groups() != null) {
         fields.put("groups", outcome.groups());
       }
@@ -120,7 +149,9 @@ public record AuditReport(
     lines.add(line("Log       %,d entries, root %s", size(), root()));
     Proceedings proceedings = Objects.requireNonNull(outcome.proceedings());
     int members = proceedings.amendments().members(manifest.definition().members());
-    lines.add(line("Ballots   %,d of %,d members", ballots(), members));
+    lines.add(
+        line("Ballots   %,d of %,d members", ballots(), members)
+            + (paper == null ? "" : ", online"));
     lines.addAll(proceedings.sentences(manifest.definition()));
     for (Outcome.Exclusion excluded : outcome.excluded()) {
       lines.add(
@@ -140,11 +171,28 @@ public record AuditReport(
     } else {
       lines.add("Opened by authorities " + outcome.used());
       lines.add("");
-      lines.addAll(
-          BreakdownText.lines(
-              manifest.definition().questions(), questions(), breakdown().orElse(null)));
+      lines.addAll(figures(manifest.definition()));
     }
     return String.join("\n", lines);
+  }
+
+  private List<String> figures(Definition definition) {
+    if (!questions().isEmpty()) {
+      return BreakdownText.lines(
+          definition.questions(), questions(), breakdown().orElse(null), paperResult());
+    }
+    List<QuestionCount> online = outcome.questions(definition);
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Nothing is decided until the paper counts are added. These are the online ballots alone:");
+    lines.addAll(
+        CountTable.ofGroup(
+            definition.questions(),
+            online,
+            IntStream.range(0, online.size())
+                .mapToObj(q -> Breakdown.Figures.of(q + 1, online.get(q)))
+                .toList()));
+    return lines;
   }
 
   private static Map<String, Object> fields(QuestionCount count) {

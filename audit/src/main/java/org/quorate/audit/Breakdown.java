@@ -1,7 +1,10 @@
 package org.quorate.audit;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionRule;
@@ -25,9 +28,25 @@ public record Breakdown(
     List<SectionTurnout> sections,
     List<Opened> groups) {
 
-  /** A section that was opened by itself, or several that were merged. */
+  public static final String ONLINE = "online";
+  public static final String ON_PAPER = "paper";
+
+  /**
+   * A section that was opened by itself, or several that were merged.
+   *
+   * @param channel {@link #ONLINE} or {@link #ON_PAPER}; null in an election without paper
+   */
   public record Opened(
-      List<String> sections, long members, long ballots, long weight, List<Figures> questions) {}
+      List<String> sections,
+      long members,
+      long ballots,
+      long weight,
+      List<Figures> questions,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String channel) {
+    public String label() {
+      return String.join(" + ", sections) + (channel == null ? "" : " (" + channel + ")");
+    }
+  }
 
   /** One group's votes on a question that it answered. The number counts from 1. */
   public record Figures(
@@ -43,7 +62,10 @@ public record Breakdown(
   }
 
   public static Breakdown of(
-      Definition definition, List<SectionTurnout> sections, List<GroupCount> groups) {
+      Definition definition,
+      List<SectionTurnout> sections,
+      List<GroupCount> groups,
+      List<Opened> onPaper) {
     Sections defined = definition.sections();
     return new Breakdown(
         defined.minimum(),
@@ -52,9 +74,11 @@ public record Breakdown(
         sections.stream().mapToLong(SectionTurnout::weight).sum(),
         defined.quorumByWeight(),
         sections,
-        groups.stream()
-            .filter(group -> group.turnout().ballots() > 0)
-            .map(group -> opened(definition, sections, group))
+        Stream.concat(
+                groups.stream()
+                    .filter(group -> group.turnout().ballots() > 0)
+                    .map(group -> opened(definition, sections, group)),
+                onPaper.stream())
             .toList());
   }
 
@@ -69,6 +93,7 @@ public record Breakdown(
         IntStream.range(0, counts.size())
             .filter(q -> counts.get(q).voting() + counts.get(q).abstain() > 0)
             .mapToObj(q -> Figures.of(q + 1, counts.get(q)))
-            .toList());
+            .toList(),
+        definition.paperVoting().isPresent() ? ONLINE : null);
   }
 }

@@ -14,8 +14,15 @@ public final class BreakdownText {
 
   /** The election's totals, and around them the breakdown if it has one. */
   public static List<String> lines(
-      List<String> questions, List<QuestionCount> totals, @Nullable Breakdown all) {
+      List<String> questions,
+      List<QuestionCount> totals,
+      @Nullable Breakdown all,
+      @Nullable PaperResult paper) {
     List<String> lines = new ArrayList<>(CountTable.lines(questions, totals));
+    if (paper != null) {
+      lines.addFirst("In total, online and on paper");
+      lines.addAll(paper.lines(questions));
+    }
     if (all != null) {
       lines.addAll(0, weights(all));
       lines.addAll(sections(all, questions, totals));
@@ -63,7 +70,7 @@ public final class BreakdownText {
       lines.add(
           "%s: %s of %s members"
               .formatted(
-                  SafeText.blanked(String.join(" + ", group.sections())),
+                  SafeText.blanked(group.label()),
                   number(group.ballots()),
                   number(group.members())));
       if (group.sections().size() > 1) {

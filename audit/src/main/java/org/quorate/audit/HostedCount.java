@@ -51,6 +51,12 @@ final class HostedCount {
       }
       return Optional.empty();
     }
+    if (manifest.definition().paperVoting().isPresent()) {
+      Optional<Fetched> paper = fetch(record, PaperAudit.COUNTS, usual);
+      if (paper.isPresent() && PaperAudit.addTo(counted.report(), copy).paperFault().isPresent()) {
+        return Optional.of(new Wrong(PaperAudit.COUNTS, paper.get()));
+      }
+    }
     for (int file = 0; file < counted.positions().files(); file++) {
       String name = MirroredPositions.path(file);
       Fetched got =

@@ -95,7 +95,8 @@ final class LogWalk {
         log.head(),
         count(hint).with(period.proceedings()),
         sealing,
-        period.sections());
+        period.sections(),
+        period.paper());
   }
 
   private Outcome count(Hint hint) throws IOException {

@@ -104,6 +104,11 @@ final class VotingPeriod {
         : SectionTurnout.all(parameters, active, voted);
   }
 
+  /** Null unless members may vote on paper. */
+  @Nullable PaperAudit paper() {
+    return definition.paperVoting().isEmpty() ? null : new PaperAudit(active, voted, null, null);
+  }
+
   Proceedings proceedings() {
     return Proceedings.of(deadline, counts, close);
   }

@@ -108,6 +108,10 @@ public final class MakeVectors {
   }
 
   public static void main(String[] args) throws IOException {
+    if (args[0].equals("3-terms")) {
+      new TermVectors(Path.of(args[1])).write(Path.of(args[2]));
+      return;
+    }
     int version = Integer.parseInt(args[0]);
     Path out = Path.of(args[2]);
     if (version >= 3) {
@@ -199,7 +203,7 @@ public final class MakeVectors {
     writeJson(out.resolve("vectors.json"), vectors);
   }
 
-  private static void writeJson(Path file, Object value) throws IOException {
+  static void writeJson(Path file, Object value) throws IOException {
     Files.createDirectories(file.getParent());
     Files.writeString(
         file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
@@ -345,7 +349,7 @@ public final class MakeVectors {
     put("fork_evidence", fork.withContext(manifest.encode()).encode());
   }
 
-  private static byte[] column(String kind, byte[] entries) {
+  static byte[] column(String kind, byte[] entries) {
     byte[] file = Arrays.copyOf(("quorate-" + kind + "/1\n").getBytes(UTF_8), 32 + entries.length);
     System.arraycopy(entries, 0, file, 32, entries.length);
     return file;

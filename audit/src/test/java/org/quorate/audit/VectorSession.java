@@ -10,6 +10,7 @@ import org.quorate.lab.fixture.memory.Tape;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.escrow.MarkedSession;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.Delivery;
@@ -53,6 +54,23 @@ final class VectorSession {
 
   /** Returns her ballot. */
   byte[] cast(String answers, Ticket ticket, Authorities authorities) {
+    byte[] respond = response(answers, ticket, authorities);
+    return step(
+        voter::finish,
+        authorities.ask(
+            "respond_request",
+            "seal_reply",
+            CastingRequest.Step.RESPOND,
+            session.sealer(),
+            respond));
+  }
+
+  MarkedSession marked(String answers, Ticket ticket, Authorities authorities) {
+    var _ = response(answers, ticket, authorities);
+    return new MarkedSession(manifest, session);
+  }
+
+  private byte[] response(String answers, Ticket ticket, Authorities authorities) {
     Parameters parameters = manifest.parameters();
     int sealer = session.sealer();
     List<Integer> wanted = voter instanceof StandbyVoter ? List.of(1, 2, 3) : session.missing();
@@ -80,11 +98,7 @@ final class VectorSession {
     reply =
         authorities.ask(
             "commit_request", "commit_reply", CastingRequest.Step.COMMIT, sealer, commit);
-    byte[] respond = step(voter::respond, reply);
-    reply =
-        authorities.ask(
-            "respond_request", "seal_reply", CastingRequest.Step.RESPOND, sealer, respond);
-    return step(voter::finish, reply);
+    return step(voter::respond, reply);
   }
 
   private void take(Delivery delivery) {

@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
 import org.quorate.audit.MirroredResult;
+import org.quorate.audit.PaperAudit;
 import org.quorate.election.Progress;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,7 +16,7 @@ import picocli.CommandLine.Option;
     footer = {
       "",
       "Exits 0 only if the record is valid. A valid record may have no result yet.",
-      "Exits 3 if it is valid, and the file `result` beside it is not its count.",
+      "Exits 3 if it is valid, and the file `result` or `paper` beside it is wrong.",
       "",
       "Examples:",
       "  quorate audit record/ --id ID",
@@ -37,7 +38,8 @@ final class AuditCommand implements Callable<Integer> {
         (record, id) -> {
           Audit audit = new Audit(record).progress(Progress.to(System.err));
           id.ifPresent(audit::election);
-          AuditReport report = audit.run();
+          AuditReport report =
+              source.readsReplicas() ? audit.run() : PaperAudit.addTo(audit.run(), record);
           System.out.println(json ? report.json() : report.text());
           if (json && !report.ok()) {
             System.err.println("quorate: " + report.problem());
@@ -49,6 +51,10 @@ final class AuditCommand implements Callable<Integer> {
             System.err.println(
                 "quorate: the file `result` DIFFERS from this count, and the members' pages may"
                     + " show it. `quorate mirror` writes it anew.");
+            return WRONG_RESULT;
+          }
+          if (report.paperFault().isPresent()) {
+            System.err.println("quorate: the paper counts are WRONG: " + report.paperFault().get());
             return WRONG_RESULT;
           }
           return report.ok() ? 0 : 1;

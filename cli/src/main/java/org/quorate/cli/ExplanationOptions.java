@@ -14,7 +14,7 @@ final class ExplanationOptions {
   @Option(
       names = "--election-file",
       paramLabel = "FILE",
-      description = "The election file, for its descriptions, links and contact.")
+      description = "The election file, for its descriptions, links, contact, pictures and colour.")
   private @Nullable Path file;
 
   boolean isGiven() {

@@ -35,6 +35,7 @@ public final class Main {
           VoteCommand.class,
           ReceiptCommand.class,
           CloseCommand.class,
+          PaperCommand.class,
           ResultCommand.class,
           AuditCommand.class,
           MirrorCommand.class,

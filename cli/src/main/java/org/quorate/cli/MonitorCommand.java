@@ -72,7 +72,7 @@ final class MonitorCommand implements Callable<Integer> {
       names = "--page",
       paramLabel = "URL",
       description =
-          "The voting page's address. Add any --language or --texts that `quorate site` was given.")
+          "The voting page's address. Add any --language, --texts or --checker that `quorate site` was given.")
   private @Nullable URI page;
 
   @Mixin private SiteOptions site;
@@ -93,7 +93,7 @@ final class MonitorCommand implements Callable<Integer> {
     Consumer<String> log = System.out::println;
     if (page != null && !site.hasElectionFile()) {
       log.accept(
-          "note: without --election-file, the site's descriptions, links and contact are not checked.");
+          "note: without --election-file, the site's descriptions, links and contact are not checked. Nor are its pictures and colour.");
     }
     try (Network network = RecordOptions.network(place, manifest, 1);
         Monitor monitor = new Monitor(manifest, network, out, log);

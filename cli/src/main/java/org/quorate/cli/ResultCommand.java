@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.quorate.audit.ElectionFiles;
 import org.quorate.election.Progress;
 import org.quorate.organiser.result.ElectionResult;
 import org.quorate.organiser.result.ResultFiles;
@@ -23,6 +24,8 @@ import picocli.CommandLine.Option;
 final class ResultCommand implements Callable<Integer> {
   @Mixin private RecordOptions source;
 
+  @Mixin private ExplanationOptions explanations;
+
   @Option(
       names = "--out",
       required = true,
@@ -35,9 +38,17 @@ final class ResultCommand implements Callable<Integer> {
     source.requireLog("result");
     return source.use(
         (record, id) -> {
+          String style =
+              explanations.isGiven()
+                  ? explanations
+                      .read(ElectionFiles.manifest(record, id).definition())
+                      .getFirst()
+                      .printStyle()
+                  : "";
           ElectionResult result = ElectionResult.audit(record, id, Progress.to(System.err));
           System.out.println(ResultFiles.text(result));
-          ResultFiles.write(result, out).forEach(file -> System.out.println("Wrote " + file));
+          ResultFiles.write(result, style, out)
+              .forEach(file -> System.out.println("Wrote " + file));
           return 0;
         });
   }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.quorate.client.site.Site;
 import org.quorate.client.site.Translation;
@@ -29,6 +30,11 @@ final class SiteOptions {
           "For an election in one language: offer the page's own words in en, fr, de, es or cy."
               + " Repeat it for each, the default first.")
   private List<String> languages = new ArrayList<>();
+
+  @Option(
+      names = "--checker",
+      description = "The page that checks a member's device, for the address in device_check.")
+  private boolean checker;
 
   boolean hasElectionFile() {
     return explanations.isGiven();
@@ -78,8 +84,22 @@ final class SiteOptions {
       }
     }
     if (!hasElectionFile()) {
-      notes.accept("Without --election-file, the pages show no descriptions, links or contact.");
+      notes.accept(
+          "Without --election-file, the pages show no descriptions, links or contact, and no pictures or colour.");
     }
-    return Site.direct(manifest, translations, explanations.read(manifest.definition()));
+    Site site = Site.direct(manifest, translations, explanations.read(manifest.definition()));
+    Optional<String> address = manifest.definition().deviceChecker();
+    if (checker && address.isEmpty()) {
+      throw new IllegalArgumentException(
+          "this election has no device_check, so it needs no checker.");
+    }
+    if (!checker) {
+      address.ifPresent(
+          at ->
+              notes.accept(
+                  "Another host must serve the device checker at %s. `quorate site --checker` writes it."
+                      .formatted(at)));
+    }
+    return checker ? site.checker() : site;
   }
 }

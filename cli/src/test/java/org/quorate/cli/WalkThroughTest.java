@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -83,13 +84,8 @@ class WalkThroughTest {
 
   @Test
   void theFederationsGuideGivesTheTotalsThatItStates() throws Exception {
-    String script = replaceOnce(blocks("sections.md"), "+ 180 ))", WAIT);
-    script = replaceOnce(script, AWAIT_OPENING, "skip_to $opens\n" + AWAIT_OPENING);
     Path work = Files.createDirectory(dir.resolve("work"));
-    String output;
-    try (PortBlock ports = PortBlock.reserve()) {
-      output = run(ADDRESS.matcher(script).replaceAll(_ -> ports.nextAddress()), work);
-    }
+    String output = runFederation(blocks("sections.md"), work);
 
     assertTrue(
         output.contains("Your section: South.\nVotes that your ballot counts as: 5."), output);
@@ -108,6 +104,46 @@ class WalkThroughTest {
     String souths = rows(work.resolve("result/result.csv")).getLast();
     assertTrue(souths.startsWith("3,A hall for the South?,10,5,3,3,"), souths);
     assertTrue(Files.readString(work.resolve("result/result.html")).contains("counted together"));
+  }
+
+  @Test
+  void thePaperGuideGivesTheTotalsThatItStates() throws Exception {
+    String sections = blocks("sections.md");
+    String setUp = sections.substring(sections.indexOf("opens=$(("), sections.indexOf("vote() {"));
+    String script =
+        replaceOnce(blocks("paper.md"), "quorate mail letters", setUp + "quorate mail letters");
+    Path work = Files.createDirectory(dir.resolve("work"));
+    String output = runFederation(script, work);
+
+    assertTrue(output.contains("(line 1): she voted online"), output);
+    assertTrue(output.matches("(?s).* 4 +2 +1 +elected +3\\. Treasurer: Lou.*"), output);
+    assertEquals(
+        List.of(
+            "4,3,carried,1,3,3,0,not verified",
+            "2,,lost,2,,0,,not verified",
+            "3,,carried,1,,2,,not verified",
+            "1,,lost,1,,0,,not verified",
+            "4,2,carried,2,1,2,1,not verified",
+            "1,1,carried,1,1,,,withheld"),
+        rows(work.resolve("result/result.csv")).stream()
+            .map(row -> row.split(",", -1))
+            .map(
+                cells ->
+                    IntStream.of(2, 3, 7, 12, 13, 14, 15, 16)
+                        .mapToObj(c -> cells[c])
+                        .collect(joining(",")))
+            .toList());
+    assertEquals(-1, Files.mismatch(work.resolve("record/paper"), work.resolve("copy/paper")));
+    String page = Files.readString(work.resolve("result/result.html"));
+    assertTrue(page.contains("not verified") && page.contains("data:image/png"), page);
+  }
+
+  private String runFederation(String guide, Path work) throws Exception {
+    String script = replaceOnce(guide, "+ 180 ))", WAIT);
+    script = replaceOnce(script, AWAIT_OPENING, "skip_to $opens\n" + AWAIT_OPENING);
+    try (PortBlock ports = PortBlock.reserve()) {
+      return run(ADDRESS.matcher(script).replaceAll(_ -> ports.nextAddress()), work);
+    }
   }
 
   private static List<String> rows(Path csv) throws IOException {

@@ -123,6 +123,7 @@ final class CastingSteps implements AutoCloseable {
     try {
       authenticate(signed, ready);
       advance(ready.getOrDefault(Step.RESPOND, List.of()), sealer::respond, this::sealed);
+      advance(ready.getOrDefault(Step.TEST, List.of()), sealer::test, reply -> reply);
       advance(ready.getOrDefault(Step.COMMIT, List.of()), sealer::commit, CommitReply::encode);
       ready.getOrDefault(Step.OPEN, List.of()).forEach(this::enter);
     } catch (RuntimeException e) {

@@ -18,7 +18,7 @@ record EscrowDeliveries(int needed) implements Deliveries {
 
   @Override
   public List<Step> steps() {
-    return List.of(Step.OPEN, Step.COMMIT, Step.RESPOND);
+    return List.of(Step.OPEN, Step.COMMIT, Step.RESPOND, Step.TEST);
   }
 
   @Override

@@ -24,7 +24,7 @@ record StandbyDeliveries(Authority self, int needed, WorkLoop work) implements D
 
   @Override
   public List<Step> steps() {
-    return List.of(Step.values());
+    return List.of(Step.OPEN, Step.MASK, Step.COMMIT, Step.RESPOND);
   }
 
   @Override

@@ -26,18 +26,31 @@ public final class Preview {
       language.explanations().ifPresent(given -> own.put("explanations", given));
       words.put(language.tag(), own);
     }
+    Map<String, String> pictures = new HashMap<>();
+    explanations.stream()
+        .flatMap(own -> own.pictures().stream())
+        .forEach(picture -> pictures.computeIfAbsent(picture.name(), _ -> picture.dataAddress()));
     int authorities = definition.authorities().size();
     byte[] draft = Manifest.Draft.blank(definition).encode();
     String script = Site.text("preview.js");
     return HtmlTemplate.fill(
         Site.text("preview.html"),
         Map.of(
-            "languages", languages.stream().map(SiteLanguage::tag).collect(joining(" ")),
-            "words", SafeText.html(Json.MAPPER.writeValueAsString(words)),
-            "draft", HexFormat.of().formatHex(draft),
-            "authorities", Integer.toString(authorities),
-            "style", Site.text("page.css"),
-            "script", script,
-            "scriptHash", Site.policyHash(script)));
+            "languages",
+            languages.stream().map(SiteLanguage::tag).collect(joining(" ")),
+            "words",
+            SafeText.html(Json.MAPPER.writeValueAsString(words)),
+            "pictures",
+            SafeText.html(Json.MAPPER.writeValueAsString(pictures)),
+            "draft",
+            HexFormat.of().formatHex(draft),
+            "authorities",
+            Integer.toString(authorities),
+            "style",
+            Site.text("page.css"),
+            "script",
+            script,
+            "scriptHash",
+            Site.policyHash(script)));
   }
 }

@@ -51,8 +51,12 @@ public final class Site {
   /** What fills the pages' template. */
   private final Map<String, String> slots = new HashMap<>();
 
+  /** Each page's kind, by its file's name. */
+  private final Map<String, String> kinds;
+
   private Site(Manifest manifest, List<SiteLanguage> languages, String relay, String origins)
       throws IOException {
+    kinds = PAGES;
     for (String name : List.of("page.js", "worker.js", "old-browser.js", "page.css")) {
       files.put(name, resource(name));
     }
@@ -65,6 +69,10 @@ public final class Site {
           .explanations()
           .ifPresent(own -> files.put("explanations" + ending, Json.MAPPER.writeValueAsBytes(own)));
     }
+    languages.stream()
+        .flatMap(language -> language.explanations().stream())
+        .flatMap(own -> own.pictures().stream())
+        .forEach(picture -> files.put(picture.name(), picture.bytes()));
     files.put("manifest", manifest.encode());
     // Each file's address names the whole set, so that a browser mixes in nothing that it cached.
     CRC32C edition = new CRC32C();
@@ -84,10 +92,23 @@ public final class Site {
     files.putAll(pages(slots));
   }
 
-  private static Map<String, byte[]> pages(Map<String, String> slots) throws IOException {
+  private Site(Site members, Map<String, String> kinds) throws IOException {
+    this.kinds = kinds;
+    slots.putAll(members.slots);
+    files.putAll(members.files);
+    files.keySet().removeAll(members.kinds.keySet());
+    files.putAll(pages(slots));
+  }
+
+  /** The page with which a second device checks hers, in place of these. It takes no code. */
+  public Site checker() throws IOException {
+    return new Site(this, Map.of("index.html", "checker"));
+  }
+
+  private Map<String, byte[]> pages(Map<String, String> slots) throws IOException {
     Map<String, byte[]> pages = new HashMap<>();
     Map<String, String> own = new HashMap<>(slots);
-    for (var page : PAGES.entrySet()) {
+    for (var page : kinds.entrySet()) {
       own.put("page", page.getValue());
       pages.put(page.getKey(), HtmlTemplate.fill(text("page.html"), own).getBytes(UTF_8));
     }

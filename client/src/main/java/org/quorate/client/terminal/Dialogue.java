@@ -85,7 +85,8 @@ public final class Dialogue {
         int place = own.places().get(q);
         say("%n%d. %s".formatted(place + 1, SafeText.blanked(wording.questions().get(place))));
         List<String> options = wording.options().get(place);
-        for (int o = 0; o < options.size(); o++) {
+        // An option keeps its number, which --answers and the result use too.
+        for (int o : own.orders().get(q)) {
           say("%5d) %s".formatted(o + 1, SafeText.blanked(options.get(o))));
         }
         boxes.add(askAnswer("  ", rules.get(q)));

@@ -33,6 +33,7 @@ import org.quorate.client.terminal.Evidence.Whose;
 import org.quorate.client.terminal.Told.Kind;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
+import org.quorate.group.Entropy;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -247,7 +248,7 @@ public final class TerminalVote {
   }
 
   private OwnQuestions questionsOf(Credential credential) {
-    return OwnQuestions.of(manifest.parameters(), credential.member());
+    return OwnQuestions.of(manifest, credential.member(), Entropy.secure());
   }
 
   private boolean[] ask(Visit visit, OwnQuestions own) throws IOException {

@@ -11,6 +11,7 @@ import java.io.PrintWriter;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.BallotLayout;
@@ -49,7 +50,16 @@ class DialogueTest {
     var in = new BufferedReader(new StringReader("abstain\n\n1+2+3\n3 + 1\nyes\n"));
     boolean[] answers =
         new Dialogue(in, new PrintWriter(screen), null)
-            .askAnswers(new OwnQuestions(layout, List.of(0, 1), List.of()), french, _ -> {});
+            .askAnswers(
+                new OwnQuestions(
+                    layout,
+                    List.of(0, 1),
+                    List.of(),
+                    layout.rules().stream()
+                        .map(rule -> IntStream.range(0, rule.options().size()).boxed().toList())
+                        .toList()),
+                french,
+                _ -> {});
     assertEquals("abstain,1+3", AnswerText.format(layout, answers));
     assertTrue(screen.toString().contains("2. 1+3  Couleurs\n       1) Rouge\n       3) Bleu\n"));
   }

@@ -2,6 +2,7 @@ package org.quorate.organiser.electionfile;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -36,10 +37,13 @@ final class BallotPaper {
           "method",
           "places",
           "top_score",
+          "random_order",
           "description",
           "link");
 
-  /** An option, or an item of the short form's list of questions. */
+  private static final Set<String> OPTION = Set.of("text", "description", "link", "photo");
+
+  /** An item of the short form's list of questions. */
   private static final Set<String> ITEM = Set.of("text", "description", "link");
 
   private static final Pattern SHARE =
@@ -60,7 +64,7 @@ final class BallotPaper {
   private final List<QuestionRule> rules = new ArrayList<>();
 
   private final List<List<TomlTable>> optionTables = new ArrayList<>();
-  private final List<Explanations> explanations;
+  private final List<Integer> inRandomOrder = new ArrayList<>();
   private final List<TomlTable> tables;
 
   BallotPaper(TomlTable top) {
@@ -72,7 +76,8 @@ final class BallotPaper {
     }
     tables = top.has("question") ? top.tables("question", QUESTION) : top.items("questions", ITEM);
     tables.forEach(this::read);
-    explanations = UnsignedWords.read(languages, top, tables, optionTables);
+    // Every command refuses wrong words, but only those that show the pictures need their files.
+    var _ = UnsignedWords.read(languages, top, tables, optionTables, (_, _) -> null);
     for (int q = 0; q < questions.size(); q++) {
       if (questions.get(q).size() < languages.size()) {
         throw new IllegalArgumentException(
@@ -92,8 +97,10 @@ final class BallotPaper {
     return IntStream.range(0, languages.size()).mapToObj(this::wording).toList();
   }
 
-  List<Explanations> explanations() {
-    return explanations;
+  /** The pictures' paths are relative to the election file. */
+  List<Explanations> explanations(Path file) {
+    return UnsignedWords.read(
+        languages, top, tables, optionTables, UnsignedWords.picturesBeside(file));
   }
 
   /** Each question's table. */
@@ -106,6 +113,9 @@ final class BallotPaper {
     Terms terms = others;
     if (!new BallotLayout(rules).equals(BallotLayout.plain(rules.size()))) {
       terms = terms.with(Term.QUESTION_RULES, List.copyOf(rules));
+    }
+    if (!inRandomOrder.isEmpty()) {
+      terms = terms.with(Term.RANDOM_ORDER, List.copyOf(inRandomOrder));
     }
     if (top.has("quorum") || top.has("quorum_by")) {
       terms = withQuorum(terms, members);
@@ -122,8 +132,10 @@ final class BallotPaper {
     CountingMethod method = MethodSettings.method(question);
     Majority majority = majority(question);
     if (!question.has("options")) {
-      if (question.has("choose")) {
-        throw question.wrong("choose", "needs options, as in options = [\"A\", \"B\", \"C\"].");
+      for (String setting : List.of("choose", "random_order")) {
+        if (question.has(setting)) {
+          throw question.wrong(setting, "needs options, as in options = [\"A\", \"B\", \"C\"].");
+        }
       }
       if (majority.equals(Majority.PLURALITY)) {
         throw question.wrong("majority", "can be \"plurality\" only among options.");
@@ -136,13 +148,22 @@ final class BallotPaper {
     if (question.has("abstain") && !question.flag("abstain")) {
       throw question.wrong("abstain", "cannot be false with options: a member may choose none.");
     }
-    optionTables.add(question.items("options", ITEM));
+    optionTables.add(question.items("options", OPTION));
     List<List<String>> own =
         optionTables.getLast().stream().map(item -> item.translated("text", languages)).toList();
     String places = method == CountingMethod.VOTES ? "choose" : "places";
     int choose = question.number(places, 1);
     if (choose < 1 || choose > own.size()) {
       throw question.wrong(places, "must be from 1 to " + own.size() + ".");
+    }
+    if (own.size() == 1 && method == CountingMethod.VOTES) {
+      readUnopposed(own.getFirst(), majority);
+      return;
+    }
+    // Random order takes away the gain of standing first, which was not measured here. Off, since
+    // rules often fix the order. Set it for candidates. See journal/presentation.md.
+    if (question.flag("random_order")) {
+      inRandomOrder.add(rules.size());
     }
     int topScore = MethodSettings.topScore(question, method);
     options.add(own);
@@ -154,6 +175,23 @@ final class BallotPaper {
     } catch (IllegalArgumentException e) {
       throw question.wrong("options", "are wrong: " + e.getMessage() + ".");
     }
+  }
+
+  /** Her name joins the question. Against her stands only no, so a plurality is more than half. */
+  private void readUnopposed(List<String> name, Majority majority) {
+    List<String> office = questions.removeLast();
+    questions.add(
+        IntStream.range(0, office.size())
+            .mapToObj(
+                k ->
+                    office.get(k)
+                        + (office.get(k).matches("(?s).*[?:.!]") ? " " : ": ")
+                        + in(k, name))
+            .toList());
+    options.add(List.of());
+    rules.add(
+        QuestionRule.soleCandidate(
+            majority.equals(Majority.PLURALITY) ? Majority.MORE_THAN_HALF : majority));
   }
 
   private static Majority majority(TomlTable question) {

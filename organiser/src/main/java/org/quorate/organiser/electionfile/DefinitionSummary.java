@@ -104,6 +104,23 @@ public final class DefinitionSummary {
               + DisplayText.count(d.spares())
               + " codes, to replace lost ones or add members");
     }
+    d.paperVoting()
+        .ifPresent(
+            paper -> {
+              lines.add(
+                  "Paper     members may vote by post. Nobody can verify those counts; the paper officer signs them, with keys "
+                      + keys(Card.officer(paper.key().encode())));
+              lines.add(
+                  "          Fewer than %s paper ballots of a weight count, and their figures are not published."
+                      .formatted(DisplayText.count(paper.minimum())));
+            });
+    d.deviceChecker()
+        .ifPresent(
+            address -> {
+              lines.add("Devices   members may check theirs with a second one, at " + address);
+              lines.add(
+                  "          So can a coercer who is in touch with a member while she votes.");
+            });
     if (d.ballotsForQuorum() > 0) {
       lines.add(
           "Quorum    "
@@ -125,7 +142,11 @@ public final class DefinitionSummary {
         lines.add("%4d. %s".formatted(q + 1, wording.questions().get(q)));
         if (!rule.equals(QuestionRule.PLAIN)) {
           String answers = rule.hasOptions() ? "" : AnswerText.allowed(rule) + "; ";
-          lines.add("      " + answers + rule.summary());
+          lines.add(
+              "      "
+                  + answers
+                  + rule.summary()
+                  + (d.isInRandomOrder(q) ? "; shown in random order" : ""));
         }
         List<String> options = wording.options().get(q);
         for (int o = 0; o < options.size(); o++) {

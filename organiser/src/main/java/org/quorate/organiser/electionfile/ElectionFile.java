@@ -22,9 +22,12 @@ import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Entropy;
+import org.quorate.group.VerifyingKey;
 import org.quorate.organiser.BrowserAddress;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.DefinitionRules;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.PaperVoting;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Terms;
 import tools.jackson.core.JacksonException;
@@ -32,6 +35,9 @@ import tools.jackson.dataformat.toml.TomlMapper;
 
 /** Turns the organiser's TOML file, and the cards that it names, into a definition. */
 public final class ElectionFile {
+  /** Among the officers, the number of the one who signs the paper counts. */
+  public static final int PAPER_OFFICER = 2;
+
   private static final int VERSION = 1;
 
   /** A definition must fit in a log entry of 64 KiB; the rest is room for comments. */
@@ -52,6 +58,11 @@ public final class ElectionFile {
           "description",
           "link",
           "contact",
+          "logo",
+          "colour",
+          "paper",
+          "paper_officer_card",
+          "device_check",
           "questions",
           "question",
           "quorum",
@@ -131,9 +142,9 @@ public final class ElectionFile {
   }
 
   /**
-   * The descriptions, links and contact, for each of the definition's wordings. They may have been
-   * changed since the signing. The signed texts may not, or a description could stand under the
-   * wrong candidate.
+   * The descriptions, links, contact, pictures and colour, for each of the definition's wordings.
+   * They may have been changed since the signing. The signed texts may not, or a description could
+   * stand under the wrong candidate.
    */
   public static List<Explanations> explanations(Path file, Definition signed) throws IOException {
     return parse(
@@ -146,7 +157,7 @@ public final class ElectionFile {
                 "its languages, title, questions or options are not this election's. Compare it"
                     + " with what `quorate election summary --election DIR` shows.");
           }
-          return paper.explanations();
+          return paper.explanations(file);
         });
   }
 
@@ -219,7 +230,7 @@ public final class ElectionFile {
               .with(Term.SECTIONS, sections.get().sections(paper.tables()))
               .with(Term.LIST_COLUMNS, sections.get().columns());
     }
-    terms = paper.addTo(terms, members);
+    terms = withDeviceCheck(withPaperVoting(paper.addTo(terms, members)));
     Definition definition =
         new Definition(
             paper.own().title(),
@@ -283,6 +294,45 @@ public final class ElectionFile {
     return own.stream().allMatch(replica -> replica == 0)
         ? Terms.NONE
         : Terms.NONE.with(Term.OWN_REPLICAS, List.copyOf(own));
+  }
+
+  // With paper, members who have no device can vote. That gain has no figure. Off, since nobody can
+  // verify the paper counts, and the result waits for them. Set it where the rules promise a postal
+  // vote. See journal/paper-and-device-check.md.
+  private Terms withPaperVoting(Terms others) throws IOException {
+    if (!top.flag("paper")) {
+      if (top.has("paper_officer_card")) {
+        throw top.wrong("paper_officer_card", "needs paper = true.");
+      }
+      return others;
+    }
+    if (top.number("registrars", 1) != 1) {
+      throw top.wrong(
+          "paper",
+          "cannot go with two registrars: either alone could then vote on paper for a member.");
+    }
+    Card card = card(top, "paper_officer_card", "officer", PAPER_OFFICER);
+    return others.with(
+        Term.PAPER_VOTING,
+        new PaperVoting(VerifyingKey.decode(card.asOfficerKey()), SectionTables.minimumGroup(top)));
+  }
+
+  // With device_check, a member can catch a device that changes her answers: half the time for each
+  // check. Off, since a coercer who is in touch with her while she votes can be her second device.
+  // Set it where malware is the greater fear. See journal/paper-and-device-check.md.
+  private Terms withDeviceCheck(Terms others) {
+    String given = top.has("device_check") ? top.shown("device_check") : "false";
+    if (given.equals("false")) {
+      return others;
+    }
+    String address = given.endsWith("/") ? given : given + "/";
+    boolean isSecure = address.matches("https:.*|http://(localhost|127\\.0\\.0\\.1)[:/].*");
+    if (!isSecure || !DefinitionRules.isCheckerAddress(address)) {
+      throw top.wrong(
+          "device_check",
+          "must be the https address at which someone other than the voting page's host will serve the checker, like \"https://check.example.org/\".");
+    }
+    return others.with(Term.DEVICE_CHECK, address);
   }
 
   private Terms withRollTerms(Terms plain, int members, int spares) {

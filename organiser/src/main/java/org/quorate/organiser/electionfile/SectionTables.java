@@ -38,11 +38,13 @@ final class SectionTables {
     }
     String needs =
         "needs [[section]] tables. `quorate roll check` prints them, with --section-column or --weight-column.";
-    for (String setting :
-        List.of("section_column", "weight_column", "minimum_group", "quorum_by")) {
+    for (String setting : List.of("section_column", "weight_column", "quorum_by")) {
       if (top.has(setting)) {
         throw top.wrong(setting, needs);
       }
+    }
+    if (top.has("minimum_group") && !top.flag("paper")) {
+      throw top.wrong("minimum_group", needs);
     }
     for (TomlTable question : questions) {
       if (question.has("sections")) {
@@ -50,6 +52,14 @@ final class SectionTables {
       }
     }
     return Optional.empty();
+  }
+
+  static int minimumGroup(TomlTable top) {
+    int minimum = top.number("minimum_group", DEFAULT_MINIMUM);
+    if (minimum < 1) {
+      throw top.wrong("minimum_group", "must be 1 or more.");
+    }
+    return minimum;
   }
 
   private SectionTables(TomlTable top) {
@@ -102,10 +112,7 @@ final class SectionTables {
   Sections sections(List<TomlTable> questions) {
     List<Set<Integer>> askedOf = new ArrayList<>();
     List<Integer> sizes = new ArrayList<>();
-    int minimum = top.number("minimum_group", DEFAULT_MINIMUM);
-    if (minimum < 1) {
-      throw top.wrong("minimum_group", "must be 1 or more.");
-    }
+    int minimum = minimumGroup(top);
     for (int q = 0; q < questions.size(); q++) {
       Set<Integer> asked = askedOf(questions.get(q));
       if (q > 0 && asked.equals(askedOf.getLast())) {

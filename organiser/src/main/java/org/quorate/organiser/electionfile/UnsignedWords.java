@@ -1,13 +1,23 @@
 package org.quorate.organiser.electionfile;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.quorate.client.site.Explanations;
 import org.quorate.client.site.Explanations.Explanation;
+import org.quorate.client.site.Palette;
+import org.quorate.client.site.Picture;
 import org.quorate.organiser.DisplayText;
 
-/** The election file's descriptions, links and contact, which the definition does not hold. */
+/**
+ * The election file's descriptions, links, contact, pictures and colour, which the definition does
+ * not hold.
+ */
 final class UnsignedWords {
   private static final int MAX_DESCRIPTION_CHARS = 5000;
   private static final int MAX_LINK_CHARS = 2000;
@@ -18,10 +28,17 @@ final class UnsignedWords {
       Pattern.compile(
           "(?i)https?://[\\p{L}\\p{N}][\\p{L}\\p{N}.-]*(:[0-9]{1,5})?([/?#][^\\p{Z}\\p{C}<>\"]*)?");
 
+  /** Gives the picture that a setting of a table names. */
+  interface Pictures {
+    @Nullable Picture of(TomlTable table, String setting);
+  }
+
+  private final Pictures pictures;
   private final List<String> languages;
   private final int language;
 
-  private UnsignedWords(List<String> languages, int language) {
+  private UnsignedWords(List<String> languages, int language, Pictures pictures) {
+    this.pictures = pictures;
     this.languages = languages;
     this.language = language;
   }
@@ -31,26 +48,59 @@ final class UnsignedWords {
       List<String> languages,
       TomlTable top,
       List<TomlTable> questions,
-      List<List<TomlTable>> options) {
+      List<List<TomlTable>> options,
+      Pictures pictures) {
     List<Explanations> all = new ArrayList<>();
     for (String tag : languages) {
-      UnsignedWords words = new UnsignedWords(languages, all.size());
+      UnsignedWords words = new UnsignedWords(languages, all.size(), pictures);
       all.add(
           new Explanations(
               tag,
-              words.explanation(top),
+              words.explanation(top, "logo"),
               words.text(top, "contact", MAX_CONTACT_CHARS),
               words.explanations(questions),
-              options.stream().map(words::explanations).toList()));
+              options.stream().map(words::explanations).toList(),
+              colour(top)));
     }
     return all;
   }
 
-  private List<Explanation> explanations(List<TomlTable> tables) {
-    return tables.stream().map(this::explanation).toList();
+  /** Each file is read once, however many languages show it. */
+  static Pictures picturesBeside(Path file) {
+    Map<String, Picture> read = new HashMap<>();
+    return (table, setting) ->
+        read.computeIfAbsent(
+            table.text(setting),
+            name -> {
+              try {
+                return Picture.read(file.resolveSibling(name));
+              } catch (IOException e) {
+                throw table.wrong(
+                    setting,
+                    "names %s, which cannot be read. Give its path from the election file's folder."
+                        .formatted(DisplayText.quoted(name)));
+              } catch (IllegalArgumentException e) {
+                throw table.wrong(
+                    setting, "names %s: %s".formatted(DisplayText.quoted(name), e.getMessage()));
+              }
+            });
   }
 
-  private Explanation explanation(TomlTable table) {
+  private static @Nullable Palette colour(TomlTable top) {
+    if (!top.has("colour")) {
+      return null;
+    }
+    if (!top.text("colour").matches("#\\p{XDigit}{6}")) {
+      throw top.wrong("colour", "must be # and six hexadecimal digits, like \"#7a1f3d\".");
+    }
+    return Palette.of(Integer.parseInt(top.text("colour").substring(1), 16));
+  }
+
+  private List<Explanation> explanations(List<TomlTable> tables) {
+    return tables.stream().map(table -> explanation(table, "photo")).toList();
+  }
+
+  private Explanation explanation(TomlTable table, String picture) {
     String link = text(table, "link", MAX_LINK_CHARS);
     if (!link.isEmpty() && !WEB_ADDRESS.matcher(link).matches()) {
       throw table.wrong(
@@ -59,7 +109,10 @@ final class UnsignedWords {
               + DisplayText.quoted(link)
               + ".");
     }
-    return new Explanation(text(table, "description", MAX_DESCRIPTION_CHARS), link);
+    return new Explanation(
+        text(table, "description", MAX_DESCRIPTION_CHARS),
+        link,
+        table.has(picture) ? pictures.of(table, picture) : null);
   }
 
   private String text(TomlTable table, String name, int most) {

@@ -22,6 +22,9 @@ import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.PostalColumns;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.EnvelopeCode;
 
 /** Writes letters to print: HTML files with a page for each member, and her link as a QR code. */
 public final class Letters {
@@ -42,6 +45,7 @@ public final class Letters {
   private final LeftOut leftOut = new LeftOut();
   private final SomeIds unaddressed = new SomeIds();
   private final SomeIds partlyAddressed = new SomeIds();
+  private final PaperSheets sheets;
   private int written;
 
   private Letters(MailMerge merge, Path folder, PostalColumns postal) {
@@ -49,6 +53,7 @@ public final class Letters {
     this.folder = folder;
     this.draft = Path.of(folder + ".partial");
     this.postal = postal;
+    sheets = new PaperSheets(merge.messages);
   }
 
   /**
@@ -108,6 +113,10 @@ public final class Letters {
       lines.add(
           "Letters in %s: %d. Print them from a browser, and then delete them: they hold codes."
               .formatted(folder, written));
+      if (merge.definition().paperVoting().isPresent()) {
+        lines.add(
+            "Each has a ballot paper. Print on one side only, so that no name or code is on its back.");
+      }
       lines.add(postal.describe());
       unaddressed.line("Letters with no postal address").ifPresent(lines::add);
       partlyAddressed.line("Letters that seem to have no street or no town").ifPresent(lines::add);
@@ -134,8 +143,7 @@ public final class Letters {
   private void flush() throws IOException {
     if (!waiting.isEmpty()) {
       String html =
-          Template.resource("letters.html")
-              + waiting.parallelStream().map(this::page).collect(joining());
+          head(merge.messages) + waiting.parallelStream().map(this::page).collect(joining());
       SecretDraft.create(
           draft.resolve(
               String.format(Locale.ROOT, "letters-%04d.html", written / LETTERS_IN_A_FILE + 1)),
@@ -148,10 +156,28 @@ public final class Letters {
   private String page(Member member) {
     String name = MailMerge.name(member);
     return page(
-        merge.words(member),
-        name.isEmpty() ? member.id() : name,
-        postal.of(member),
-        merge.cell(member, "link"));
+            merge.words(member),
+            name.isEmpty() ? member.id() : name,
+            postal.of(member),
+            merge.cell(member, "link"))
+        + paperSheets(member);
+  }
+
+  private String paperSheets(Member member) {
+    if (merge.definition().paperVoting().isEmpty()) {
+      return "";
+    }
+    Parameters parameters = merge.manifest.parameters();
+    Credential hers = Credential.parse(merge.manifest, merge.cell(member, "code"));
+    int section = parameters.sections().bands().get(parameters.band(hers.member())).section();
+    return sheets.of(
+        merge.words(member).language(), section, EnvelopeCode.of(merge.manifest, hers));
+  }
+
+  /** What a file of letters begins with. */
+  static String head(Messages messages) throws IOException {
+    return Template.resource("letters.html")
+        .replace("</style>", messages.about(messages.usual().language()).printStyle() + "</style>");
   }
 
   static String page(MessageText words, String name, List<String> lines, String link) {
@@ -166,7 +192,7 @@ public final class Letters {
     int cut = end < 0 ? body.length() : end;
     return """
         <section lang="%s">
-        <address dir="auto">%s</address>
+        <div class="logo"></div><address dir="auto">%s</address>
         <h1 dir="auto">%s</h1>
         %s%s
         %s
@@ -192,7 +218,7 @@ public final class Letters {
   }
 
   /** Each run of dark squares in a row is one stroke. */
-  private static String qrCode(String link) {
+  static String qrCode(String link) {
     ByteMatrix squares;
     try {
       squares = Encoder.encode(link, ErrorCorrectionLevel.M).getMatrix();

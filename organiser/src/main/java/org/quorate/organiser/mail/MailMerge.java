@@ -44,7 +44,7 @@ public final class MailMerge {
   final MemberList list;
   final Manifest manifest;
   private final SteadyList steady;
-  private final Messages messages;
+  final Messages messages;
   private final Supplier<VotingState> voting;
   private final Columns columns;
   private final Set<Version> used = new LinkedHashSet<>();

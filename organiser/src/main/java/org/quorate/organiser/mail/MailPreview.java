@@ -10,16 +10,23 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
+import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.Placing;
 import org.quorate.organiser.members.PostalColumns;
 import org.quorate.organiser.registrar.Links;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.roll.EnvelopeCode;
 
 /** Samples of every mail and letter, for one member and with a code that cannot vote. */
 public final class MailPreview {
@@ -68,7 +75,7 @@ public final class MailPreview {
   public Map<String, String> files(List<Messages> all) throws IOException {
     Map<String, String> files = new LinkedHashMap<>();
     StringBuilder mails = new StringBuilder(Template.resource("preview.html"));
-    StringBuilder letters = new StringBuilder(Template.resource("letters.html"));
+    StringBuilder letters = new StringBuilder(Letters.head(all.getFirst()));
     for (Messages messages : all) {
       if (keys != null) {
         messages.requireOnly(keys);
@@ -84,6 +91,11 @@ public final class MailPreview {
         files.put(template, version.template().text());
         if (messages.kind == Kind.LETTER) {
           letters.append(Letters.page(words, member.apply("name"), address, link));
+          if (definition.paperVoting().isPresent()) {
+            letters.append(
+                new PaperSheets(messages)
+                    .of(version.language(), section(), new EnvelopeCode(0, "0".repeat(8))));
+          }
         } else {
           mails.append(mail(messages.kind, words, template));
         }
@@ -92,6 +104,17 @@ public final class MailPreview {
     files.put("index.html", mails.toString());
     files.put("letters.html", letters.toString());
     return files;
+  }
+
+  /** The section of the member who is shown, or else the first. */
+  private int section() {
+    Sections all = definition.sections();
+    String heading = definition.terms().get(Term.LIST_COLUMNS).orElse(ListColumns.NONE).section();
+    String hers = heading.isEmpty() ? "" : Placing.key(member.apply(Headings.key(heading)));
+    return IntStream.range(0, all.sections().size())
+        .filter(s -> Placing.key(all.name(s)).equals(hers))
+        .findFirst()
+        .orElse(0);
   }
 
   private String value(String key, String link) {

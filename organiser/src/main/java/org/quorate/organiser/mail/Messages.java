@@ -98,11 +98,11 @@ public final class Messages {
     isBuiltIn = templateFiles.isEmpty();
     if (isBuiltIn) {
       for (Locale region : own) {
-        builtIn(region).ifPresent(words -> add(words.template(kind, region, placing())));
+        builtIn(region).ifPresent(words -> add(builtInTemplate(words, region)));
       }
       for (BuiltIn words : builtIn) {
         if (own.stream().noneMatch(l -> l.getLanguage().equals(words.language().getLanguage()))) {
-          add(words.template(kind, words.language(), placing()));
+          add(builtInTemplate(words, words.language()));
         }
       }
     }
@@ -159,15 +159,57 @@ public final class Messages {
     values.put(
         "opens",
         when(opens.toLocalDate(), DateTimeFormatter.ofPattern("HH:mm").format(opens), language));
-    Explanations about =
-        explanations.isEmpty()
-            ? Explanations.none(wording)
-            : explanations.get(wordings.indexOf(wording));
+    Explanations about = about(language);
+    definition.deviceChecker().ifPresent(address -> values.put("checker", address));
     values.put("electiondescription", about.election().description());
     values.put("electionlink", about.election().link());
     values.put("electioncontact", about.contact());
-    Template whole = explaining(definition.registrars() == 2 ? sayingBoth(template) : template);
+    Template whole =
+        explaining(withWays(definition.registrars() == 2 ? sayingBoth(template) : template));
     versions.add(new Version(whole, values));
+  }
+
+  Explanations about(Locale language) {
+    List<Wording> wordings = definition.wordings();
+    Wording wording = Wording.find(wordings, language.toLanguageTag()).orElse(wordings.getFirst());
+    return explanations.isEmpty()
+        ? Explanations.none(wording)
+        : explanations.get(wordings.indexOf(wording));
+  }
+
+  /** Unless its writer has seen to that, it tells of paper and of the device check. */
+  private Template withWays(Template template) {
+    List<String> more =
+        ways(builtInOrEnglish(template.language())).stream()
+            .filter(
+                way ->
+                    !template.body().contains(way)
+                        && Template.slots(way).stream().noneMatch(template::has))
+            .toList();
+    return more.isEmpty()
+        ? template
+        : new Template(
+            template.source(),
+            template.language(),
+            template.subject(),
+            template.body().strip() + "\n\n" + String.join("\n\n", more) + "\n");
+  }
+
+  private List<String> ways(BuiltIn words) {
+    List<String> ways = new ArrayList<>();
+    if (kind != Kind.REMINDER) {
+      definition
+          .paperVoting()
+          .ifPresent(
+              _ -> ways.add(words.text(kind == Kind.LETTER ? "paper_letter" : "paper_mail")));
+      definition.deviceChecker().ifPresent(_ -> ways.add(words.text("checker")));
+    }
+    return ways;
+  }
+
+  private Template builtInTemplate(BuiltIn words, Locale region) {
+    return words.template(
+        kind, region, Stream.concat(placing().stream(), ways(words).stream()).toList());
   }
 
   /** Unless its writer has placed them, it ends with the description, the link and the contact. */
@@ -179,16 +221,19 @@ public final class Messages {
         template.source(),
         template.language(),
         template.subject(),
-        template.body().strip() + "\n\n" + builtInOrEnglish(template).text("about") + "\n");
+        template.body().strip()
+            + "\n\n"
+            + builtInOrEnglish(template.language()).text("about")
+            + "\n");
   }
 
-  private BuiltIn builtInOrEnglish(Template template) {
-    return builtIn(template.language()).orElse(builtIn.getFirst());
+  BuiltIn builtInOrEnglish(Locale language) {
+    return builtIn(language).orElse(builtIn.getFirst());
   }
 
   /** Unless its writer has seen to that, it says that a member needs a code from each registrar. */
   private Template sayingBoth(Template template) {
-    BuiltIn words = builtInOrEnglish(template);
+    BuiltIn words = builtInOrEnglish(template.language());
     if (template.has("registrar") || template.body().contains(words.text("both_reminder"))) {
       return template;
     }

@@ -23,10 +23,17 @@ public record Placing(String section, int weight) {
 
   private static final Pattern SPACES = Pattern.compile("(?U)\\s+");
 
-  /** Two names of sections with one key are the same: case and spacing do not matter. */
+  /** Not all of a name, which would then pass for none. */
+  private static final Pattern ENDS = Pattern.compile("^ |(?<=[^ .,;:])[ .,;:]+$| $");
+
+  /**
+   * Two names of sections with one key are the same: case, spacing and a final stop do not matter.
+   */
   public static String key(String section) {
     String composed = Normalizer.normalize(section, Normalizer.Form.NFC);
-    return SPACES.matcher(composed).replaceAll(" ").strip().toLowerCase(Locale.ROOT);
+    return ENDS.matcher(SPACES.matcher(composed).replaceAll(" "))
+        .replaceAll("")
+        .toLowerCase(Locale.ROOT);
   }
 
   /** Throws with words that can follow a member's id. */

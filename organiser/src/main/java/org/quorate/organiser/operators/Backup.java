@@ -51,6 +51,12 @@ public final class Backup {
         int r = replica.numberIn(definition);
         yield "replica " + r + " (" + SafeText.spelled(definition.replica(r).name()) + ")";
       }
+      case OfficerKeyring officer
+          when definition
+              .paperVoting()
+              .filter(paper -> paper.key().equals(officer.signing().verifyingKey()))
+              .isPresent() ->
+          "the paper officer";
       case OfficerKeyring officer -> {
         requireOfficer(definition, officer);
         yield "the officer";

@@ -13,12 +13,14 @@ import org.quorate.organiser.Csv;
 final class BreakdownSheets {
   private BreakdownSheets() {}
 
-  /** A section with no ballot is in no group. */
+  /**
+   * A section with no ballot is in no group. Of an online and a paper group, it names the first.
+   */
   static byte[] sections(Breakdown all) throws IOException {
     Map<String, Object> groups = new HashMap<>();
     for (int g = 0; g < all.groups().size(); g++) {
       for (String name : all.groups().get(g).sections()) {
-        groups.put(name, g + 1);
+        groups.putIfAbsent(name, g + 1);
       }
     }
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
@@ -68,7 +70,7 @@ final class BreakdownSheets {
         for (int row = 0; row < Math.max(1, options.size()); row++) {
           csv.row(
               number,
-              String.join(" + ", group.sections()),
+              group.label(),
               own.number(),
               questions.get(own.number() - 1).text(),
               options.isEmpty() ? "" : options.get(row),

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
 import org.quorate.audit.Breakdown;
+import org.quorate.audit.PaperAudit;
+import org.quorate.audit.PaperResult;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.client.reading.PublicRecord;
@@ -40,6 +42,7 @@ import org.quorate.protocol.scheme.TallyScheme;
  * @param members how many there were at the close
  * @param quorum the ballots without which nothing is decided; 0 if there is no such rule
  * @param breakdown null unless the election has sections or weights
+ * @param paper null unless members could vote on paper. The ballots and questions include it
  * @param closeSize the log's size just after the close entry, at which its root is {@code
  *     closeRoot}
  */
@@ -63,6 +66,7 @@ public record ElectionResult(
     int quorum,
     List<QuestionResult> questions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Breakdown breakdown,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PaperResult paper,
     int threshold,
     List<Authority> authorities,
     long closeSize,
@@ -96,28 +100,43 @@ public record ElectionResult(
                 .filter(entry -> Entry.kind(entry) == Entry.Kind.OPENING)
                 .forEach(openings::add));
     id.ifPresent(audit::election);
-    AuditReport report = audit.run();
+    AuditReport report = PaperAudit.addTo(audit.run(), record);
     if (!report.ok()) {
       throw new IllegalArgumentException("the record fails its audit: " + report.problem());
     }
+    report
+        .paperFault()
+        .ifPresent(
+            fault -> {
+              throw new IllegalArgumentException("the paper counts are wrong: " + fault);
+            });
     Manifest manifest = Objects.requireNonNull(report.manifest());
     return of(
         manifest,
         report.outcome(),
         report.breakdown().orElse(null),
+        report.paperResult(),
         openings.stream()
             .map(entry -> TallyScheme.of(manifest).opening(entry).authority())
             .toList());
   }
 
   static ElectionResult of(
-      Manifest manifest, Outcome outcome, @Nullable Breakdown breakdown, List<Integer> opened) {
+      Manifest manifest,
+      Outcome outcome,
+      @Nullable Breakdown breakdown,
+      @Nullable PaperResult paper,
+      List<Integer> opened) {
     Definition d = manifest.definition();
     List<Long> yes = outcome.yes();
     if (yes == null) {
       throw new IllegalStateException("the record has no result yet: " + awaited(d, outcome));
     }
-    List<QuestionCount> counts = outcome.questions(d);
+    if (paper == null && d.paperVoting().isPresent()) {
+      throw new IllegalStateException(
+          "the record has no result yet: it lacks the paper counts. The paper officer adds them to a copy from `quorate mirror`, with `quorate paper`, even if no envelope came.");
+    }
+    List<QuestionCount> counts = paper == null ? outcome.questions(d) : paper.totals();
     List<Wording> wordings = d.wordings();
     Proceedings proceedings = Objects.requireNonNull(outcome.proceedings());
     List<String> notes = new ArrayList<>(proceedings.sentences(d));
@@ -141,12 +160,13 @@ public record ElectionResult(
         Math.max(1, d.registrars()),
         notes,
         proceedings.amendments().members(d.members()),
-        outcome.ballots(),
+        outcome.ballots() + (paper == null ? 0 : paper.ballots()),
         d.ballotsForQuorum(),
         IntStream.range(0, counts.size())
             .mapToObj(q -> QuestionResult.of(q, wordings, counts.get(q), d.sections()))
             .toList(),
         breakdown,
+        paper,
         d.threshold(),
         IntStream.rangeClosed(1, d.authorities().size())
             .mapToObj(j -> authority(d, outcome, j, opened.contains(j)))

@@ -25,6 +25,7 @@ import org.quorate.protocol.definition.Wording;
  * @param method null unless members score or rank the options
  * @param table with a method, as in {@link QuestionCount}
  * @param sections the names of those that were asked it, or null if all were
+ * @param unopposed true if its yes and no are to a sole candidate, and otherwise null
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record QuestionResult(
@@ -44,7 +45,8 @@ public record QuestionResult(
     @Nullable CountingMethod method,
     @Nullable Integer topScore,
     @Nullable List<List<Long>> table,
-    @Nullable List<String> sections) {
+    @Nullable List<String> sections,
+    @Nullable Boolean unopposed) {
 
   /** One of a question's options. */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -90,14 +92,17 @@ public record QuestionResult(
         rule.method() == CountingMethod.VOTES ? null : rule.method(),
         rule.topScore() == 0 ? null : rule.topScore(),
         count.table().isEmpty() ? null : count.table(),
-        asked.size() == all.sections().size() ? null : asked);
+        asked.size() == all.sections().size() ? null : asked,
+        rule.unopposed() ? true : null);
   }
 
   /** The same figures, in one form for every kind of question. */
   QuestionCount count() {
     if (options == null || choose == null) {
       return new QuestionCount(
-          QuestionRule.yesOrNo(mayAbstain, majority),
+          unopposed == null
+              ? QuestionRule.yesOrNo(mayAbstain, majority)
+              : QuestionRule.soleCandidate(majority),
           List.of(Objects.requireNonNull(yes), Objects.requireNonNull(no)),
           cast - abstain,
           abstain,

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.function.ToLongFunction;
 import org.quorate.audit.Breakdown;
 import org.quorate.audit.BreakdownText;
+import org.quorate.audit.PaperResult;
 import org.quorate.audit.SectionTurnout;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
@@ -34,6 +35,11 @@ public final class ResultFiles {
 
   /** It replaces only the files of this election's result. */
   public static List<Path> write(ElectionResult result, Path dir) throws IOException {
+    return write(result, "", dir);
+  }
+
+  /** The same, with the CSS of the organiser's logo and colour. */
+  public static List<Path> write(ElectionResult result, String style, Path dir) throws IOException {
     String json = Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(result) + "\n";
     Map<Path, byte[]> files = new LinkedHashMap<>();
     files.put(dir.resolve(JSON), json.getBytes(UTF_8));
@@ -43,10 +49,10 @@ public final class ResultFiles {
       files.put(dir.resolve("sections.csv"), BreakdownSheets.sections(breakdown));
       files.put(dir.resolve("groups.csv"), BreakdownSheets.groups(breakdown, result.questions()));
     }
-    files.put(dir.resolve("result.html"), page(result, result.language()));
+    files.put(dir.resolve("result.html"), page(result, result.language(), style));
     Map<String, String> others = Objects.requireNonNullElse(result.translations(), Map.of());
     for (String language : others.keySet()) {
-      files.put(dir.resolve("result." + language + ".html"), page(result, language));
+      files.put(dir.resolve("result." + language + ".html"), page(result, language, style));
     }
     Optional<Path> inTheWay = files.keySet().stream().filter(Files::exists).findFirst();
     if (inTheWay.isPresent() && !isOf(result.election(), dir.resolve(JSON))) {
@@ -67,8 +73,9 @@ public final class ResultFiles {
     }
   }
 
-  private static byte[] page(ElectionResult result, String language) throws IOException {
-    return new ResultPage(result, language).text().getBytes(UTF_8);
+  private static byte[] page(ElectionResult result, String language, String style)
+      throws IOException {
+    return new ResultPage(result, language).text(style).getBytes(UTF_8);
   }
 
   public static String text(ElectionResult result) {
@@ -84,7 +91,8 @@ public final class ResultFiles {
         BreakdownText.lines(
             result.questions().stream().map(QuestionResult::text).toList(),
             result.questions().stream().map(QuestionResult::count).toList(),
-            result.breakdown()));
+            result.breakdown(),
+            result.paper()));
     result.authorities().stream()
         .filter(ElectionResult.Authority::excluded)
         .forEach(
@@ -113,44 +121,67 @@ public final class ResultFiles {
   /** A row for each motion and each option. An option's votes stand under yes. */
   private static byte[] csv(ElectionResult result) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Csv csv =
-        new Csv(
-            bytes,
-            Csv.Reader.SPREADSHEET,
-            "number",
-            "question",
-            "yes",
-            "no",
-            "ballots",
-            "members",
-            "abstain",
-            "decision",
-            "majority",
-            "option",
-            "ended_by",
-            "ended_at");
+    List<String> headings =
+        new ArrayList<>(
+            List.of(
+                "number",
+                "question",
+                "yes",
+                "no",
+                "ballots",
+                "members",
+                "abstain",
+                "decision",
+                "majority",
+                "option",
+                "ended_by",
+                "ended_at"));
+    PaperResult paper = result.paper();
+    if (paper != null) {
+      headings.addAll(List.of("online_yes", "online_no", "paper_yes", "paper_no", "paper"));
+    }
+    Csv csv = new Csv(bytes, Csv.Reader.SPREADSHEET, headings.toArray(String[]::new));
     for (QuestionResult q : result.questions()) {
       QuestionCount count = q.count();
       boolean motion = !count.rule().hasOptions();
       long ballots = amongAsked(q, result, SectionTurnout::ballots, result.ballots());
       long members = amongAsked(q, result, SectionTurnout::members, result.members());
       for (int row = 0; row < count.decisions().size(); row++) {
-        csv.row(
-            q.number(),
-            q.text(),
-            count.votes().get(row),
-            motion ? count.votes().get(1) : "",
-            ballots,
-            members,
-            q.abstain(),
-            count.decisions().get(row),
-            Objects.<Object>requireNonNullElse(q.method(), q.majority()),
-            motion ? "" : count.rule().options().get(row),
-            result.endedBy().name().toLowerCase(Locale.ROOT),
-            Objects.<Object>requireNonNullElse(result.endedAt(), ""));
+        List<Object> cells =
+            new ArrayList<>(
+                List.of(
+                    q.number(),
+                    q.text(),
+                    count.votes().get(row),
+                    motion ? count.votes().get(1) : "",
+                    ballots,
+                    members,
+                    q.abstain(),
+                    count.decisions().get(row),
+                    Objects.<Object>requireNonNullElse(q.method(), q.majority()),
+                    motion ? "" : count.rule().options().get(row),
+                    result.endedBy().name().toLowerCase(Locale.ROOT),
+                    Objects.<Object>requireNonNullElse(result.endedAt(), "")));
+        if (paper != null) {
+          cells.addAll(yesAndNo(paper.online(), q, row));
+          cells.addAll(yesAndNo(paper.paper(), q, row));
+          cells.add(paper.withheld().contains(q.number()) ? "withheld" : "not verified");
+        }
+        csv.row(cells.toArray());
       }
     }
     csv.flush();
     return bytes.toByteArray();
+  }
+
+  private static List<Object> yesAndNo(List<Breakdown.Figures> all, QuestionResult q, int row) {
+    return all.stream()
+        .filter(own -> own.number() == q.number())
+        .map(
+            own ->
+                List.<Object>of(
+                    own.votes().get(row), q.options() == null ? own.votes().get(1) : ""))
+        .findFirst()
+        .orElse(List.of("", ""));
   }
 }

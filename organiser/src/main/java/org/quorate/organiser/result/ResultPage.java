@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Breakdown;
+import org.quorate.audit.PaperResult;
 import org.quorate.audit.SectionTurnout;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.client.site.HtmlTemplate;
@@ -41,15 +42,16 @@ final class ResultPage {
     this.words = new ResultWords(language, ZoneId.of(result.timeZone()));
   }
 
-  String text() throws IOException {
+  String text(String style) throws IOException {
     String title = inLanguage(result.title(), result.translations());
     Map<String, String> slots = new HashMap<>();
     words.all().forEach((key, text) -> slots.put(key, html(text)));
     slots.put("title", html(title));
+    slots.put("style", style);
     slots.put("heading", signed(title));
     slots.put("account", html(account()));
-    slots.put("turnout", html(turnout() + weights()));
-    slots.put("sections", sections());
+    slots.put("turnout", html(turnout() + weights() + paperNote()));
+    slots.put("sections", channels() + sections());
     slots.put(
         "questions",
         result.questions().stream().map(q -> question(q, q.count(), true)).collect(joining()));
@@ -120,6 +122,46 @@ final class ResultPage {
         + (all.quorumWeight() > 0 ? " " + words.text(quorum, values) : "");
   }
 
+  private String paperNote() {
+    PaperResult paper = result.paper();
+    return paper == null
+        ? ""
+        : " "
+            + words.text(
+                "paper.total",
+                Map.of("online", result.ballots() - paper.ballots(), "paper", paper.ballots()));
+  }
+
+  /** The online ballots' figures, and then the paper ballots'. */
+  private String channels() {
+    PaperResult paper = result.paper();
+    if (paper == null) {
+      return "";
+    }
+    String signed = words.text("paper.unverified", Map.of("time", words.opening(paper.signedAt())));
+    return part(
+            words.text("result.online"),
+            ballots(result.ballots() - paper.ballots()),
+            paper.online())
+        + part(words.text("result.paper"), ballots(paper.ballots()) + " " + signed, paper.paper());
+  }
+
+  private String ballots(long count) {
+    return words.text("result.ballots", Map.of("ballots", count));
+  }
+
+  /** Some of the ballots' figures, which decide nothing. */
+  private String part(String heading, String about, List<Breakdown.Figures> figures) {
+    StringBuilder part =
+        new StringBuilder(
+            "<h2><bdi>%s</bdi></h2>\n<p>%s</p>\n".formatted(html(heading), html(about)));
+    for (Breakdown.Figures own : figures) {
+      QuestionResult total = result.questions().get(own.number() - 1);
+      part.append(question(total, own.count(total.count().rule()), false));
+    }
+    return part.toString();
+  }
+
   /** Each section's turnout, and then each group's votes. */
   private String sections() {
     Breakdown all = result.breakdown();
@@ -144,13 +186,9 @@ final class ResultPage {
               + (group.sections().size() > 1
                   ? " " + words.text("result.merged", Map.of("minimum", all.minimumGroup()))
                   : "");
-      page.append(
-          "<h2><bdi>%s</bdi></h2>\n<p>%s</p>\n"
-              .formatted(html(String.join(" + ", group.sections())), html(about)));
-      for (Breakdown.Figures own : group.questions()) {
-        QuestionResult total = result.questions().get(own.number() - 1);
-        page.append(question(total, own.count(total.count().rule()), false));
-      }
+      String channel =
+          group.channel() == null ? "" : " – " + words.text("result." + group.channel());
+      page.append(part(String.join(" + ", group.sections()) + channel, about, group.questions()));
     }
     return page.toString();
   }
@@ -184,6 +222,10 @@ final class ResultPage {
         notes.add(words.text("result.places", Map.of("choose", count.rule().choose())));
       }
       notes.add(words.rule(count.rule()));
+      PaperResult paper = result.paper();
+      if (paper != null && paper.withheld().contains(q.number())) {
+        notes.addFirst(words.text("paper.withheld", Map.of("minimum", paper.minimumGroup())));
+      }
     }
     if (q.mayAbstain()) {
       notes.add(words.text("result.abstained", Map.of("count", q.abstain())));

@@ -98,7 +98,7 @@ final class ResultWords {
       return text("result.plurality");
     }
     return text(
-        rule.hasOptions() ? "rule.option" : "rule.motion",
+        rule.hasOptions() || rule.unopposed() ? "rule.option" : "rule.motion",
         Map.of("majority", majority(rule.majority())));
   }
 

@@ -17,6 +17,7 @@ import org.quorate.election.Card;
 import org.quorate.election.SafeText;
 import org.quorate.group.Entropy;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.electionfile.ElectionFile;
 
 /** The coordinator's durable list of who is invited, and of what each has done. */
 final class InvitedParties {
@@ -55,6 +56,9 @@ final class InvitedParties {
     }
 
     String who() {
+      if (role.equals(Invitation.OFFICER) && number == ElectionFile.PAPER_OFFICER) {
+        return "paper officer";
+      }
       return name.isEmpty() ? role : role + " " + SafeText.spelled(name);
     }
   }

@@ -70,6 +70,9 @@ final class SetUpState {
     if (standIns.stoodInFor(OFFICER, 1)) {
       wanted.add(Seat.open(OFFICER, 1, "", ""));
     }
+    if (standIns.stoodInFor(OFFICER, ElectionFile.PAPER_OFFICER)) {
+      wanted.add(Seat.open(OFFICER, ElectionFile.PAPER_OFFICER, "", "paper"));
+    }
     if (sketch.registrars() == 2) {
       // The address is how a renamed seat is found, so neither may pass for the other or for a sole
       // one.

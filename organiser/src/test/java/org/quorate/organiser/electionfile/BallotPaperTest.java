@@ -9,6 +9,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,10 +80,11 @@ class BallotPaperTest {
     assertEquals(
         new Explanations(
             "fr",
-            new Explanation("", "https://a.example/é"),
+            new Explanation("", "https://a.example/é", null),
             "Jo, 0123",
-            List.of(none, new Explanation("Two\nseats", "")),
-            List.of(List.of(), List.of(none, new Explanation("Boulanger", ""), none))),
+            List.of(none, new Explanation("Two\nseats", "", null)),
+            List.of(List.of(), List.of(none, new Explanation("Boulanger", "", null), none)),
+            null),
         ElectionFile.explanations(file, signed).get(1));
     Files.writeString(
         file, explained.replace("\"Ada\", ", "").replace("Rouvrir\" }", "Rouvrir\" }, \"Ada\""));
@@ -105,6 +108,54 @@ class BallotPaperTest {
   void aBadExplanationIsNamedBeforeAnyoneSigns(String option, String complaint) {
     String file = FILE.replace("\"Bo\"", "{" + option.replace("LONG", "x".repeat(5001)) + "}");
     var refusal = assertThrows(IllegalArgumentException.class, () -> read(file));
+    assertTrue(refusal.getMessage().contains(complaint), refusal.getMessage());
+  }
+
+  @Test
+  void paperTheDeviceCheckAndPresentationAreSignedAndSummedUp() throws IOException {
+    String file =
+        FILE.replace("members =", "paper = true\ndevice_check = 'https://check.example'\nmembers =")
+            + "random_order = true\n[[question]]\ntext = { en = 'Chair', fr = 'Qui préside ?' }\noptions = ['Lou']\n";
+    Definition definition =
+        Definition.decode(
+            ElectionFile.sketch(Files.writeString(dir.resolve("more.toml"), file)).encode());
+    String summary = DefinitionSummary.of(definition, Instant.EPOCH);
+    for (String part :
+        List.of(
+            "Fewer than 10 paper ballots",
+            "at https://check.example/",
+            "shown in random order",
+            "3. Chair: Lou",
+            "3. Qui préside ? Lou",
+            "an unopposed candidate")) {
+      assertTrue(summary.contains(part), summary);
+    }
+    assertTrue(read(FILE).paperVoting().isEmpty() && read(FILE).deviceChecker().isEmpty());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "device_check = true | device_check must be the https address",
+        "device_check = 'http://check.example/' | device_check must be the https address",
+        "device_check = 'https://a.example@b.example/' | device_check must be the https address",
+        "paper = true; registrars = 2 | paper cannot go with two registrars",
+        "paper_officer_card = 'a1' | needs paper = true",
+        "colour = 'red' | colour must be # and six",
+        "logo = 'absent.png' | cannot be read",
+        "logo = 'a1' | save it as PNG, JPEG or WebP",
+        "logo = 'large.jpg' | 300 kB at most"
+      })
+  void aBadWayToVoteOrPictureIsNamed(String settings, String complaint) throws IOException {
+    Files.write(
+        dir.resolve("large.jpg"), Arrays.copyOf(HexFormat.of().parseHex("ffd8ff"), 300_001));
+    Path file =
+        Files.writeString(dir.resolve("bad.toml"), settings.replace(';', '\n') + "\n" + FILE);
+    var refusal =
+        assertThrows(
+            IllegalArgumentException.class,
+            () -> PagePreview.write(file, List.of(), dir.resolve("bad.html")));
     assertTrue(refusal.getMessage().contains(complaint), refusal.getMessage());
   }
 

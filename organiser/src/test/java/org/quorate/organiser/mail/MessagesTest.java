@@ -85,8 +85,8 @@ class MessagesTest extends MailFixture {
     Definition definition = manifest.definition();
     String plain = words(messages(definition, kind, ""), "", "").body();
     assertFalse(plain.contains("Contact") || plain.contains("Read more"), plain);
-    var election = new Explanation("Two\n\nparts {{code}} $1", "");
-    about = List.of(new Explanations("", election, "Al, 0163", List.of(), List.of()));
+    var election = new Explanation("Two\n\nparts {{code}} $1", "", null);
+    about = List.of(new Explanations("", election, "Al, 0163", List.of(), List.of(), null));
     String end = "\nTwo\n\nparts {{code}} $1\n\nContact: Al, 0163\n";
     assertEquals(plain + end, words(messages(definition, kind, ""), "", "").body());
 

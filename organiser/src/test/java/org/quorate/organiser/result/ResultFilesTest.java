@@ -54,7 +54,7 @@ class ResultFilesTest {
   }
 
   private static ElectionResult resultOf(Manifest manifest, Outcome outcome) {
-    return ElectionResult.of(manifest, outcome, null, List.of(1, 2, 3));
+    return ElectionResult.of(manifest, outcome, null, null, List.of(1, 2, 3));
   }
 
   @Test
@@ -70,10 +70,11 @@ class ResultFilesTest {
             10L,
             ROOT,
             ENDED);
-    String all = new ResultPage(resultOf(manifest, outcome), "en").text();
+    String all = new ResultPage(resultOf(manifest, outcome), "en").text("");
     assertTrue(all.contains("Opened, and not needed") && !all.contains("No opening"), all);
     String two =
-        new ResultPage(ElectionResult.of(manifest, outcome, null, List.of(1, 3)), "en").text();
+        new ResultPage(ElectionResult.of(manifest, outcome, null, null, List.of(1, 3)), "en")
+            .text("");
     assertTrue(two.contains("No opening in this record") && !two.contains("not needed"), two);
   }
 

@@ -7,8 +7,11 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Malformed;
 import org.quorate.protocol.encoding.Format;
@@ -118,6 +121,12 @@ public record Definition(
             version,
             sections(questions, members, terms));
     terms.get(Term.LANGUAGES).ifPresent(languages -> languages.check(layout.rules()));
+    terms
+        .get(Term.RANDOM_ORDER)
+        .ifPresent(some -> DefinitionRules.checkRandomOrder(some, layout.rules()));
+    terms
+        .get(Term.PAPER_VOTING)
+        .ifPresent(paper -> DefinitionRules.checkPaperKey(paper, officerKey));
     Sizes.require(salt, Sizes.HASH, "the salt");
     DefinitionRules.checkTexts(title, questions);
     DefinitionRules.checkTimes(opens, closes, grace);
@@ -171,6 +180,29 @@ public record Definition(
     return terms.get(Term.OWN_REPLICAS).map(all -> all.get(authority - 1)).orElse(0);
   }
 
+  /** Present if members may vote on paper instead. */
+  public Optional<PaperVoting> paperVoting() {
+    return terms.get(Term.PAPER_VOTING);
+  }
+
+  /** The address of the page that checks a member's device. Without one, sealers refuse a test. */
+  public Optional<String> deviceChecker() {
+    return terms.get(Term.DEVICE_CHECK);
+  }
+
+  public boolean isInRandomOrder(int question) {
+    return terms.get(Term.RANDOM_ORDER).orElse(List.of()).contains(question);
+  }
+
+  /** The indexes of so many options of a question, in the order in which one member sees them. */
+  public List<Integer> optionOrder(int question, int options, RandomGenerator random) {
+    List<Integer> order = new ArrayList<>(IntStream.range(0, options).boxed().toList());
+    if (isInRandomOrder(question)) {
+      Collections.shuffle(order, random);
+    }
+    return order;
+  }
+
   /** How each question is answered and decided. */
   public List<QuestionRule> rules() {
     return layout(questions, terms).rules();
@@ -212,6 +244,10 @@ public record Definition(
   /** With fewer ballots than this, nothing is decided. It is 0 if there is no such rule. */
   public int ballotsForQuorum() {
     return terms.get(Term.QUORUM).orElse(0);
+  }
+
+  public boolean isQuorate(long ballots, long weight) {
+    return ballots >= ballotsForQuorum() && weight >= sections().quorumByWeight();
   }
 
   /** The title, questions and options in each language, beginning with the definition's own. */

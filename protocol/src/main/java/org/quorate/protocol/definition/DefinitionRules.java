@@ -3,6 +3,7 @@ package org.quorate.protocol.definition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,6 +33,10 @@ public final class DefinitionRules {
 
   private static final Pattern ADDRESS =
       Pattern.compile("(?:[A-Za-z0-9._-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}\\]):[0-9]{1,5}");
+
+  /** Safe in a mail, a link and a page, and with no name before the host to hide behind. */
+  private static final Pattern CHECKER =
+      Pattern.compile("https?://[A-Za-z0-9.-]{1,253}(?::[0-9]{1,5})?/[A-Za-z0-9._~/-]{0,200}");
 
   private DefinitionRules() {}
 
@@ -73,8 +78,19 @@ public final class DefinitionRules {
       }
       return;
     }
-    if (version == 2 && terms.get(Term.SECTIONS).isPresent()) {
-      throw new Malformed("a version 2 definition has no sections");
+    for (Term<?> later :
+        List.of(Term.SECTIONS, Term.PAPER_VOTING, Term.DEVICE_CHECK, Term.RANDOM_ORDER)) {
+      if (version == 2 && terms.get(later).isPresent()) {
+        throw new Malformed("a version 2 definition has no " + later);
+      }
+    }
+    if (version == 2
+        && terms.get(Term.QUESTION_RULES).orElse(List.of()).stream()
+            .anyMatch(QuestionRule::unopposed)) {
+      throw new Malformed("a version 2 definition has no unopposed candidate");
+    }
+    if (!terms.get(Term.DEVICE_CHECK).stream().allMatch(DefinitionRules::isCheckerAddress)) {
+      throw new Malformed("the device checker's address is not a plain web address");
     }
     if (terms.get(Term.LIST_COLUMNS).isPresent() && terms.get(Term.SECTIONS).isEmpty()) {
       throw new Malformed("the member list's columns go only with sections");
@@ -98,6 +114,30 @@ public final class DefinitionRules {
             .orElse(0);
     int most = registrars == 0 ? 0 : Integer.MAX_VALUE - members - registrars;
     Parameters.within(terms.get(Term.SPARES).orElse(0), 0, most, "the number of spare codes");
+  }
+
+  public static boolean isCheckerAddress(String address) {
+    return CHECKER.matcher(address).matches();
+  }
+
+  static void checkRandomOrder(List<Integer> questions, List<QuestionRule> rules) {
+    Parameters.within(questions.size(), 1, rules.size(), "the number of questions in random order");
+    int least = 0;
+    for (int q : questions) {
+      least =
+          Parameters.within(q, least, rules.size() - 1, "the next question in random order") + 1;
+      if (!rules.get(q).hasOptions()) {
+        throw new Malformed("question " + (q + 1) + " has no options to put in order");
+      }
+    }
+  }
+
+  /** Whoever counts the paper must not also choose when voting ends. */
+  static void checkPaperKey(PaperVoting paper, byte @Nullable [] officerKey) {
+    if (Arrays.equals(paper.key().encode(), officerKey)) {
+      throw new Malformed(
+          "the paper officer has the key of the officer who can close early: each must make her own");
+    }
   }
 
   /** One replica's lies must not reach two authorities. */

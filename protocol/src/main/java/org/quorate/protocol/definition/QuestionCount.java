@@ -62,7 +62,8 @@ public record QuestionCount(
   /** A decision as people say it: a motion is carried, and a candidate is elected. */
   public String decisionWord(int index) {
     Decision decision = decisions.get(index);
-    if (rule.hasOptions() && (decision == Decision.CARRIED || decision == Decision.LOST)) {
+    boolean elects = rule.hasOptions() || rule.unopposed();
+    if (elects && (decision == Decision.CARRIED || decision == Decision.LOST)) {
       return decision == Decision.CARRIED ? "elected" : "not elected";
     }
     return decision.toString();
@@ -71,9 +72,7 @@ public record QuestionCount(
   /** Decides every question, from the tally's count of each answer. */
   public static List<QuestionCount> all(Definition definition, Turnout turnout, List<Long> counts) {
     Sections sections = definition.sections();
-    boolean quorate =
-        turnout.ballots() >= definition.ballotsForQuorum()
-            && turnout.weight() >= sections.quorumByWeight();
+    boolean quorate = definition.isQuorate(turnout.ballots(), turnout.weight());
     List<Long> cast = new ArrayList<>();
     for (int paper = 0; paper < sections.papers().size(); paper++) {
       cast.addAll(Collections.nCopies(sections.papers().get(paper), turnout.cast().get(paper)));
@@ -100,7 +99,8 @@ public record QuestionCount(
     return all;
   }
 
-  static QuestionCount of(QuestionRule rule, long cast, List<Long> counts, boolean quorate) {
+  /** One question, from the counts of its own answers. */
+  public static QuestionCount of(QuestionRule rule, long cast, List<Long> counts, boolean quorate) {
     QuestionCount count =
         rule.method() == CountingMethod.VOTES
             ? ofVotes(rule, cast, counts)

@@ -13,6 +13,7 @@ import org.quorate.base.Malformed;
  * @param choose how many options she may choose, and how many are carried; 1 for yes or no. Where
  *     she scores or ranks, it is the number of places alone
  * @param topScore the highest score; 0 unless she gives scores
+ * @param unopposed whether its yes or no is to a sole candidate, who is then elected or not
  */
 public record QuestionRule(
     boolean abstain,
@@ -20,7 +21,8 @@ public record QuestionRule(
     int choose,
     Majority majority,
     CountingMethod method,
-    int topScore) {
+    int topScore,
+    boolean unopposed) {
   /** Yes or no, carried by more than half. Every question of version 1 is of this kind. */
   public static final QuestionRule PLAIN = yesOrNo(false, Majority.MORE_THAN_HALF);
 
@@ -32,6 +34,9 @@ public record QuestionRule(
           CountingMethod.SCORE,
           CountingMethod.BORDA,
           CountingMethod.SCHULZE);
+
+  /** The kind after those: as kind 1, with no options. */
+  private static final int UNOPPOSED = 5;
 
   /** Their count is one byte. */
   public static final int MAX_OPTIONS = 255;
@@ -51,6 +56,9 @@ public record QuestionRule(
         throw new Malformed("a member may always choose none of the options");
       }
     }
+    if (unopposed && !(abstain && options.isEmpty())) {
+      throw new Malformed("an unopposed candidate takes yes, no or abstain");
+    }
     Parameters.within(choose, 1, Math.max(1, options.size()), "the number to choose");
     boolean scored = method == CountingMethod.SCORE;
     Parameters.within(topScore, scored ? 1 : 0, scored ? MAX_SCORE : 0, "the highest score");
@@ -64,17 +72,21 @@ public record QuestionRule(
   }
 
   public static QuestionRule yesOrNo(boolean abstain, Majority majority) {
-    return new QuestionRule(abstain, List.of(), 1, majority, CountingMethod.VOTES, 0);
+    return new QuestionRule(abstain, List.of(), 1, majority, CountingMethod.VOTES, 0, false);
+  }
+
+  public static QuestionRule soleCandidate(Majority majority) {
+    return new QuestionRule(true, List.of(), 1, majority, CountingMethod.VOTES, 0, true);
   }
 
   public static QuestionRule among(List<String> options, int choose, Majority majority) {
-    return new QuestionRule(true, options, choose, majority, CountingMethod.VOTES, 0);
+    return new QuestionRule(true, options, choose, majority, CountingMethod.VOTES, 0, false);
   }
 
   /** A question with options, which need no majority. */
   public static QuestionRule counted(
       CountingMethod method, List<String> options, int places, int topScore) {
-    return new QuestionRule(true, options, places, Majority.PLURALITY, method, topScore);
+    return new QuestionRule(true, options, places, Majority.PLURALITY, method, topScore, false);
   }
 
   public boolean hasOptions() {
@@ -105,7 +117,7 @@ public record QuestionRule(
   private String summaryOfVotes() {
     String needs = majority + (abstain ? " of those who do not abstain" : " of the votes");
     if (!hasOptions()) {
-      return "needs " + needs;
+      return (unopposed ? "an unopposed candidate, who needs " : "needs ") + needs;
     }
     String places = choose == 1 ? "choose 1" : "choose up to " + choose;
     return places
@@ -116,21 +128,22 @@ public record QuestionRule(
 
   static QuestionRule read(ByteReader in) {
     int kind = in.u8();
-    if (kind >= KINDS.size()) {
+    if (kind > UNOPPOSED) {
       throw in.malformed("a question of kind " + kind + " needs a later release");
     }
-    CountingMethod method = KINDS.get(kind);
+    CountingMethod method = kind == UNOPPOSED ? CountingMethod.VOTES : KINDS.get(kind);
     return new QuestionRule(
         kind > 0,
         in.list(in.u8(), ByteReader::text),
         in.u8(),
         Majority.read(in),
         method,
-        method == CountingMethod.SCORE ? in.u8() : 0);
+        method == CountingMethod.SCORE ? in.u8() : 0,
+        kind == UNOPPOSED);
   }
 
   void write(ByteWriter out) {
-    out.u8(abstain ? KINDS.lastIndexOf(method) : 0).u8(options.size());
+    out.u8(unopposed ? UNOPPOSED : abstain ? KINDS.lastIndexOf(method) : 0).u8(options.size());
     options.forEach(out::text);
     majority.write(out.u8(choose));
     if (method == CountingMethod.SCORE) {

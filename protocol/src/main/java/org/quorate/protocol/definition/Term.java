@@ -51,6 +51,25 @@ public final class Term<T> {
   public static final Term<ListColumns> LIST_COLUMNS =
       new Term<>(0x21, "member list's columns", ListColumns::read, (out, all) -> all.write(out));
 
+  /** From version 3. With it, the log's counts alone decide nothing. */
+  public static final Term<PaperVoting> PAPER_VOTING =
+      new Term<>(0x22, "paper voting", PaperVoting::read, (out, paper) -> paper.write(out));
+
+  /** From version 3: the address of the page that checks a member's device. */
+  public static final Term<String> DEVICE_CHECK =
+      new Term<>(0x23, "device checker's address", ByteReader::text, ByteWriter::text);
+
+  /** From version 3: the questions, ascending, whose options each member sees in her own order. */
+  public static final Term<List<Integer>> RANDOM_ORDER =
+      new Term<>(
+          0x24,
+          "questions in random order",
+          in -> List.copyOf(in.list(in.u16(), ByteReader::u16)),
+          (out, questions) -> {
+            out.u16(questions.size());
+            questions.forEach(out::u16);
+          });
+
   /**
    * For each authority, the number of the replica that the same organisation runs, or 0. Its
    * counter may take that replica's word that a ballot's proofs hold.
@@ -75,6 +94,9 @@ public final class Term<T> {
           LANGUAGES,
           SECTIONS,
           LIST_COLUMNS,
+          PAPER_VOTING,
+          DEVICE_CHECK,
+          RANDOM_ORDER,
           OWN_REPLICAS);
 
   private final int tag;

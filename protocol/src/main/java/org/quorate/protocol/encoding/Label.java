@@ -35,6 +35,7 @@ public enum Label {
   OPENING_STATEMENT,
   OPENING_NONCE,
   OPENING_PROOF,
+  ENVELOPE,
   // Signatures.
   TABLE,
   ESCROW_KEY_PROOF,
@@ -53,6 +54,7 @@ public enum Label {
   HOLD,
   AMENDMENT,
   NOTICE,
+  PAPER_COUNTS,
   OPENING;
 
   private final String text = "quorate/1/" + name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -43,7 +43,7 @@ public final class EscrowProver implements Prover {
   private record Challenged(Replied replied, Fixed fixed, Weights weights, LinkScalars nonce) {}
 
   /** She has sent her response. */
-  private record Responded(
+  record Responded(
       Commitment commit, EscrowCommitReply reply, Fixed fixed, Weights weights, List<Point> o)
       implements VoterSession.State {}
 

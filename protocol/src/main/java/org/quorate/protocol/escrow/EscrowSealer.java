@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
@@ -70,7 +71,8 @@ public final class EscrowSealer extends Sealer {
       Scalar sigma,
       LinkScalars witness,
       Point x,
-      Point y)
+      Point y,
+      @Nullable Scalar markPart)
       implements SealerSession.BeforeResponse {
     boolean escrow() {
       return !witness.list().isEmpty();
@@ -90,11 +92,13 @@ public final class EscrowSealer extends Sealer {
   private static final int CIPHERTEXTS = 1 + EscrowBallot.FIRST_POINTS;
 
   private final Manifest manifest;
+  private final boolean takesTests;
 
   public EscrowSealer(
       Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
     super(manifest, authority, secrets, random);
     this.manifest = manifest;
+    takesTests = manifest.definition().deviceChecker().isPresent();
   }
 
   @Override
@@ -217,7 +221,8 @@ public final class EscrowSealer extends Sealer {
             sigma,
             fixed.shared.contribution.witness(fixed.weights),
             fixed.points.get(1),
-            fixed.points.get(2)));
+            fixed.points.get(2),
+            takesTests ? DeviceMark.blinding(parsed.roles, fixed.shared.hidden::get) : null));
     List<byte[]> encoded = FieldCodec.points(pairs);
     return new EscrowCommitReply(
         fixed.shares,

@@ -24,7 +24,9 @@ public record CastingRequest(
     OPEN(1),
     MASK(2),
     COMMIT(3),
-    RESPOND(4);
+    RESPOND(4),
+    /** In place of the response, where the election has the device check. */
+    TEST(5);
 
     private final int code;
 

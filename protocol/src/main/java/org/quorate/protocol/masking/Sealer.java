@@ -4,11 +4,14 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.quorate.group.Scalar;
 import org.quorate.protocol.ballot.SessionName;
+import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.batch.StagedBatch;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.masking.CastingRequest.Step;
 
@@ -101,6 +104,26 @@ public abstract class Sealer {
    * Step 4. It ends the session, and releases nothing unless c opens and the bit equation holds.
    */
   public abstract List<Result<SealReply>> respond(List<Call> calls);
+
+  /**
+   * In place of step 4, if the election has the device check: ends the session with no seal, and
+   * replies with the sealer's part of what opens its mark.
+   */
+  public final List<Result<byte[]>> test(List<Call> calls) {
+    return StagedBatch.of(calls).each(this::tested).results();
+  }
+
+  private byte[] tested(Call call) {
+    if (body(call, Step.TEST).length > 0) {
+      throw Refusal.MALFORMED.because("a test has no body");
+    }
+    Scalar part = call.session.awaited().markPart();
+    if (part == null) {
+      throw Refusal.INVALID.because("this election has no device check");
+    }
+    var _ = call.session.takeForResponse();
+    return Format.TEST_REPLY.writer().raw(part.encode()).bytes();
+  }
 
   private Opened opened(
       CastingRequest request, PreparedSession.Unpacked prepared, PreparedStock from) {

@@ -13,7 +13,7 @@ import org.quorate.protocol.batch.Refusal;
 /**
  * One member's session with a sealer. It takes one commit and one response, and lives in memory
  * only. Each step takes its secrets out atomically, so of any racing requests one gets them: nobody
- * ever gets both k and a seal.
+ * ever gets two of k, a test's reply and a seal.
  */
 public final class SealerSession {
   /**
@@ -25,7 +25,12 @@ public final class SealerSession {
   public record BeforeCommit(Scalar k, Scalar seed, List<Point> added, Point n) {}
 
   /** What the response takes, which each version defines. It has no k. */
-  public interface BeforeResponse {}
+  public interface BeforeResponse {
+    /** What a test gives in place of a seal. Null unless the election has the device check. */
+    default @Nullable Scalar markPart() {
+      return null;
+    }
+  }
 
   private final SessionName name;
   private final PreparedStock source;

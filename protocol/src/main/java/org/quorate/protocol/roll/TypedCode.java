@@ -1,5 +1,7 @@
 package org.quorate.protocol.roll;
 
+import static java.util.stream.Collectors.joining;
+
 import org.quorate.base.Malformed;
 
 /** 25 bytes as 40 letters of Crockford's base 32, which has no two that look alike. */
@@ -16,7 +18,7 @@ final class TypedCode {
   static String format(byte[] bytes) {
     StringBuilder code = new StringBuilder(LETTERS + LETTERS / GROUP);
     // Five bytes are eight letters.
-    for (int from = 0, letters = 0; from < BYTES; from += LETTER_BITS) {
+    for (int from = 0, letters = 0; from < bytes.length; from += LETTER_BITS) {
       long block = 0;
       for (int i = 0; i < LETTER_BITS; i++) {
         block = block << Byte.SIZE | Byte.toUnsignedLong(bytes[from + i]);
@@ -52,6 +54,16 @@ final class TypedCode {
       }
     }
     return bytes;
+  }
+
+  /** Each letter as {@link #format} writes it, or as ? if it is none, with nothing between. */
+  static String plain(String typed) {
+    return typed
+        .codePoints()
+        .filter(c -> !isSeparator(c))
+        .map(TypedCode::value)
+        .mapToObj(value -> value < 0 ? "?" : ALPHABET.substring(value, value + 1))
+        .collect(joining());
   }
 
   /** Word processors and mail programs turn hyphens and spaces into their typographic kin. */

@@ -17,7 +17,7 @@ import org.quorate.protocol.definition.Sections;
  * Joins sections into groups, so that a few ballots are not opened by themselves. Every reader must
  * reach the same groups, or each would call the others' openings wrong.
  */
-final class Merging {
+public final class Merging {
   /** The specification's class: ballots that can hide among each other in a paper's counts. */
   private record Peers(int paper, int weight) {
     static final Comparator<Peers> ORDER =
@@ -69,7 +69,7 @@ final class Merging {
   }
 
   /** Returns each group's sections, from the number of ballots in each band that has any. */
-  static List<SortedSet<Integer>> groups(Sections sections, Map<Integer, Long> ballots) {
+  public static List<SortedSet<Integer>> groups(Sections sections, Map<Integer, Long> ballots) {
     if (ballots.isEmpty()) {
       return List.of(
           new TreeSet<>(IntStream.range(0, sections.sections().size()).boxed().toList()));

@@ -1,0 +1,146 @@
+package org.quorate.audit;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.quorate.client.reading.Outcome;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.QuestionCount;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.paper.PaperCounts;
+import org.quorate.protocol.paper.PaperGroups;
+import org.quorate.protocol.paper.PaperVotes;
+import org.quorate.protocol.tally.GroupCount;
+
+/**
+ * What paper ballots add to a result.
+ *
+ * @param verified always false: the counts are the paper officer's word
+ * @param withheld the numbers of the questions whose paper ballots are too few to show
+ * @param online each question's figures from the log alone
+ * @param paper each question's figures from paper alone, but for those withheld
+ * @param groups the groups in which the paper was counted
+ * @param totals each question's decisions. A withheld one's figures are those of the log alone
+ */
+public record PaperResult(
+    boolean verified,
+    Instant signedAt,
+    long ballots,
+    long weight,
+    int minimumGroup,
+    List<Integer> withheld,
+    List<Breakdown.Figures> online,
+    List<Breakdown.Figures> paper,
+    @JsonIgnore List<Breakdown.Opened> groups,
+    @JsonIgnore List<QuestionCount> totals) {
+
+  static PaperResult of(
+      Definition definition, Outcome log, PaperCounts counts, List<SectionTurnout> sections) {
+    PaperGroups groups = new PaperGroups(definition, counts.ballots());
+    boolean quorate = isQuorate(definition, log, groups);
+    List<QuestionRule> rules = definition.rules();
+    List<PaperVotes> logged = votesIn(definition, log);
+    List<Integer> withheld = new ArrayList<>();
+    List<Breakdown.Figures> online = new ArrayList<>();
+    List<Breakdown.Figures> paper = new ArrayList<>();
+    List<QuestionCount> totals = new ArrayList<>();
+    for (int q = 0; q < rules.size(); q++) {
+      QuestionRule rule = rules.get(q);
+      PaperVotes sum = PaperVotes.none(rule);
+      for (PaperCounts.Counted group : counts.groups()) {
+        sum = sum.plus(1, group.questions().get(q));
+      }
+      QuestionCount own = logged.get(q).decide(rule, quorate);
+      QuestionCount total = logged.get(q).plus(1, sum).decide(rule, quorate);
+      online.add(Breakdown.Figures.of(q + 1, own));
+      if (groups.isWithheld(q)) {
+        withheld.add(q + 1);
+        totals.add(
+            new QuestionCount(
+                rule, own.votes(), own.voting(), own.abstain(), total.decisions(), own.table()));
+      } else {
+        paper.add(Breakdown.Figures.of(q + 1, sum.decide(rule, quorate)));
+        totals.add(total);
+      }
+    }
+    return new PaperResult(
+        false,
+        counts.signedAt(),
+        groups.ballots(),
+        groups.weight(),
+        definition.paperVoting().orElseThrow().minimum(),
+        withheld,
+        online,
+        paper,
+        IntStream.range(0, counts.groups().size())
+            .mapToObj(g -> opened(rules, groups, g, counts.groups().get(g), sections))
+            .toList(),
+        totals);
+  }
+
+  /** Each question's votes in the log, in the form to which paper is added. */
+  public static List<PaperVotes> votesIn(Definition definition, Outcome log) {
+    List<Long> yes = Objects.requireNonNull(log.yes());
+    List<PaperVotes> all = new ArrayList<>();
+    int first = 0;
+    for (QuestionCount count : log.questions(definition)) {
+      int end = first + count.rule().answers();
+      all.add(new PaperVotes(count.voting() + count.abstain(), yes.subList(first, end)));
+      first = end;
+    }
+    return all;
+  }
+
+  /** Every accepted envelope counts towards the quorum, as an abstention does. */
+  public static boolean isQuorate(Definition definition, Outcome log, PaperGroups paper) {
+    List<GroupCount> groups = log.groups();
+    long weight = groups == null ? log.ballots() : GroupCount.totalTurnout(groups).weight();
+    return definition.isQuorate(log.ballots() + paper.ballots(), weight + paper.weight());
+  }
+
+  private static Breakdown.Opened opened(
+      List<QuestionRule> rules,
+      PaperGroups all,
+      int g,
+      PaperCounts.Counted group,
+      List<SectionTurnout> sections) {
+    List<SectionTurnout> own = group.sections().stream().map(sections::get).toList();
+    List<PaperGroups.Pile> piles = all.piles().stream().filter(pile -> pile.group() == g).toList();
+    return new Breakdown.Opened(
+        own.stream().map(SectionTurnout::name).toList(),
+        own.stream().mapToLong(SectionTurnout::members).sum(),
+        piles.stream().mapToLong(PaperGroups.Pile::ballots).sum(),
+        piles.stream().mapToLong(pile -> pile.ballots() * pile.weight()).sum(),
+        IntStream.range(0, rules.size())
+            .filter(q -> all.cast(g, q) > 0 && !all.isWithheld(q))
+            .mapToObj(
+                q ->
+                    Breakdown.Figures.of(
+                        q + 1, group.questions().get(q).decide(rules.get(q), true)))
+            .toList(),
+        Breakdown.ON_PAPER);
+  }
+
+  /** For a terminal, below the totals. */
+  List<String> lines(List<String> questions) {
+    List<String> lines = new ArrayList<>();
+    for (int number : withheld) {
+      lines.add(
+          "Question %d: its decision includes the paper ballots, and its figures do not. Fewer than %s came, in all or of one weight, so figures could show how they voted."
+              .formatted(number, CountTable.number(minimumGroup)));
+    }
+    lines.addAll(List.of("", "Online, verified"));
+    lines.addAll(CountTable.ofGroup(questions, totals, online));
+    lines.add("");
+    lines.add(
+        "On paper, NOT verified. Ballots: %s. The paper officer signed these counts at %s."
+            .formatted(CountTable.number(ballots), signedAt));
+    if (!paper.isEmpty()) {
+      lines.addAll(CountTable.ofGroup(questions, totals, paper));
+    }
+    return lines;
+  }
+}

@@ -1,0 +1,112 @@
+package org.quorate.cli;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import org.quorate.audit.Audit;
+import org.quorate.audit.PaperAudit;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.OfficerKeyring;
+import org.quorate.election.Progress;
+import org.quorate.group.Entropy;
+import org.quorate.organiser.paper.EnvelopeSort;
+import org.quorate.organiser.paper.SignedPaper;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "paper",
+    description = "Paper officer: sort the envelopes after the close, and sign their counts.",
+    footer = {"%nExamples:", PaperCommand.SORT, PaperCommand.SIGN})
+final class PaperCommand {
+  static final String SORT =
+      "  quorate paper sort record --keys paper.key --envelopes received.txt \\%n    --out counting";
+  static final String SIGN =
+      "  quorate paper sign record --keys paper.key --envelopes received.txt \\%n    --counts counting/counts.csv";
+
+  /** What both steps start from. */
+  static final class Received {
+    @Parameters(paramLabel = "DIR", description = "The record, as `quorate mirror` copied it.")
+    private Path record;
+
+    @Mixin private ExpectedId id;
+
+    @Option(
+        names = "--keys",
+        required = true,
+        paramLabel = "FILE",
+        description = "The paper officer's keys.")
+    private Path keys;
+
+    @Option(
+        names = "--envelopes",
+        required = true,
+        paramLabel = "FILE",
+        description = "The code of each envelope that came in time, one on a line.")
+    private Path envelopes;
+
+    EnvelopeSort sort() throws IOException {
+      if (!Files.isDirectory(record)) {
+        throw new IllegalArgumentException(
+            record + " is not a folder. Copy the record with `quorate mirror`.");
+      }
+      OfficerKeyring officer = OfficerKeyring.read(keys);
+      try (PublicRecord copy = PublicRecord.folder(record)) {
+        Audit audit = new Audit(copy).progress(Progress.to(System.err));
+        id.get().ifPresent(audit::election);
+        return new EnvelopeSort(audit.run(), record, officer.signing(), envelopes);
+      }
+    }
+  }
+
+  @Command(
+      name = "sort",
+      description =
+          "Say which envelopes to set aside, and write the sheet for counting the others.",
+      footer = {"%nExample:", SORT})
+  void sort(
+      @Mixin Received received,
+      @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder.")
+          Path out)
+      throws IOException {
+    // The filled sheet shows piles that may be too small to publish.
+    ElectionFolder.requireOutside(received.record, out);
+    EnvelopeSort sort = received.sort();
+    sort.writeTo(out);
+    System.out.println(sort.text());
+    System.out.printf(
+        "%s has each envelope's pile. Fill in the papers column of %s, and run `quorate paper sign`.%n",
+        out.resolve("piles.csv"), out.resolve("counts.csv"));
+  }
+
+  @Command(
+      name = "sign",
+      description = "Sign the paper counts, and add them to the record.",
+      footer = {"%nExample:", SIGN})
+  void sign(
+      @Mixin Received received,
+      @Option(
+              names = "--counts",
+              required = true,
+              paramLabel = "FILE",
+              description = "The sheet from `quorate paper sort`, filled in.")
+          Path counts,
+      @Mixin Confirmation confirmation)
+      throws IOException {
+    SignedPaper signed = new SignedPaper(received.sort(), counts, Instant.now(), Entropy.secure());
+    System.out.println(signed.report().text());
+    Path file = received.record.resolve(PaperAudit.COUNTS);
+    confirmation.require(
+        Files.exists(file)
+            ? "Sign these paper counts, in place of those in the record?"
+            : "Sign these paper counts?");
+    signed.writeTo(received.record);
+    System.out.printf(
+        "%nWrote %s and %s. Publish both with the record.%n",
+        file, received.record.resolve(PaperAudit.ENVELOPES));
+  }
+}

@@ -1,0 +1,122 @@
+package org.quorate.organiser.mail;
+
+import static java.util.stream.Collectors.joining;
+import static org.quorate.election.SafeText.html;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.quorate.client.site.Translation;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.definition.Wording;
+import org.quorate.protocol.roll.EnvelopeCode;
+
+/**
+ * What follows a letter where members may vote on paper: the outer envelope's label, and the ballot
+ * paper. That is the same for all who have its questions and language, so it names no section or
+ * weight, and its options are never in a random order.
+ */
+final class PaperSheets {
+  private record Edition(String language, int section) {}
+
+  private final Messages messages;
+  private final Definition definition;
+  private final Map<Edition, String> ballotPapers = new ConcurrentHashMap<>();
+
+  PaperSheets(Messages messages) {
+    this.messages = messages;
+    definition = messages.definition;
+  }
+
+  String of(Locale language, int section, EnvelopeCode code) {
+    BuiltIn words = messages.builtInOrEnglish(language);
+    String tag = language.toLanguageTag();
+    return """
+        <section lang="%s">
+        <h1>%s</h1>
+        <p>%s</p>
+        <div class="label">%s<p>%s</p><p><strong>%s</strong></p><p dir="auto">%s</p></div>
+        </section>
+        """
+            .formatted(
+                words.language().toLanguageTag(),
+                html(words.text("paper_title")),
+                html(words.text("paper_steps")),
+                Letters.qrCode(code.toString()),
+                html(words.text("paper_label")),
+                code,
+                html(messages.about(language).contact()))
+        + ballotPapers.computeIfAbsent(
+            new Edition(tag, section), edition -> ballotPaper(edition, words));
+  }
+
+  private String ballotPaper(Edition edition, BuiltIn words) {
+    List<Wording> wordings = definition.wordings();
+    Wording wording = Wording.find(wordings, edition.language).orElse(wordings.getFirst());
+    Map<String, String> texts;
+    try {
+      texts = Translation.textsFor(edition.language, List.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    List<QuestionRule> rules = definition.rules();
+    Sections sections = definition.sections();
+    return """
+        <section lang="%s">
+        <div class="logo"></div><h1 dir="auto">%s</h1>
+        <p>%s</p>
+        %s</section>
+        """
+        .formatted(
+            edition.language,
+            html(wording.title()),
+            html(words.text("paper_ballot")),
+            IntStream.range(0, rules.size())
+                .filter(q -> sections.asks(edition.section, q))
+                .mapToObj(q -> question(wording, q, rules.get(q), texts))
+                .collect(joining()));
+  }
+
+  private static String question(
+      Wording wording, int q, QuestionRule rule, Map<String, String> texts) {
+    UnaryOperator<String> text =
+        key ->
+            texts
+                .getOrDefault("questions." + key, "")
+                .replace("{choose}", Integer.toString(rule.choose()))
+                .replace("{top}", Integer.toString(rule.topScore()));
+    List<String> boxes = new ArrayList<>();
+    wording.options().get(q).forEach(option -> boxes.add("(" + (boxes.size() + 1) + ") " + option));
+    if (boxes.isEmpty()) {
+      boxes.addAll(List.of(text.apply("yes"), text.apply("no")));
+    }
+    if (rule.abstain()) {
+      boxes.add(text.apply("abstain"));
+    }
+    return "<div class=\"question\" dir=\"auto\"><h2>%d. %s</h2><p>%s</p><ul>%s</ul></div>\n"
+        .formatted(
+            q + 1,
+            html(wording.questions().get(q)),
+            html(text.apply(instruction(rule))),
+            boxes.stream().map(box -> "<li>" + html(box) + "</li>").collect(joining()));
+  }
+
+  private static String instruction(QuestionRule rule) {
+    if (!rule.hasOptions()) {
+      return rule.unopposed() ? "unopposed" : "";
+    }
+    return switch (rule.method()) {
+      case VOTES -> rule.choose() > 1 ? "several" : "one";
+      case SCORE -> "score";
+      case BORDA, SCHULZE -> "rank";
+    };
+  }
+}

@@ -1,0 +1,192 @@
+package org.quorate.organiser.paper;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.quorate.audit.AuditReport;
+import org.quorate.audit.PaperAudit;
+import org.quorate.base.PendingFile;
+import org.quorate.election.Card;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.SafeText;
+import org.quorate.election.SmallFile;
+import org.quorate.group.SigningKey;
+import org.quorate.organiser.Csv;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.PaperVoting;
+import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.paper.Envelopes;
+import org.quorate.protocol.paper.PaperGroups;
+import org.quorate.protocol.roll.EnvelopeCode;
+import org.quorate.protocol.roll.PublicFiles;
+
+/** The envelopes that came: which to set aside unopened, and into which pile each other goes. */
+public final class EnvelopeSort {
+  /** Room for ten million codes. */
+  private static final int MAX_BYTES = 256 << 20;
+
+  /** A terminal gets this many lines of a list. */
+  private static final int MOST_SHOWN = 20;
+
+  private record Received(int line, EnvelopeCode code, Optional<String> whySetAside) {}
+
+  final AuditReport report;
+  final Manifest manifest;
+  final SigningKey key;
+  final Envelopes accepted;
+  final PaperGroups groups;
+  private final List<Received> received;
+
+  /**
+   * Sorts by the log.
+   *
+   * @param report the audit of the record in {@code record}
+   * @param list a text file with each envelope's code on a line
+   */
+  public EnvelopeSort(AuditReport report, Path record, SigningKey key, Path list)
+      throws IOException {
+    if (!report.ok()) {
+      throw new IllegalArgumentException("the record fails its audit: " + report.problem());
+    }
+    this.report = report;
+    this.key = key;
+    manifest = Objects.requireNonNull(report.manifest());
+    PaperVoting paper =
+        manifest
+            .definition()
+            .paperVoting()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "this election takes no paper ballots: its file did not have paper = true."));
+    if (!paper.key().equals(key.verifyingKey())) {
+      throw new IllegalArgumentException(
+          "these are not the paper officer's keys. Hers have the fingerprint "
+              + Card.officer(paper.key().encode()).fingerprint()
+              + ".");
+    }
+    if (report.yes() == null) {
+      throw new IllegalStateException(
+          "the online count is not in this record. Open no envelope yet. Run `quorate mirror` again once voting has closed and the authorities have opened.");
+    }
+    received = read(list, ElectionFolder.open(record));
+    accepted =
+        new Envelopes(
+            received.stream()
+                .filter(each -> each.whySetAside.isEmpty())
+                .map(each -> each.code.member())
+                .sorted()
+                .toList());
+    groups = new PaperGroups(manifest.definition(), accepted.byBand(manifest.parameters()));
+  }
+
+  /** A slip must not cost a member her vote, so every line must be right before any is sorted. */
+  private List<Received> read(Path list, PublicFiles roll) throws IOException {
+    PaperAudit log = Objects.requireNonNull(report.paper());
+    List<String> lines = SmallFile.readText(list, MAX_BYTES).lines().toList();
+    List<Optional<EnvelopeCode>> codes =
+        lines.parallelStream().map(line -> EnvelopeCode.check(manifest, roll, key, line)).toList();
+    Map<Integer, Received> all = new LinkedHashMap<>();
+    List<String> faults = new ArrayList<>();
+    for (int line = 1; line <= lines.size(); line++) {
+      EnvelopeCode code = codes.get(line - 1).orElse(null);
+      if (code != null) {
+        Received earlier =
+            all.putIfAbsent(
+                code.member(), new Received(line, code, log.whySetAside(code.member())));
+        if (earlier != null) {
+          faults.add(
+              "line %d repeats line %d. Delete it. If there are two envelopes, set the later one aside."
+                  .formatted(line, earlier.line));
+        }
+      } else if (!lines.get(line - 1).isBlank()) {
+        faults.add(
+            "line %d is not an envelope's code in this election. Type it again. If it stands so on the envelope, set that aside and delete the line."
+                .formatted(line));
+      }
+    }
+    if (!faults.isEmpty()) {
+      throw new IllegalArgumentException(list + ":\n" + some(faults));
+    }
+    return List.copyOf(all.values());
+  }
+
+  static String some(List<String> lines) {
+    return lines.stream().limit(MOST_SHOWN).map(line -> "  " + line).collect(joining("\n"))
+        + (lines.size() > MOST_SHOWN ? "\n  and " + (lines.size() - MOST_SHOWN) + " more" : "");
+  }
+
+  /** Writes piles.csv and a blank counts.csv. It replaces neither, since she may have begun. */
+  public void writeTo(Path folder) throws IOException {
+    PendingFile.createFolder(folder);
+    PendingFile.create(
+        folder.resolve("counts.csv"), CountSheet.blank(manifest.definition(), groups));
+    PendingFile.create(folder.resolve("piles.csv"), piles());
+  }
+
+  private byte[] piles() throws IOException {
+    Map<List<Integer>, Integer> bySectionAndWeight = new HashMap<>();
+    List<List<Integer>> sections = groups.groups();
+    int number = 0;
+    for (PaperGroups.Pile pile : groups.piles()) {
+      number++;
+      for (int section : sections.get(pile.group())) {
+        bySectionAndWeight.put(List.of(section, pile.weight()), number);
+      }
+    }
+    Parameters parameters = manifest.parameters();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Csv csv = new Csv(bytes, Csv.Reader.SPREADSHEET, "line", "envelope", "pile", "set_aside");
+    for (Received each : received) {
+      Sections.Band band = parameters.sections().bands().get(parameters.band(each.code.member()));
+      Object pile =
+          each.whySetAside.isPresent()
+              ? ""
+              : Objects.requireNonNull(
+                  bySectionAndWeight.get(List.of(band.section(), band.weight())));
+      csv.row(each.line, each.code, pile, each.whySetAside.orElse(""));
+    }
+    csv.flush();
+    return bytes.toByteArray();
+  }
+
+  public String text() {
+    List<String> aside =
+        received.stream()
+            .flatMap(
+                each ->
+                    each
+                        .whySetAside
+                        .map(why -> each.code + " (line " + each.line + "): " + why)
+                        .stream())
+            .toList();
+    Sections sections = manifest.parameters().sections();
+    List<List<Integer>> all = groups.groups();
+    List<String> piles = new ArrayList<>();
+    for (PaperGroups.Pile pile : groups.piles()) {
+      String names = all.get(pile.group()).stream().map(sections::name).collect(joining(" + "));
+      piles.add(
+          "pile %d (%s, weight %d): %d"
+              .formatted(piles.size() + 1, SafeText.spelled(names), pile.weight(), pile.ballots()));
+    }
+    return Stream.of(
+            "Envelopes received: " + received.size(),
+            "To set aside, unopened: " + aside.size(),
+            some(aside),
+            "To count: " + groups.ballots(),
+            some(piles))
+        .filter(line -> !line.isEmpty())
+        .collect(joining("\n"));
+  }
+}

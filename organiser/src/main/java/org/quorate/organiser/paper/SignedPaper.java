@@ -1,0 +1,90 @@
+package org.quorate.organiser.paper;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.quorate.audit.AuditReport;
+import org.quorate.audit.PaperAudit;
+import org.quorate.audit.PaperResult;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.paper.PaperCounts;
+import org.quorate.protocol.paper.PaperGroups;
+import org.quorate.protocol.paper.PaperVotes;
+import org.quorate.protocol.paper.StandInVotes;
+import org.quorate.tlog.Sha256;
+
+/** The two files that add the paper ballots to a record, and the result that they give. */
+public final class SignedPaper {
+  private final byte[] envelopes;
+  private final byte[] counts;
+  private final AuditReport report;
+
+  /** Signs a filled sheet of counts, and checks the files as any reader will. */
+  public SignedPaper(EnvelopeSort sort, Path sheet, Instant now, RandomGenerator random)
+      throws IOException {
+    envelopes = sort.accepted.encode();
+    counts =
+        new PaperCounts(
+                now.truncatedTo(ChronoUnit.SECONDS),
+                PaperAudit.closeOf(sort.report),
+                Sha256.of(envelopes),
+                sort.accepted.byBand(sort.manifest.parameters()),
+                groups(sort, sheet, random))
+            .sign(sort.manifest, sort.key);
+    report = PaperAudit.with(sort.report, counts, envelopes);
+  }
+
+  private static List<PaperCounts.Counted> groups(
+      EnvelopeSort sort, Path sheet, RandomGenerator random) throws IOException {
+    Definition definition = sort.manifest.definition();
+    List<QuestionRule> rules = definition.rules();
+    List<PaperGroups.Pile> piles = sort.groups.piles();
+    List<PaperVotes> online = PaperResult.votesIn(definition, sort.report.outcome());
+    boolean quorate = PaperResult.isQuorate(definition, sort.report.outcome(), sort.groups);
+    Map<List<Integer>, List<CountSheet.Line>> byGroupAndQuestion =
+        CountSheet.read(sheet, rules, sort.groups).stream()
+            .collect(
+                Collectors.groupingBy(
+                    line -> List.of(piles.get(line.pile()).group(), line.question())));
+    List<PaperCounts.Counted> groups = new ArrayList<>();
+    for (List<Integer> sections : sort.groups.groups()) {
+      List<PaperVotes> questions = new ArrayList<>();
+      for (int q = 0; q < rules.size(); q++) {
+        PaperVotes sum = PaperVotes.none(rules.get(q));
+        List<StandInVotes.Marked> toHide = new ArrayList<>();
+        for (CountSheet.Line line :
+            byGroupAndQuestion.getOrDefault(List.of(groups.size(), q), List.of())) {
+          int weight = piles.get(line.pile()).weight();
+          sum = sum.plus((long) weight * line.papers(), line.answer());
+          if (sort.groups.isWithheld(q)) {
+            toHide.addAll(
+                Collections.nCopies(line.papers(), new StandInVotes.Marked(weight, line.answer())));
+          }
+        }
+        // Merging has put all paper ballots on a withheld question into one group.
+        questions.add(
+            toHide.isEmpty()
+                ? sum
+                : StandInVotes.of(rules.get(q), quorate, online.get(q), toHide, random));
+      }
+      groups.add(new PaperCounts.Counted(sections, questions));
+    }
+    return groups;
+  }
+
+  public AuditReport report() {
+    return report;
+  }
+
+  public void writeTo(Path record) throws IOException {
+    PaperAudit.write(record, counts, envelopes);
+  }
+}

@@ -1,0 +1,128 @@
+package org.quorate.organiser.paper;
+
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.audit.Audit;
+import org.quorate.audit.AuditReport;
+import org.quorate.base.Json;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.group.SigningKey;
+import org.quorate.protocol.definition.QuestionCount;
+import tools.jackson.databind.JsonNode;
+
+/** The paper officer's work, on the frozen election of testdata/vectors/version-3-terms. */
+class PaperCountTest {
+  private static final Path FOLDER = Path.of("../testdata/vectors/version-3-terms");
+  private static final JsonNode VECTORS = Json.MAPPER.readTree(FOLDER.resolve("vectors.json"));
+
+  /** As a German spreadsheet saves it. */
+  private static final String SHEET =
+      ("\uFEFFpile;question;answer;papers|1;1;Yes;2|1;1;no;|1;1;spoilt;1|1;2;3+0;3|1;3;1+2+3;3|1;4;2+1+3;3|1;5;no;1|1;5;no;2|1;6;2;1|2;1;yes;2|2;2;3+0;2|2;3;1+2+3;2|2;4;2+1+3;2|2;5;no;2|")
+          .replace("|", "\r\n");
+
+  @TempDir Path dir;
+
+  private static String code(int member) {
+    return VECTORS.path("envelope_codes").path(member).asString();
+  }
+
+  private EnvelopeSort sort(String... lines) throws IOException {
+    SigningKey key =
+        SigningKey.decode(
+            HexFormat.of().parseHex(VECTORS.path("formats").path("paper_key").asString()));
+    try (PublicRecord record = PublicRecord.folder(FOLDER.resolve("record"))) {
+      return new EnvelopeSort(
+          new Audit(record).run(),
+          FOLDER.resolve("record"),
+          key,
+          Files.write(dir.resolve("received.txt"), List.of(lines)));
+    }
+  }
+
+  private EnvelopeSort usual() throws IOException {
+    return sort(
+        code(14),
+        code(0),
+        "",
+        code(2),
+        code(3).toLowerCase(Locale.ROOT).replace('-', ' '),
+        code(4),
+        code(10),
+        code(13));
+  }
+
+  private AuditReport sign(EnvelopeSort sort, String sheet) throws IOException {
+    return new SignedPaper(
+            sort, Files.writeString(dir.resolve("filled.csv"), sheet), Instant.EPOCH, new Random(1))
+        .report();
+  }
+
+  private static void assertRefused(String why, Executable step) {
+    String said = String.valueOf(assertThrows(IllegalArgumentException.class, step).getMessage());
+    assertTrue(said.contains(why), said);
+  }
+
+  @Test
+  void envelopesAreSetAsideOrPiledAndTheirSheetGivesTheFrozenTotals() throws IOException {
+    EnvelopeSort sort = usual();
+    sort.writeTo(dir.resolve("counting"));
+    assertEquals(
+        List.of(
+            "2,", ",she voted online", ",her code was replaced or revoked", "1,", "1,", "1,", "2,"),
+        Files.readAllLines(dir.resolve("counting/piles.csv")).stream()
+            .skip(1)
+            .map(row -> row.replace("\"", "").split(",", 3)[2])
+            .toList());
+    List<QuestionCount> totals = sign(sort, SHEET).questions();
+    assertEquals(
+        VECTORS.path("votes").asString(),
+        totals.stream()
+            .map(q -> q.votes().stream().map(Object::toString).collect(joining(",")))
+            .collect(joining(";")));
+    assertEquals("[lost, carried, lost]", totals.getLast().decisions().toString());
+    assertThrows(FileAlreadyExistsException.class, () -> sort.writeTo(dir.resolve("counting")));
+    assertRefused(
+        "add up to 0", () -> sign(sort, Files.readString(dir.resolve("counting/counts.csv"))));
+  }
+
+  @Test
+  void withNoEnvelopeTheOnlineBallotsDecide() throws IOException {
+    EnvelopeSort sort = sort();
+    sort.writeTo(dir.resolve("counting"));
+    QuestionCount first =
+        sign(sort, Files.readString(dir.resolve("counting/counts.csv"))).questions().getFirst();
+    assertEquals("[3, 11] [not quorate]", first.votes() + " " + first.decisions());
+  }
+
+  @Test
+  void aWrongCodeOrCountIsRefusedByItsLine() throws IOException {
+    assertRefused("line 2 is not", () -> sort(code(3), code(4).replace("E4-", "E5-")));
+    assertRefused("line 1 is not", () -> sort(code(4).replace("E4-", "E9999999999-")));
+    assertRefused("line 3 repeats line 1", () -> sort(code(3), code(4), code(3)));
+    EnvelopeSort sort = usual();
+    assertRefused(
+        "pile 2, question 1: the papers add up to 10",
+        () -> sign(sort, SHEET.replace("2;1;yes;2", "2;1;yes;10")));
+    assertRefused("pile 2, question 6", () -> sign(sort, SHEET + "2;6;1;1"));
+    assertRefused(
+        "line 2: the answer is not yes or no", () -> sign(sort, SHEET.replace("Yes", "abstain")));
+    assertRefused("line 2: papers must", () -> sign(sort, SHEET.replace("Yes;2", "Yes;-2")));
+    assertRefused("line 16: pile must", () -> sign(sort, SHEET + "3;1;yes;1"));
+    assertRefused("headings", () -> sign(sort, "1;1;yes;3"));
+  }
+}

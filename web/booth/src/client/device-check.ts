@@ -1,0 +1,65 @@
+// Both devices' parts in "Check this device".
+import { type Bytes, equal, unlessInvalid } from "../protocol/bytes.ts";
+import { GIVE_UP } from "../protocol/casting-limits.ts";
+import { markOfBallot, openMark } from "../protocol/escrow/mark.ts";
+import { EscrowSession } from "../protocol/escrow/session.ts";
+import type { Manifest } from "../protocol/manifest.ts";
+import { shapeOf } from "../protocol/shape.ts";
+import type { Board, Verdict } from "./board.ts";
+import { addressOf, type ErrandRunner } from "./errand-runner.ts";
+import type { CheckingMaker } from "./member/checking-maker.ts";
+
+/** On the device that is being checked. */
+export class MarkedSessions {
+  private latest: { address: string; session: EscrowSession } | undefined;
+
+  constructor(private readonly board: Board) {}
+
+  begin(
+    runner: ErrandRunner<CheckingMaker>,
+    answers: boolean[],
+    show: (mark: Bytes) => void,
+  ): void {
+    this.latest = undefined;
+    runner.errand.check(answers, (sealer, number) => {
+      const session = runner.sessions.get(number)?.session;
+      if (!(session instanceof EscrowSession)) throw new Error("this version has no mark");
+      this.latest = { address: addressOf(this.board.manifest, sealer), session };
+      show(session.mark());
+    });
+  }
+
+  /** What opens the latest mark. Undefined if the sealer does not give its part. */
+  async test(): Promise<Bytes | undefined> {
+    const { latest } = this;
+    this.latest = undefined;
+    if (latest === undefined) return undefined;
+    const { body, disclose } = latest.session.test();
+    const reply = await this.board.network({
+      address: latest.address,
+      path: "/test",
+      body,
+      timeout: GIVE_UP,
+      onBeat() {},
+    });
+    return reply.status === 200 ? unlessInvalid(() => disclose(reply.body)) : undefined;
+  }
+}
+
+/** On the second device. Undefined unless the disclosure opens the mark to valid answers of hers. */
+export function disclosedAnswers(
+  manifest: Manifest,
+  member: number,
+  mark: Bytes,
+  disclosure: Bytes,
+): boolean[] | undefined {
+  try {
+    return openMark(shapeOf(manifest, member), mark, disclosure);
+  } catch {
+    return undefined;
+  }
+}
+
+/** On the second device: whether her logged ballot has the mark. Undefined while she has none. */
+export const hasMark = (manifest: Manifest, found: Verdict | undefined, mark: Bytes) =>
+  found && "logged" in found ? equal(markOfBallot(manifest, found.logged.entry), mark) : undefined;

@@ -1,0 +1,58 @@
+import type { Peer } from "./ask.ts";
+import { BallotMaker } from "./ballot-maker.ts";
+import { type Sitting, Stage } from "./sitting.ts";
+
+type Listener = (sealer: Peer, session: number) => void;
+
+/**
+ * A ballot maker that can stop each session after its commit, so that she can check her device.
+ * From then on it seals only a session whose mark she was shown before she pressed Cast.
+ */
+export class CheckingMaker extends BallotMaker {
+  private onMark: Listener | undefined;
+  private shown = 0;
+  private released = 0;
+
+  /** Drops any session that has had its commit, and stops the next one there. */
+  check(answers: boolean[], onMark: Listener): void {
+    this.onMark = onMark;
+    this.dropCommitted();
+    super.review(answers);
+    this.proceed();
+  }
+
+  override review(answers: boolean[]): void {
+    if (this.onMark) this.dropCommitted();
+    this.onMark = undefined;
+    super.review(answers);
+  }
+
+  override cast(answers: boolean[]): void {
+    this.released = this.shown;
+    super.cast(answers);
+    // She presses Cast again if the first session that she released was lost.
+    const waiting = this.places.find(
+      ({ session, stage, ask }) => session === this.released && stage === Stage.commit && !ask,
+    );
+    if (waiting === undefined) return;
+    this.goOn(waiting);
+    this.proceed();
+  }
+
+  protected override goOn(place: Sitting): void {
+    if (!this.onMark || place.stage !== Stage.commit || place.session === this.released) {
+      super.goOn(place);
+    } else if (place.session !== this.shown) {
+      this.shown = place.session;
+      this.standing.rests();
+      this.onMark(place.peer, place.session);
+    }
+  }
+
+  private dropCommitted(): void {
+    for (const place of this.places.filter(({ committed }) => committed)) {
+      place.masks.startAfresh();
+      this.open(place);
+    }
+  }
+}

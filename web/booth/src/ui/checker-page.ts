@@ -1,0 +1,211 @@
+// The second device. It has the election's id from its own host and her index from her letter, so
+// the first device supplies only marks and disclosures. Those come as links, which that device could
+// point anywhere. So a link's tab only passes them on, and the verdict is in the tab that she opened.
+import { hexToBytes } from "@noble/hashes/utils.js";
+import { sleep } from "../client/timing.ts";
+import { permitted, storageKey } from "../device/storage.ts";
+import { readIndex } from "../protocol/code.ts";
+import { choicesOf } from "../protocol/questions.ts";
+import { shapeOf } from "../protocol/shape.ts";
+import { answerList, type Choices } from "./ballot-views.ts";
+import { actions, button, type Child, form, h, hint, notice, submit } from "./dom.ts";
+import type { Screen } from "./screen.ts";
+import type { Site } from "./site.ts";
+import { type Key, t } from "./texts.ts";
+
+const MESSAGE = /#(mark|disclosure)-((?:[0-9a-f]{2}){32,160})$/;
+
+/** Milliseconds between looks for her ballot: at first, and at most. */
+const [FIRST_GAP, LONGEST_GAP] = [1000, 30_000];
+
+/** `mark` is one that is neither opened nor found in the log yet, and `chosen` is her choice for it. */
+interface Check {
+  readonly member: number;
+  readonly mark?: string;
+  readonly chosen?: "test" | "cast";
+}
+
+export class CheckerPage {
+  private readonly key: string;
+  private check: Check | undefined;
+  /** A camera may read one square twice. */
+  private lastHeard = "";
+
+  constructor(
+    private readonly site: Site,
+    private readonly screen: Screen,
+  ) {
+    this.key = storageKey(site.manifest.idHex, "check");
+    this.check = permitted(() => JSON.parse(sessionStorage.getItem(this.key) ?? "")) ?? undefined;
+  }
+
+  start(): void {
+    if (this.check === undefined && location.hash !== "") {
+      permitted(() => localStorage.setItem(this.key, takeLink()));
+      this.show("checker.title", notice("warn", t("checker.passed")));
+      return;
+    }
+    const collect = () => {
+      const message =
+        this.check && !document.hidden && permitted(() => localStorage.getItem(this.key));
+      if (!message) return;
+      localStorage.removeItem(this.key);
+      this.hear(message);
+    };
+    window.addEventListener("storage", collect);
+    document.addEventListener("visibilitychange", collect);
+    window.addEventListener("hashchange", () => this.hear(takeLink()));
+    this.go(this.check);
+    this.hear(takeLink());
+    collect();
+  }
+
+  /** Returns whether it is a mark or a disclosure at all. */
+  private hear(text: string): boolean {
+    const [message, kind, hex = ""] = MESSAGE.exec(text.replace(/\s/g, "")) ?? [];
+    const { check } = this;
+    if (message === undefined || check === undefined) return false;
+    if (message === this.lastHeard || hex === check.mark) return true;
+    this.lastHeard = message;
+    if (kind === "mark" && check.mark === undefined) this.go({ ...check, mark: hex });
+    else if (kind === "mark") this.fail("checker.dropped");
+    else if (check.chosen === "test") this.run(this.open(check, hex));
+    else this.fail("checker.early");
+    return true;
+  }
+
+  private go(check: Check | undefined): void {
+    this.keep(check);
+    if (check === undefined) this.askIndex();
+    else if (check.mark === undefined)
+      this.show("checker.scan.title", ...this.scanning("checker.scan"));
+    else if (check.chosen === "test")
+      this.show("checker.test.title", ...this.scanning("checker.test"));
+    else if (check.chosen === "cast") this.run(this.find(check));
+    else {
+      const choose = (chosen: "test" | "cast") =>
+        button(t(`checker.will.${chosen}`), () => this.go({ ...check, chosen }));
+      this.show(
+        "checker.choose.title",
+        h("p", {}, t("checker.choose")),
+        actions(choose("test"), choose("cast")),
+      );
+    }
+  }
+
+  private askIndex(): void {
+    const take = (typed: string) => {
+      const member = readIndex(this.site.manifest, typed);
+      if (member === undefined) return false;
+      permitted(() => localStorage.removeItem(this.key));
+      this.lastHeard = "";
+      this.go({ member });
+      return true;
+    };
+    this.show(
+      "checker.title",
+      hint(t("checker.hint")),
+      field("checker.index", "checker.index.wrong", take),
+    );
+  }
+
+  private scanning(text: Key): Child[] {
+    return [
+      h("p", {}, t(text)),
+      field("checker.paste", "checker.paste.wrong", (typed) => this.hear(typed)),
+      this.restart(),
+    ];
+  }
+
+  private async open({ member, mark = "" }: Check, disclosure: string): Promise<void> {
+    const { manifest, client } = this.site;
+    const answers = await (await client).disclosedAnswers(
+      member,
+      hexToBytes(mark),
+      hexToBytes(disclosure),
+    );
+    if (answers === undefined) return this.fail("checker.unopened");
+    const { layout, questions } = shapeOf(manifest, member);
+    const own = choicesOf(layout, answers);
+    const choices: Choices = manifest.questions.map((_, q) => own[questions.indexOf(q)]);
+    const orders = manifest.layout.rules.map(({ options }) => [...options.keys()]);
+    this.keep({ member });
+    this.show(
+      "checker.opened.title",
+      answerList(manifest, questions, orders, choices),
+      notice("warn", t("checker.opened")),
+      ...this.scanning("checker.next"),
+    );
+  }
+
+  private async find(check: Check): Promise<void> {
+    this.show("checker.cast.title", h("p", {}, t("checker.cast")), this.restart());
+    const client = await this.site.client;
+    for (let gap = FIRST_GAP; this.check === check; gap = Math.min(LONGEST_GAP, 1.2 * gap)) {
+      const matches = await client.hasMark(check.member, hexToBytes(check.mark ?? ""));
+      if (matches === undefined || this.check !== check) await sleep(gap);
+      else if (!matches) this.fail("checker.other");
+      else {
+        this.keep(undefined);
+        this.screen.show({
+          title: "checker.found.title",
+          mark: "tick",
+          body: [h("p", {}, t("checker.found")), this.restart()],
+        });
+      }
+    }
+  }
+
+  private fail(why: Key): void {
+    this.keep(undefined);
+    this.show(
+      "checker.failed.title",
+      notice("bad", t(why)),
+      h("p", {}, t("checker.failed")),
+      this.restart(),
+    );
+  }
+
+  private restart(): HTMLElement {
+    return actions(button(t("checker.restart"), () => this.go(undefined), true));
+  }
+
+  private keep(check: Check | undefined): void {
+    this.check = check;
+    permitted(() => sessionStorage.setItem(this.key, JSON.stringify(check ?? null)));
+  }
+
+  private show(title: Key, ...body: Child[]): void {
+    this.screen.show({ title, body });
+  }
+
+  private run(task: Promise<void>): void {
+    task.catch((error: unknown) => {
+      console.error(error);
+      this.screen.showFailure("error.load");
+    });
+  }
+}
+
+/** Out of the address, since a disclosure holds answers. */
+function takeLink(): string {
+  const { hash, pathname, search } = location;
+  history.replaceState(history.state, "", pathname + search);
+  return hash;
+}
+
+/** `take` returns whether what she typed was of use. */
+function field(label: Key, complaint: Key, take: (typed: string) => boolean): HTMLElement {
+  const input = h("input", { id: "typed", class: "field", dir: "ltr", spellcheck: "false" });
+  const error = h("p", { class: "error", role: "alert" });
+  const send = () => {
+    if (!take(input.value)) error.textContent = t(complaint);
+  };
+  return form(
+    send,
+    h("label", { class: "label", for: "typed" }, t(label)),
+    input,
+    error,
+    actions(submit(t("code.continue"))),
+  );
+}

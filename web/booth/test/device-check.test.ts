@@ -1,0 +1,215 @@
+// "Check this device", in an election that also has a logo, a colour, photos and a random order.
+import assert from "node:assert/strict";
+import { appendFileSync, readdirSync, writeFileSync } from "node:fs";
+import { after, before, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { bundleInto } from "../bundle.ts";
+import { at } from "../src/protocol/bytes.ts";
+import {
+  heading,
+  launch,
+  newDevice,
+  PHONE,
+  press,
+  scan,
+  tidyAfterTests,
+} from "./support/browser.ts";
+import { Cluster } from "./support/cluster.ts";
+import { quorate } from "./support/programs.ts";
+import { serve } from "./support/static-site.ts";
+
+const PNG =
+  "iVBORw0KGgoAAAANSUhEUgAAAEAAAABAAQAAAACCEkxzAAAAF0lEQVR42mNgAIL/QMAwysDKGA0JvAwA8wL/AeHPXNoAAAAASUVORK5CYII=";
+const NAMES = ["Ada", "Bo", "Cy Llewellyn-Jones", "Di"];
+const QUESTIONS = { Chair: 4, Board: 3, Project: 2, Panel: 4 };
+
+const cluster = new Cluster();
+const [checker, site] = [await serve(cluster.path("checker")), await serve(cluster.path("own"))];
+const withFile = ["--election-file", cluster.path("election.toml")];
+let browser: Browser;
+
+before(async () => {
+  const questions = Object.keys(QUESTIONS);
+  await cluster.setUp({
+    title: "Checked",
+    questions,
+    members: 8,
+    authorities: 3,
+    graded: true,
+    checker: checker.address,
+  });
+  const options = (count: number) =>
+    NAMES.slice(0, count).map((name) => `{ text = "${name}", photo = "a.png" }`);
+  const tables = Object.entries(QUESTIONS).map(
+    ([text, count]) => `[[question]]\ntext = "${text}"\noptions = [${options(count)}]`,
+  );
+  writeFileSync(cluster.path("a.png"), PNG, "base64");
+  writeFileSync(
+    at(withFile, 1),
+    ['title = "Checked"', 'logo = "a.png"', 'colour = "#ffcc00"', ...tables].join("\n"),
+  );
+  for (const [name, ...more] of [["own"], ["checker", "--checker"]] as const) {
+    await quorate(
+      "site",
+      "--election",
+      cluster.election,
+      ...withFile,
+      ...more,
+      "--out",
+      cluster.path(name),
+    );
+    await bundleInto(cluster.path(name));
+  }
+  await cluster.start(...cluster.addresses.keys());
+  browser = await launch(cluster.certificateHash);
+});
+tidyAfterTests(cluster, () => browser);
+after(() => [checker.close(), site.close()]);
+
+const group = (page: Page, name: string) => page.getByRole("group", { name });
+
+/** As far as her first mark. */
+async function firstDevice(member: number): Promise<Page> {
+  const page = await newDevice(browser);
+  await page.goto(`${site.address}#${at(cluster.codes, member)}`);
+  const grades = { Chair: [3, 1, 4, 2], Project: [10, 0] };
+  for (const [question, all] of Object.entries(grades)) {
+    for (const [o, grade] of all.entries()) {
+      await group(page, question)
+        .getByRole("combobox", { name: at(NAMES, o) })
+        .selectOption(`${grade}`);
+    }
+  }
+  await group(page, "Board").getByRole("checkbox").check();
+  for (const name of ["Bo", "Di"])
+    await group(page, "Panel").getByRole("checkbox", { name }).check();
+  await press(page, "Review my answers");
+  await press(page, "Check this device");
+  return page;
+}
+
+async function secondDevice(member: number): Promise<Page> {
+  const page = await newDevice(browser, PHONE);
+  await page.goto(checker.address);
+  await page.getByLabel("The first 7").fill(at(cluster.codes, member).slice(0, 8));
+  await press(page, "Continue");
+  return page;
+}
+
+const square = async (page: Page, kind: string) =>
+  (await page.locator("main code", { hasText: `#${kind}-` }).textContent()) ?? "";
+
+/** As a camera does: in a new tab. */
+async function follow(second: Page, link: string): Promise<void> {
+  const tab = await second.context().newPage();
+  await tab.goto(link);
+  await tab.getByText("Only that tab gives a verdict").waitFor();
+  await tab.close();
+}
+
+test("a test shows her answers on the second device, which then finds the ballot that she casts", async () => {
+  const [first, second] = [await firstDevice(1), await secondDevice(1)];
+  await follow(second, await square(first, "mark"));
+  await scan(first, "device-mark");
+  await press(second, "I will test it");
+  await press(first, "Test");
+  await follow(second, await square(first, "disclosure"));
+  await heading(second, "These answers were sealed");
+  assert.match(
+    (await second.locator("ol.rows").innerText()).replace(/\s+/g, " "),
+    /^1. Chair Bo Di Ada Cy \S+ 2. Board Abstain 3. Project Ada: 10 . 10 Bo: 0 . 10 4. Panel (Bo Di|Di Bo) You/,
+  );
+  await scan(second, "checker-opened");
+  await press(first, "Continue");
+  await second.getByLabel("Or paste").fill(await square(first, "mark"));
+  await press(second, "Continue");
+  await press(second, "I will cast it");
+  await press(first, "Cast my ballot");
+  await heading(first, "Your ballot is cast");
+  await heading(second, "That ballot was cast");
+});
+
+test("a mark that is cast under another's index, or opened to other answers, fails the check", async () => {
+  const [hers, accomplice, second] = [
+    await firstDevice(2),
+    await firstDevice(3),
+    await secondDevice(2),
+  ];
+  await follow(second, await square(hers, "mark"));
+  await press(second, "I will test it");
+  await press(hers, "Test");
+  // Each ranking of Chair is in the first byte of the answers.
+  await follow(second, (await square(hers, "disclosure")).replace(/(-.{64})../, "$13f"));
+  await second.getByText("does not fit the first").waitFor();
+
+  const again = await secondDevice(2);
+  await press(hers, "Continue");
+  await follow(again, await square(accomplice, "mark"));
+  await press(again, "I will cast it");
+  for (const page of [accomplice, hers]) await press(page, "Cast my ballot");
+  await again.getByText("it is not the one whose square you scanned").waitFor();
+});
+
+test("if her sealer fails after Cast, no ballot is sealed until she has seen its mark", async () => {
+  const [first, second] = [await firstDevice(4), await secondDevice(4)];
+  await follow(second, await square(first, "mark"));
+  await press(second, "I will cast it");
+  await first.route("**/respond", (route) => route.abort(), { times: 1 });
+  await press(first, "Cast my ballot");
+  await first.getByText("this is a new square").waitFor();
+  await follow(second, await square(first, "mark"));
+  await second.getByText("neither tested nor cast").waitFor();
+  await press(first, "Cast my ballot");
+  await heading(first, "Your ballot is cast");
+});
+
+test("after a test she can change her answers, and cast with no check", async () => {
+  const first = await firstDevice(5);
+  await press(first, "Test");
+  await square(first, "disclosure");
+  await press(first, "Change my answers");
+  await press(first, "Review my answers");
+  await press(first, "Cast my ballot");
+  await heading(first, "Your ballot is cast");
+});
+
+test("each visit has its own order, with every picture, in a colour that stays readable", async () => {
+  const page = await newDevice(browser, PHONE);
+  await page.goto(`${site.address}#${at(cluster.codes, 6)}`);
+  const [random, fixed] = [new Set<string>(), new Set<string>()];
+  // Eight equal draws of 24 orders come once in 4.6 billion.
+  for (let visit = 0; visit < 8; visit++) {
+    random.add(await group(page, "Panel").innerText());
+    fixed.add(await group(page, "Board").innerText());
+    await page.reload();
+  }
+  assert.deepEqual([random.size > 1, fixed.size], [true, 1]);
+  await heading(page, "Your ballot");
+  const widths = await page.evaluate(
+    "Promise.all([...document.images].map((it) => it.decode().then(() => it.naturalWidth)))",
+  );
+  assert.deepEqual(widths, Array(14).fill(64));
+  await scan(page, "presented");
+});
+
+test("the monitor passes the checker's own files, and names a changed picture", async (t) => {
+  const folder = cluster.path("watched");
+  await quorate("site", "--election", cluster.election, ...withFile, "--checker", "--out", folder);
+  const { address, close } = await serve(folder);
+  t.after(close);
+  const monitor = () =>
+    quorate(
+      "monitor",
+      cluster.election,
+      "--once",
+      "--page",
+      address,
+      ...withFile,
+      "--checker",
+      "--out",
+      cluster.path("evidence"),
+    );
+  assert.match(await monitor(), /are as they should be/);
+  appendFileSync(`${folder}/${readdirSync(folder).find((name) => name.endsWith(".png"))}`, "x");
+  await assert.rejects(monitor(), { code: 3, stdout: /\.png\S* DIFFERS/ });
+});

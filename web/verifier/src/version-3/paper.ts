@@ -1,0 +1,161 @@
+// Paper ballots (spec/paper.md): the two files beside the record, and the result that they give.
+
+import { isDeepStrictEqual } from "node:util";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { signed } from "../algebra.ts";
+import { type Bytes, equal, nth, Reader, times } from "../bytes.ts";
+import { LAST_CLOSE_MS } from "../definition.ts";
+import { evaluate } from "../equations.ts";
+import { demand } from "../fault.ts";
+import type { Head } from "../head.ts";
+import type { Election } from "../manifest.ts";
+import type { Counts } from "../protocol.ts";
+import { answersOf, decide, type Rule } from "../questions.ts";
+import { mergeSections } from "./groups.ts";
+import { type Band, type Layout, readLayout, total } from "./layout.ts";
+import { Parameters } from "./parameters.ts";
+
+const [COUNTS_TAG, ENVELOPES_TAG] = [0x17, 0x18];
+
+/** What the log says. `mayUsePaper` holds for an index that is active and has no ballot. */
+export type Online = Counts & { ballots: number; close: Head; mayUsePaper(index: number): boolean };
+
+type Votes = { valid: number; counts: number[] };
+
+export function addPaper(election: Election, online: Online, file: Bytes, envelopes: Bytes) {
+  const { rules, quorum, paperVoting, id } = election;
+  demand(paperVoting, "the election takes no paper ballots");
+  const layout = { ...readLayout(election), minimum: paperVoting.minimum };
+  const body = file.subarray(0, -64);
+  const signature = new Reader(file.subarray(body.length)).signature("the paper counts");
+  demand(
+    evaluate(signed(signature, paperVoting.key, "paper-counts", id, body)).is0(),
+    "the paper officer's signature is wrong",
+  );
+  const r = new Reader(body);
+  demand(r.header() === COUNTS_TAG, "the paper counts have another format's tag");
+  demand(r.u64("the time") <= LAST_CLOSE_MS, "the time is past the year 9999");
+  demand(
+    r.u64("the size") === BigInt(online.close.size) &&
+      equal(r.bytes(32, "the root"), online.close.root),
+    "the paper counts are for another log",
+  );
+  demand(equal(r.bytes(32, "a hash"), sha256(envelopes)), "the list of envelopes is another");
+  const ballots = ballotsByBand(election, layout, online, envelopes);
+  const stated = times(r.number(2, "the bands"), () => [
+    r.number(2, "a band"),
+    r.number(4, "its ballots"),
+  ]);
+  demand(
+    isDeepStrictEqual(
+      stated,
+      [...ballots.entries()].filter(([, count]) => count > 0),
+    ),
+    "the numbers of ballots are not those of the envelopes",
+  );
+  const bands = layout.bands
+    .map((band, k) => ({ ...band, ballots: nth(ballots, k) }))
+    .filter((band) => band.ballots > 0);
+  const groups = bands.length === 0 ? [] : mergeSections(layout, ballots);
+  r.number(2, "the number of groups", groups.length, groups.length);
+  const counted = groups.map((sections) => readGroup(r, rules, layout, sections, bands));
+  r.end("the paper counts");
+
+  const weight = total(bands.map((band) => band.ballots * band.weight));
+  const onlineWeight = online.groups
+    ? total(online.groups.map((g) => g.turnout.weight))
+    : online.ballots;
+  const quorate =
+    online.ballots + total(ballots) >= quorum && onlineWeight + weight >= layout.quorum;
+  const answers = counted.map((group) => group.flatMap(({ counts }) => counts));
+  const totals = decide(
+    rules,
+    online.yes.map((count, a) => count + total(answers.map((own) => nth(own, a)))),
+    online.cast.map((cast, q) => cast + total(counted.map((group) => nth(group, q).valid))),
+    quorate,
+  );
+  const withheld = withheldQuestions(layout, bands);
+  const questions = decide(rules, online.yes, online.cast, quorate).map((alone, q) =>
+    withheld.includes(q + 1) ? { ...alone, decisions: nth(totals, q).decisions } : nth(totals, q),
+  );
+  return { questions, paper: { verified: false, ballots: total(ballots), weight, withheld } };
+}
+
+function ballotsByBand(
+  election: Election,
+  layout: Layout,
+  online: Online,
+  envelopes: Bytes,
+): number[] {
+  const { n, t, A, rules } = election;
+  const parameters = new Parameters(n, t, A, rules, layout);
+  const ballots = layout.bands.map(() => 0);
+  const r = new Reader(envelopes);
+  demand(r.header() === ENVELOPES_TAG, "the envelopes have another format's tag");
+  let index = -1;
+  for (let left = r.number(4, "the number of envelopes"); left > 0; left--) {
+    index = r.number(4, "the next envelope", index + 1);
+    demand(online.mayUsePaper(index), `envelope ${index} has voted online, or is not active`);
+    const band = parameters.bandOf(index);
+    ballots[band] = nth(ballots, band) + 1;
+  }
+  r.end("the envelopes");
+  return ballots;
+}
+
+type Posted = Band & { ballots: number };
+
+/** For each question, a figure added over the bands that hold it. */
+function byQuestion(
+  { papers, sections }: Layout,
+  bands: Posted[],
+  figure: (band: Posted) => number,
+) {
+  return papers.flatMap((questions, paper) => {
+    const holding = bands.filter(({ section }) => nth(sections, section).includes(paper));
+    return Array<number>(questions).fill(total(holding.map(figure)));
+  });
+}
+
+function readGroup(
+  r: Reader,
+  rules: Rule[],
+  layout: Layout,
+  sections: number[],
+  all: Posted[],
+): Votes[] {
+  const named = times(r.number(2, "a group's sections"), () => r.number(2, "a section"));
+  demand(isDeepStrictEqual(named, sections), "a group is not the rule's");
+  const bands = all.filter(({ section }) => sections.includes(section));
+  const cast = byQuestion(layout, bands, (band) => band.ballots * band.weight);
+  return rules.map((rule, q) => {
+    const valid = Number(r.u64("the valid weight"));
+    const counts = times(answersOf(rule), () => (valid === 0 ? 0 : Number(r.u64("a count"))));
+    demand(
+      valid <= nth(cast, q) && keepsBounds(rule, { valid, counts }),
+      `the envelopes cannot give the counts of question ${q + 1}`,
+    );
+    return { valid, counts };
+  });
+}
+
+function keepsBounds(rule: Rule, { valid, counts }: Votes): boolean {
+  const figures = nth(decide([rule], counts, [valid], true), 0);
+  const voting = valid - figures.abstain;
+  const inRange = (count: number) => 0 <= count && count <= voting;
+  if (counts.some((count) => count > valid) || figures.abstain < 0) return false;
+  if ("table" in figures) return figures.table.flat().every(inRange);
+  const marks = total(figures.votes);
+  return figures.votes.every(inRange) && voting <= marks && marks <= voting * rule.k;
+}
+
+/** Their numbers count from 1. */
+function withheldQuestions(layout: Layout, bands: Posted[]): number[] {
+  const thin = [...new Set(bands.map(({ weight }) => weight))].flatMap((weight) => {
+    const alike = bands.filter((band) => band.weight === weight && !band.isPublic);
+    return byQuestion(layout, alike, (band) => band.ballots).flatMap((count, q) =>
+      0 < count && count < layout.minimum ? [q + 1] : [],
+    );
+  });
+  return [...new Set(thin)].sort((a, b) => a - b);
+}
