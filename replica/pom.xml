@@ -33,5 +33,18 @@
       <classifier>fixtures</classifier>
       <scope>test</scope>
     </dependency>
+    <!-- The simulator also runs whole elections. -->
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-authority</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-organiser</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

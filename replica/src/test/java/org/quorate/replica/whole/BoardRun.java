@@ -311,11 +311,7 @@ public final class BoardRun {
   }
 
   private void await(String failure, BooleanSupplier condition) {
-    long limit = threads.nanos + HEALED_LIMIT_MS * 1_000_000L;
-    while (!condition.getAsBoolean()) {
-      assertTrue(threads.nanos < limit, failure);
-      threads.pause(100);
-    }
+    assertTrue(threads.holdsWithin(HEALED_LIMIT_MS, condition), failure);
   }
 
   private void after(int millis, Runnable task) {

@@ -1,5 +1,7 @@
 package org.quorate.replica.whole;
 
+import java.nio.file.Files;
+import java.time.Duration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -33,8 +35,13 @@ public record SimElection(
   public static final int MEMBERS = 320;
   public static final int REPLICAS = 4;
   public static final int WORKERS = 2;
+  private static final Instant OPENS = Instant.parse("2100-01-01T00:00:00Z");
 
   static SimElection create(Path folder) throws IOException {
+    return create(folder, Duration.ofDays(1));
+  }
+
+  static SimElection create(Path folder, Duration open) throws IOException {
     LocalElection election =
         LocalElection.builder(
                 IntStream.range(0, 3)
@@ -43,7 +50,8 @@ public record SimElection(
                 IntStream.rangeClosed(1, REPLICAS).mapToObj(SimElection::addresses).toList())
             .members(MEMBERS)
             .questions(1)
-            .opens(Instant.parse("2100-01-01T00:00:00Z"))
+            .opens(OPENS)
+            .closes(OPENS.plus(open))
             .create(folder);
     Manifest manifest = election.folder().manifest();
     List<MemberKey> members =
@@ -93,6 +101,12 @@ public record SimElection(
   /** No socket is opened. */
   public static String address(int replica, int port) {
     return "127.0.0.1:" + (1100 + 100 * replica + port);
+  }
+
+  /** An election folder for an operator's commands, which write to it. */
+  public Path copyManifest(Path to) throws IOException {
+    Files.write(Files.createDirectories(to).resolve("manifest"), manifest().encode());
+    return to;
   }
 
   public Manifest manifest() {

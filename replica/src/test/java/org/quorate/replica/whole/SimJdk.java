@@ -1,5 +1,6 @@
 package org.quorate.replica.whole;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
@@ -102,6 +103,10 @@ public final class SimJdk {
     return endsWithin(unit.toNanos(time), latch::await);
   }
 
+  public static boolean await(Condition condition, long time, TimeUnit unit) throws Exception {
+    return endsWithin(unit.toNanos(time), condition::await);
+  }
+
   public static long awaitNanos(Condition condition, long nanos) throws Exception {
     long end = nanoTime() + nanos;
     endsWithin(nanos, condition::await);
@@ -120,6 +125,27 @@ public final class SimJdk {
     } finally {
       retake.run();
     }
+  }
+
+  public static void parkNanos(Object unused, long nanos) throws Exception {
+    Thread self = Thread.currentThread();
+    try {
+      await(
+          SimThreads.current().notices.computeIfAbsent(self, _ -> new CountDownLatch(1)),
+          nanos,
+          TimeUnit.NANOSECONDS);
+    } catch (InterruptedException closing) {
+      self.interrupt();
+    }
+  }
+
+  public static void unpark(Thread thread) {
+    notifyAll(thread);
+  }
+
+  /** Work takes no simulated time. */
+  public static long getProcessCpuTime(OperatingSystemMXBean unused) {
+    return 0;
   }
 
   public static void notifyAll(Object monitor) {

@@ -1,5 +1,9 @@
 package org.quorate.replica.whole;
 
+import java.io.UncheckedIOException;
+import org.quorate.base.Content;
+import java.io.IOException;
+import org.quorate.net.Hold;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -45,6 +49,9 @@ final class SimLinks {
   /** Replicas that only voters and their own processes reach. */
   final Set<Integer> cutOff = new HashSet<>();
 
+  /** Pairs of parties, of which the first cannot call the second. Its answers still arrive. */
+  final Set<List<Integer>> barred = new HashSet<>();
+
   int jitterMs = 2;
   double loss;
 
@@ -75,6 +82,15 @@ final class SimLinks {
       link.lastArrival = Math.max(link.lastArrival + 1, threads.nanos + wait);
       trace += link.lastArrival * pair;
       threads.after(link.lastArrival - threads.nanos, arrival);
+    }
+  }
+
+  private static Response whole(Response reply) {
+    Content streamed = reply.content();
+    try {
+      return streamed == null ? reply : Response.ok(streamed.reader().read(0, (int) streamed.size()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -127,14 +143,14 @@ final class SimLinks {
                           ? Unreachable.refusal("no answer")
                           : new Unreachable("no answer", true)));
       Futures.then(answer, (_, _) -> timer.cancel());
-      if (port != null) {
+      if (port != null && !barred.contains(List.of(replica, port.host().replica))) {
         Request received =
             new Request(
                 request.method(),
                 request.path(),
                 request.body(),
                 request.headers(),
-                new Caller(number, pin));
+                new Caller(number, pin)).withHold(farEnd(request.hold(), port.host(), answer));
         Host server = port.host();
         carry(
             this,
@@ -148,10 +164,21 @@ final class SimLinks {
       return answer;
     }
 
+    /** Carries the server's beats one way, and the client's leaving the other. */
+    private Hold farEnd(Hold near, Host server, CompletableFuture<Response> answer) {
+      if (!near.hearsBeats()) {
+        return new Hold();
+      }
+      Hold far = new Hold(beat -> carry(server, this, () -> near.beat(beat)));
+      near.onLeave(() -> answer.cancel(false));
+      Futures.then(answer, (_, _) -> carry(this, server, far::leave));
+      return far;
+    }
+
     private void serve(Handler handler, Request request, Consumer<Response> back) {
       if (!closed) {
         Futures.then(
-            CompletableFuture.completedFuture(request).thenCompose(handler::handle),
+            CompletableFuture.completedFuture(request).thenCompose(handler::handle).thenApply(SimLinks::whole),
             (reply, failure) ->
                 back.accept(reply == null ? refusal(failure) : told(request, reply)));
       }

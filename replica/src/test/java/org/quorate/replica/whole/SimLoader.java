@@ -37,15 +37,15 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /**
- * Loads the replica's classes again, with {@link SimJdk} in place of the JDK, so that the product
+ * Loads the nodes' classes again, with {@link SimJdk} in place of the JDK, so that the product
  * needs no seam. It puts {@link SimMonitors} in place of their monitors, which the JDK's own
  * threads hand over.
  */
 final class SimLoader extends ClassLoader {
-  /** The other modules keep no time and start no thread for a replica, and are shared. */
+  /** The other modules keep no time and start no thread for a node, and are shared. */
   private static final Pattern OWN =
       Pattern.compile(
-          "org\\.quorate\\.(replica(?!\\.whole\\.SimElection)|client"
+          "org\\.quorate\\.(replica(?!\\.whole\\.SimElection)|client|authority|audit|organiser\\.operators"
               + "|base(?!\\.(ByteReader|ByteWriter|Content|Malformed|Overloaded|AwaitingRepair)))\\..*");
 
   private static final ClassDesc JDK = ClassDesc.of(SimJdk.class.getName());

@@ -2,6 +2,8 @@ package org.quorate.replica.whole;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import org.quorate.net.Network;
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -64,6 +66,10 @@ final class SimProcess {
         SimElection.address(replica, worker), election.keys().get(replica - 1).tls().pin());
   }
 
+  ReplicaPart part() {
+    return worker == 0 ? ReplicaPart.SEQUENCER : ReplicaPart.worker(worker);
+  }
+
   boolean isAdded() {
     return worker > SimElection.WORKERS;
   }
@@ -73,6 +79,10 @@ final class SimProcess {
   }
 
   void start() {
+    startOn(own -> new StandInAuthorities(own, election.manifest().definition()));
+  }
+
+  void startOn(UnaryOperator<Network> network) {
     if (isUp()) {
       return;
     }
@@ -86,7 +96,7 @@ final class SimProcess {
             election.local().folder(),
             keys,
             folder,
-            worker == 0 ? ReplicaPart.SEQUENCER : ReplicaPart.worker(worker),
+            part(),
             threads.clock,
             null,
             2,
@@ -103,7 +113,7 @@ final class SimProcess {
         Files.write(Files.createDirectories(folder).resolve(Directory.FILE), book.encode());
       }
       started.complete(
-          ReplicaNode.start(config, new StandInAuthorities(own, election.manifest().definition())));
+          ReplicaNode.start(config, network.apply(own)));
     } catch (IOException e) {
       started.completeExceptionally(e);
       throw new AssertionError("a process cannot start: " + e, e);

@@ -149,6 +149,16 @@ final class SimThreads {
     }
   }
 
+  /** Pauses until the condition holds, for so long at most. */
+  boolean holdsWithin(long millis, BooleanSupplier condition) {
+    for (long limit = nanos + millis * 1_000_000; !condition.getAsBoolean(); pause(100)) {
+      if (nanos >= limit) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private Cancel timer(long waitNanos, Runnable quick) {
     Runnable[] action = {quick};
     timers.add(new Timer(nanos + Math.clamp(waitNanos, 0, Long.MAX_VALUE / 2), order++, action));

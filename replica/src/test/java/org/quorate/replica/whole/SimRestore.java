@@ -1,0 +1,58 @@
+package org.quorate.replica.whole;
+
+import org.quorate.replica.worker.HeadSurvey;
+import java.time.Duration;
+import org.quorate.net.Network;
+import java.nio.file.Path;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.replica.node.TailCopy;
+import org.quorate.protocol.definition.Manifest;
+import java.nio.file.Files;
+import java.util.Optional;
+import org.quorate.election.Progress;
+import org.quorate.client.reading.SavedRecord;
+import org.quorate.audit.Mirror;
+import org.quorate.replica.node.RegistrarsLists;
+import java.util.List;
+import org.quorate.replica.node.ReplicaRestore;
+
+/** The operators' steps to restore the board, as their guide gives them. */
+record SimRestore(SimElection election, SimLinks links, Path folder) {
+  /** Returns the threads that close the old processes. The new ones are not started. */
+  List<Thread> run(List<SimProcess> processes) throws Exception {
+    Manifest manifest = election.manifest();
+    Path copy = folder.resolve("record");
+    try (Network reader = links.new Host(SimLinks.VOTERS, null);
+        PublicRecord board = PublicRecord.replicas(manifest.definition(), reader);
+        PublicRecord saved = SavedRecord.of(board)) {
+      var _ =
+          Mirror.open(saved, copy, Optional.of(manifest.idHex()), Progress.NONE)
+              .withEverySource()
+              .update();
+      var _ = new TailCopy(manifest, List.of(), _ -> {}).update(saved, copy);
+    }
+    for (SimProcess one : processes) {
+      try (PublicRecord from = PublicRecord.at(copy.toString());
+          Network own = links.new Host(one.replica, one.publicPort().pin())) {
+        Path notes = election.copyManifest(folder.resolve("election-" + one.replica));
+        var lists = new RegistrarsLists(List.of(), false, _ -> {});
+        var _ =
+            ReplicaRestore.run(
+                new ReplicaRestore.Order(notes, one.replica, from, lists, 0),
+                one.part(),
+                dataOf(one),
+                new HeadSurvey(manifest, own, List.of(), Duration.ofSeconds(10)),
+                Progress.NONE);
+      }
+    }
+    List<Thread> closing = processes.stream().map(SimProcess::wipe).toList();
+    for (SimProcess one : processes) {
+      Files.move(dataOf(one), one.folder);
+    }
+    return closing;
+  }
+
+  private Path dataOf(SimProcess one) {
+    return folder.resolve("restored-" + one.replica + "-" + one.worker);
+  }
+}

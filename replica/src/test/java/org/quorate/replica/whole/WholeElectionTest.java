@@ -1,0 +1,72 @@
+package org.quorate.replica.whole;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.function.Executable;
+import org.quorate.replica.SourceEdit;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.io.TempDir;
+import java.time.Duration;
+import java.nio.file.Path;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.api.BeforeAll;
+import java.nio.file.Files;
+import java.lang.reflect.InvocationTargetException;
+import java.io.IOException;
+import java.util.stream.LongStream;
+
+/** A few seeds of {@link ElectionRun}, and the proof that it can fail. */
+class WholeElectionTest {
+  private static SimElection election;
+  private static SimLoader product;
+
+  @TempDir Path folder;
+
+  @BeforeAll
+  static void create(@TempDir Path shared) throws IOException {
+    election = SimElection.create(shared, Duration.ofSeconds(240));
+    product = new SimLoader(shared);
+  }
+
+  private void run(SimLoader code, long seed) throws Throwable {
+    try {
+      code.loadClass(ElectionRun.class.getName())
+          .getMethod("run", SimElection.class, Path.class, long.class)
+          .invoke(null, election, Files.createTempDirectory(folder, "run").toRealPath(), seed);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
+    }
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(
+        Long.getLong("quorate.simulator.from", 0), Long.getLong("quorate.simulator.to", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void statusIsTrueAndTheCloseGivesOneTally(long seed) throws Throwable {
+    run(product, seed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "organiser/operators, Shortfalls, if (!orders &&, if (false &&, whether she is served",
+    "authority/counting, DeadlineSigner, willing.tell();, '', no tally comes"
+  })
+  void findsAPlantedBug(String place, String type, String right, String wrong, String finding)
+      throws IOException {
+    new SourceEdit(place, type, right, wrong).compileInto(folder);
+    SimLoader changed = new SimLoader(folder);
+    Executable seeds =
+        () -> {
+          for (long seed = 4; seed < 30; seed++) {
+            run(changed, seed);
+          }
+        };
+    String found = assertThrows(AssertionError.class, seeds).getMessage();
+    assertTrue(found.contains(finding), found);
+  }
+}
