@@ -1,29 +1,29 @@
 package org.quorate.replica.whole;
 
-import org.quorate.organiser.operators.StatusProbe;
-import org.quorate.net.Network;
-import org.quorate.client.member.Verdict;
-import java.util.Optional;
-import java.util.Random;
-import java.time.Instant;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Assertions;
-import org.quorate.organiser.operators.ClusterStatus;
-import java.util.ArrayList;
-import org.quorate.net.Request;
-import java.util.function.BooleanSupplier;
-import java.util.List;
-import org.quorate.client.reading.Outcome;
-import org.quorate.base.Json;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.UnaryOperator;
-import org.quorate.client.casting.VotingClient;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Assertions;
+import org.quorate.base.Json;
+import org.quorate.client.casting.VotingClient;
+import org.quorate.client.member.Verdict;
+import org.quorate.client.reading.Outcome;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.organiser.operators.ClusterStatus;
+import org.quorate.organiser.operators.StatusProbe;
 
 /**
  * One seed's whole election, with real authorities, members' clients and operators' commands. In
@@ -175,8 +175,12 @@ public final class ElectionRun {
         }
         case 1 -> {
           faults.add(party + " loses power");
-          processes.stream().filter(one -> one.replica == party).forEach(one -> closing.add(one.crash(true)));
-          authorities.stream().filter(one -> one.party == party).forEach(one -> closing.add(one.crash(true)));
+          processes.stream()
+              .filter(one -> one.replica == party)
+              .forEach(one -> closing.add(one.crash(true)));
+          authorities.stream()
+              .filter(one -> one.party == party)
+              .forEach(one -> closing.add(one.crash(true)));
         }
         case 2 -> bar(List.of(party), parties);
         case 3 -> bar(parties, List.of(party));
@@ -206,7 +210,8 @@ public final class ElectionRun {
   private CompletableFuture<Verdict> vote() {
     boolean answer = random.nextBoolean();
     yes += answer ? 1 : 0;
-    return client.vote(election.local().credentials().credential(members++), new boolean[] {answer});
+    return client.vote(
+        election.local().credentials().credential(members++), new boolean[] {answer});
   }
 
   private void awaitReceipt(CompletableFuture<Verdict> verdict) {
@@ -219,7 +224,8 @@ public final class ElectionRun {
   }
 
   private Optional<Outcome> result(SimAuthority authority) {
-    return Optional.of(outside.send(authority.port(), Request.get("/result"), Duration.ofSeconds(5)).join())
+    return Optional.of(
+            outside.send(authority.port(), Request.get("/result"), Duration.ofSeconds(5)).join())
         .filter(reply -> reply.status() == 200)
         .map(reply -> Json.read(reply.body(), Outcome.class))
         .filter(outcome -> outcome.state() == Outcome.State.FINAL);
@@ -230,7 +236,9 @@ public final class ElectionRun {
   }
 
   private void await(String failure, BooleanSupplier condition) {
-    assertTrue(threads.holdsWithin(HEALED_LIMIT_MS, condition), () -> failure + ": " + status().problems());
+    assertTrue(
+        threads.holdsWithin(HEALED_LIMIT_MS, condition),
+        () -> failure + ": " + status().problems());
   }
 
   private void closeAll() {

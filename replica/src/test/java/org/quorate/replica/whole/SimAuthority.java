@@ -1,15 +1,15 @@
 package org.quorate.replica.whole;
 
-import org.quorate.organiser.operators.LaterClose;
-import java.nio.file.Path;
-import org.quorate.net.Network;
-import java.nio.file.Files;
-import org.quorate.authority.AuthorityNode;
 import java.io.IOException;
-import org.quorate.net.Endpoint;
 import java.io.UncheckedIOException;
-import org.quorate.election.AuthorityKeyring;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
+import org.quorate.authority.AuthorityNode;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+import org.quorate.organiser.operators.LaterClose;
 
 /** A real {@link AuthorityNode}, with its server and its counter, and its operator. */
 final class SimAuthority {

@@ -1,9 +1,9 @@
 package org.quorate.replica.whole;
 
-import java.nio.file.Files;
-import java.time.Duration;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;

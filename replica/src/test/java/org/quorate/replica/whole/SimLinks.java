@@ -1,9 +1,7 @@
 package org.quorate.replica.whole;
 
-import java.io.UncheckedIOException;
-import org.quorate.base.Content;
 import java.io.IOException;
-import org.quorate.net.Hold;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,12 +13,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.quorate.base.AwaitingRepair;
+import org.quorate.base.Content;
 import org.quorate.base.Futures;
 import org.quorate.base.Overloaded;
 import org.quorate.net.Caller;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
+import org.quorate.net.Hold;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Listener;
 import org.quorate.net.Network;
@@ -88,7 +88,9 @@ final class SimLinks {
   private static Response whole(Response reply) {
     Content streamed = reply.content();
     try {
-      return streamed == null ? reply : Response.ok(streamed.reader().read(0, (int) streamed.size()));
+      return streamed == null
+          ? reply
+          : Response.ok(streamed.reader().read(0, (int) streamed.size()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -146,11 +148,12 @@ final class SimLinks {
       if (port != null && !barred.contains(List.of(replica, port.host().replica))) {
         Request received =
             new Request(
-                request.method(),
-                request.path(),
-                request.body(),
-                request.headers(),
-                new Caller(number, pin)).withHold(farEnd(request.hold(), port.host(), answer));
+                    request.method(),
+                    request.path(),
+                    request.body(),
+                    request.headers(),
+                    new Caller(number, pin))
+                .withHold(farEnd(request.hold(), port.host(), answer));
         Host server = port.host();
         carry(
             this,
@@ -178,7 +181,9 @@ final class SimLinks {
     private void serve(Handler handler, Request request, Consumer<Response> back) {
       if (!closed) {
         Futures.then(
-            CompletableFuture.completedFuture(request).thenCompose(handler::handle).thenApply(SimLinks::whole),
+            CompletableFuture.completedFuture(request)
+                .thenCompose(handler::handle)
+                .thenApply(SimLinks::whole),
             (reply, failure) ->
                 back.accept(reply == null ? refusal(failure) : told(request, reply)));
       }

@@ -2,8 +2,6 @@ package org.quorate.replica.whole;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import org.quorate.net.Network;
-import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -11,12 +9,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.StandInAuthorities;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 
@@ -112,8 +112,7 @@ final class SimProcess {
             new AddressBook(election.manifest().definition()).with(election.addingWorker(replica));
         Files.write(Files.createDirectories(folder).resolve(Directory.FILE), book.encode());
       }
-      started.complete(
-          ReplicaNode.start(config, network.apply(own)));
+      started.complete(ReplicaNode.start(config, network.apply(own)));
     } catch (IOException e) {
       started.completeExceptionally(e);
       throw new AssertionError("a process cannot start: " + e, e);

@@ -1,20 +1,20 @@
 package org.quorate.replica.whole;
 
-import org.quorate.replica.worker.HeadSurvey;
-import java.time.Duration;
-import org.quorate.net.Network;
-import java.nio.file.Path;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.replica.node.TailCopy;
-import org.quorate.protocol.definition.Manifest;
 import java.nio.file.Files;
-import java.util.Optional;
-import org.quorate.election.Progress;
-import org.quorate.client.reading.SavedRecord;
-import org.quorate.audit.Mirror;
-import org.quorate.replica.node.RegistrarsLists;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.quorate.audit.Mirror;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.SavedRecord;
+import org.quorate.election.Progress;
+import org.quorate.net.Network;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.replica.node.RegistrarsLists;
 import org.quorate.replica.node.ReplicaRestore;
+import org.quorate.replica.node.TailCopy;
+import org.quorate.replica.worker.HeadSurvey;
 
 /** The operators' steps to restore the board, as their guide gives them. */
 record SimRestore(SimElection election, SimLinks links, Path folder) {
