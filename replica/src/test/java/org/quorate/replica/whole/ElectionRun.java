@@ -128,6 +128,8 @@ public final class ElectionRun {
 
   private void loseAllReplicasButOneAndRestore() throws Exception {
     faults.add("restore");
+    // A restore rightly refuses if the last receipt has not reached the replica that is left.
+    threads.pause(SETTLING_MS);
     int kept = 1 + random.nextInt(SimElection.REPLICAS);
     processes.stream().filter(one -> one.replica != kept).forEach(one -> closing.add(one.wipe()));
     heal();

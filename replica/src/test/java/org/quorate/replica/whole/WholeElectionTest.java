@@ -26,7 +26,7 @@ class WholeElectionTest {
 
   @BeforeAll
   static void create(@TempDir Path shared) throws IOException {
-    election = SimElection.create(shared, Duration.ofSeconds(240));
+    election = SimElection.create(shared, Duration.ofSeconds(270));
     product = new SimLoader(shared);
   }
 
