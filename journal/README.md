@@ -130,6 +130,7 @@ The line replaced these three designs. They show what it had to avoid.
 |---|---|
 | [set-up-by-files](set-up-by-files.md) | Set-up with no dealer or service |
 | [set-up-by-a-coordinator](set-up-by-a-coordinator.md) | A mailbox that is trusted for nothing |
+| [operators-in-one-command](operators-in-one-command.md) | From an invitation to a running node; named units and containers |
 | [member-lists](member-lists.md) | Telling members from footers and twins, and never dropping a row |
 | [time-zones](time-zones.md) | Shipping zone rules that are newer than the JDK's |
 | [sending-mail](sending-mail.md) | Mail that is never sent twice, and servers that refuse or limit it |

@@ -24,13 +24,20 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "election",
     description = "Set up an election, from its file to a manifest that all authorities signed.",
-    subcommands = {CoordinateCommand.class, JoinCommand.class, ExtendCommand.class},
+    subcommands = {
+      NewElectionCommand.class,
+      CoordinateCommand.class,
+      JoinCommand.class,
+      ExtendCommand.class
+    },
     footer = {
       "%nOver the network, with one command each:",
       "  organiser   quorate election coordinate election.toml --election election \\",
       "                --address setup.example.org:7000",
-      "  each party  quorate election join INVITATION --election election \\",
-      "                --keys my.key",
+      "  operator    quorate node INVITATION --election election \\",
+      "                --keys my.key --data data",
+      "  registrar   quorate election join INVITATION --election election \\",
+      "                --members members.csv --secret roll.secret",
       "%nOr by passing files, where each party works on its own copy of the folder:",
       "  organiser   quorate election define election.toml --election election",
       "  registrar   quorate roll publish members.csv --election election \\",

@@ -28,6 +28,7 @@ public final class Main {
           DeskCommand.class,
           PreviewCommand.class,
           SiteCommand.class,
+          NodeCommand.class,
           AuthorityCommand.class,
           ReplicaCommand.class,
           StatusCommand.class,

@@ -114,11 +114,13 @@ class PassphraseTest {
   }
 
   @Test
-  void aKeyFileThatOthersCanReadIsRefused() throws IOException {
+  void aKeyFileMayBeReadByItsGroupAndByNobodyElse() throws IOException {
     Path keys = dir.resolve("key");
     Path card = dir.resolve("card");
     Cli.run(0, "keys", "new", "replica", "--keys", keys, "--card", card);
-    for (String mode : List.of("rw-r-----", "rw----r--")) {
+    Files.setPosixFilePermissions(keys, PosixFilePermissions.fromString("r--r-----"));
+    Cli.run(0, "keys", "check", keys, "--card", card);
+    for (String mode : List.of("rw-r--r--", "rw----r--")) {
       Files.setPosixFilePermissions(keys, PosixFilePermissions.fromString(mode));
       assertTrue(Cli.run(1, "keys", "check", keys, "--card", card).contains("chmod 600"));
       assertTrue(

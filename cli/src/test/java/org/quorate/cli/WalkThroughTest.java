@@ -240,8 +240,7 @@ class WalkThroughTest {
       return files
           .map(work::relativize)
           .filter(file -> file.toString().matches(".*(\\.key|\\.secret|codes\\.csv)"))
-          .filter(
-              file -> !file.toString().matches("(authority|replica)-\\w+/(backup/)?secret\\.key"))
+          .filter(file -> !file.toString().matches("[A-Z]\\w+/(backup/)?secret\\.key"))
           .toList();
     }
   }

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -27,19 +28,25 @@ public final class KeyFile {
   private KeyFile() {}
 
   /**
-   * Reads the keys, asking for the passphrase if need be. It refuses a file that others can read.
+   * Reads the keys, asking for the passphrase if need be. The file's group may read it, since that
+   * is how a container is given a secret. It refuses a file that everyone can read.
    */
   static <T> T read(Path file, Function<HexFields, T> meaning) throws IOException {
     T keys = HexFields.read(file, fields -> meaning.apply(unlocked(file, fields)));
-    requirePrivate(file, "the key file");
+    requireNone(file, "the key file", Set.of(PosixFilePermission.OTHERS_READ));
     return keys;
   }
 
   /** Refuses a file that others can read, or warns if its disk has no modes. */
   public static void requirePrivate(Path file, String what) throws IOException {
+    requireNone(
+        file, what, Set.of(PosixFilePermission.GROUP_READ, PosixFilePermission.OTHERS_READ));
+  }
+
+  private static void requireNone(Path file, String what, Set<PosixFilePermission> forbidden)
+      throws IOException {
     Set<PosixFilePermission> mode = Files.getPosixFilePermissions(file);
-    if (mode.contains(PosixFilePermission.GROUP_READ)
-        || mode.contains(PosixFilePermission.OTHERS_READ)) {
+    if (!Collections.disjoint(mode, forbidden)) {
       if (!WITHOUT_MODES.contains(Files.getFileStore(file).type())) {
         throw new IllegalArgumentException(
             "others can read %s %s (%s). Run: chmod 600 %s"

@@ -1,8 +1,11 @@
 package org.quorate.organiser.operators;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.Card;
 import org.quorate.election.ElectionFolder;
@@ -26,6 +29,19 @@ public final class Backup {
   private static final int ENTRIES_REBUILT = 8;
 
   private Backup() {}
+
+  /** Copies a key file, unless the copy exists, and tests that it has the keys of this card. */
+  public static void make(Path keyFile, Path copy, Card card) throws IOException {
+    if (!Files.exists(copy)) {
+      Require.that(
+          Files.isDirectory(copy.toAbsolutePath().resolveSibling("")),
+          "the folder for " + copy + " does not exist. Is its disk mounted?");
+      PendingFile.replaceSecret(copy, Files.readAllBytes(keyFile));
+    }
+    Require.that(
+        !Files.isSameFile(keyFile, copy), copy + " is the key file itself, and no backup.");
+    checkAgainst(Keyring.read(copy), card);
+  }
 
   public static void checkAgainst(Keyring keys, Card card) {
     if (!keys.card().equals(card)) {

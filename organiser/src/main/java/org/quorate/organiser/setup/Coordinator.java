@@ -120,7 +120,7 @@ public final class Coordinator {
             .collect(joining());
     PendingFile.replaceSecret(file, lines.getBytes(UTF_8));
     operator.say(
-        "Give each party its own line, for `quorate election join`. They are also in "
+        "Give each party its own line, for `quorate node` or `quorate election join`. They are also in "
             + file
             + ".\n\n"
             + lines);

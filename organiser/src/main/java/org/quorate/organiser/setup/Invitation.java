@@ -32,6 +32,10 @@ public record Invitation(Endpoint coordinator, String role, String token) {
         new Endpoint(parts.group(1), new Pin(parts.group(3))), parts.group(2), parts.group(4));
   }
 
+  public boolean isForNode() {
+    return role.equals(AUTHORITY) || role.equals(REPLICA);
+  }
+
   public String text() {
     return "quorate://%s/%s/%s/%s"
         .formatted(coordinator.address(), role, coordinator.pin().hex(), token);

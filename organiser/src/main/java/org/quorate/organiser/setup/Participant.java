@@ -1,9 +1,12 @@
 package org.quorate.organiser.setup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -15,6 +18,7 @@ import org.quorate.base.PendingFile;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.HexFields;
 import org.quorate.election.Keyring;
 import org.quorate.election.SetUp;
 import org.quorate.election.SigningRecord;
@@ -29,6 +33,7 @@ import org.quorate.organiser.setup.CoordinatorClient.Stale;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.tlog.Sha256;
 
 /**
  * One party's side of a set-up. It trusts the coordinator for nothing: the operator confirms the
@@ -59,6 +64,36 @@ public final class Participant {
   /** An authority, a replica or the officer. It makes the key file if there is none. */
   public static Manifest join(Invitation invitation, Path election, Path keyFile, Operator operator)
       throws IOException, InterruptedException {
+    Keyring keys = keysFor(invitation, election, keyFile, operator);
+    operator.say("Fingerprint " + keys.card().fingerprint());
+    Manifest manifest =
+        new Participant(election, keyFile, operator, keys, null)
+            .run(invitation, keys.card().encode());
+    PendingFile.replace(joinedNote(election), joinedBy(invitation));
+    return manifest;
+  }
+
+  /** Whether {@link #join} has ended, for this invitation and this folder. */
+  public static boolean hasJoined(Invitation invitation, Path election) throws IOException {
+    Path note = joinedNote(election);
+    return Files.exists(note)
+        && Arrays.equals(Files.readAllBytes(note), joinedBy(invitation))
+        && SetUpFiles.finished(election).isPresent();
+  }
+
+  private static Path joinedNote(Path election) {
+    return SetUpFiles.beside(election, ".joined");
+  }
+
+  private static byte[] joinedBy(Invitation invitation) {
+    return new HexFields("joined")
+        .put("invitation", Sha256.of(invitation.token().getBytes(UTF_8)))
+        .encode();
+  }
+
+  /** The keys with which to join. It makes their file if there is none. */
+  public static Keyring keysFor(
+      Invitation invitation, Path election, Path keyFile, Operator operator) throws IOException {
     requirePlaces(election, keyFile);
     if (!Files.exists(keyFile)) {
       Keyring.generate(invitation.role()).write(keyFile);
@@ -70,9 +105,7 @@ public final class Participant {
           "%s has keys for the role %s, and the invitation is for %s. Name another file."
               .formatted(keyFile, keys.card().role(), invitation.role()));
     }
-    operator.say("Fingerprint " + keys.card().fingerprint());
-    return new Participant(election, keyFile, operator, keys, null)
-        .run(invitation, keys.card().encode());
+    return keys;
   }
 
   public static Manifest joinAsRegistrar(

@@ -1,0 +1,94 @@
+package org.quorate.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.Keyring;
+import org.quorate.election.OfficerKeyring;
+import org.quorate.election.ReplicaKeyring;
+import org.quorate.organiser.operators.Backup;
+import org.quorate.organiser.setup.Invitation;
+import org.quorate.organiser.setup.Operator;
+import org.quorate.organiser.setup.Participant;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "node",
+    description =
+        "Operator: join an election by its invitation, and then run your authority or replica.",
+    footer = {
+      "%nIt is `election join` and then `authority run` or `replica run`. The same command",
+      "restarts the node, and then needs no coordinator.",
+      "%nExample:",
+      "  quorate node quorate://... --election election --keys my.key --data data \\",
+      "    --backup /media/usb/my.key"
+    })
+final class NodeCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "INVITATION",
+      description = "Your line from the organiser. Once you have joined, you can leave it out.")
+  private @Nullable String line;
+
+  @Mixin private NodeOptions node;
+  @Mixin private Confirmation confirmation;
+
+  @Option(
+      names = "--backup",
+      paramLabel = "FILE",
+      description = "Before joining, copy the key file here, and test the copy.")
+  private @Nullable Path backup;
+
+  @Override
+  public Integer call() throws Exception {
+    ElectionFolder.requireOutside(node.election, node.data);
+    if (line != null) {
+      join(Invitation.parse(line));
+    }
+    System.out.println("Election id " + ElectionFolder.readManifest(node.election).idHex());
+    return switch (Keyring.read(node.keys)) {
+      case AuthorityKeyring _ -> {
+        var run = new AuthorityCommand.Run();
+        run.node = node;
+        yield run.call();
+      }
+      case ReplicaKeyring _ -> {
+        var run = new ReplicaCommand.Run();
+        run.node = node;
+        yield run.call();
+      }
+      case OfficerKeyring _ ->
+          throw new IllegalArgumentException(
+              node.keys + " has an officer's keys, and she runs no node.");
+    };
+  }
+
+  private void join(Invitation invitation) throws IOException, InterruptedException {
+    Require.that(
+        invitation.isForNode(),
+        "this invitation is for the %s, who runs no node. Use `quorate election join`."
+            .formatted(invitation.role()));
+    if (Participant.hasJoined(invitation, node.election)) {
+      return;
+    }
+    // Joining can take days, so a wrong certificate is refused first.
+    var _ = node.publicCertificate();
+    Operator operator = new TerminalOperator(confirmation);
+    if (backup != null) {
+      ElectionFolder.requireOutside(node.election, backup);
+      Keyring keys = Participant.keysFor(invitation, node.election, node.keys, operator);
+      Backup.make(node.keys, backup, keys.card());
+      operator.say("The backup in " + backup + " works.");
+    }
+    Participant.join(invitation, node.election, node.keys, operator);
+    operator.say(
+        "Check that the id below is the one that the organiser publishes. The node now starts.");
+  }
+}

@@ -1,0 +1,173 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.quorate.cli.SmallElection.assertHolds;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.ElectionFolder;
+import org.quorate.lab.fixture.Cli;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.setup.Coordinator;
+import org.quorate.organiser.setup.Invitation;
+import org.quorate.organiser.setup.Operator;
+import org.quorate.organiser.setup.Participant;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
+
+/** {@code quorate node} past the walk-through's first start, and {@code election new}. */
+@Timeout(180)
+class NodeCommandTest {
+  private static final String ELECTION =
+      """
+      version = 1
+      title = "Society"
+      questions = ["A shed?"]
+      members = 2
+      time_zone = "UTC"
+      opens = "2090-05-01 09:00"
+      closes = "2090-05-02 09:00"
+      allow_fewer_replicas = true
+      authority = [{ name = "A", address = "%s" }, { name = "B", address = "%s" }]
+      replica = [{ name = "R", address = "%s", peer_address = "%s" }]
+      """;
+
+  private static final Operator AGREES =
+      new Operator() {
+        @Override
+        public void say(String text) {}
+
+        @Override
+        public void confirm(String question) {}
+      };
+
+  @TempDir Path dir;
+
+  private static Future<?> inBackground(Callable<Manifest> party) {
+    FutureTask<Manifest> task = new FutureTask<>(party);
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
+  @Test
+  void theSameCommandRestartsANodeWithNoCoordinatorAndNoBackupDisk() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        Programs programs = new Programs(dir)) {
+      String coordinator = ports.nextAddress();
+      String replica = ports.nextAddress();
+      Files.writeString(
+          dir.resolve("e.toml"),
+          ELECTION.formatted(
+              ports.nextAddress(), ports.nextAddress(), replica, ports.nextAddress()));
+      Path members = Files.writeString(dir.resolve("members.csv"), "id\n1\n2\n");
+      List<Future<?>> setUp = new ArrayList<>();
+      setUp.add(
+          inBackground(
+              () ->
+                  Coordinator.run(
+                      dir.resolve("e.toml"), dir.resolve("e"), coordinator, List.of(), AGREES)));
+      Path invited = dir.resolve("e.coordinator/invitations.txt");
+      while (!Files.exists(invited) && !setUp.getFirst().isDone()) {
+        Thread.sleep(20);
+      }
+      List<String> lines = Files.readAllLines(invited);
+
+      Path stick = dir.resolve("stick/my.key");
+      assertHolds("Is its disk mounted?", Cli.run(1, node(lines.get(2), stick)));
+      assertHolds("no backup", Cli.run(1, node(lines.get(2), dir.resolve("2.key"))));
+      assertHolds("runs no node", Cli.run(1, node(lines.get(3), stick)));
+
+      for (int p : List.of(0, 1, 2)) {
+        setUp.add(
+            inBackground(
+                () ->
+                    Participant.join(
+                        Invitation.parse(lines.get(p)),
+                        dir.resolve("" + p),
+                        dir.resolve(p + ".key"),
+                        AGREES)));
+      }
+      Participant.joinAsRegistrar(
+          Invitation.parse(lines.get(3)),
+          dir.resolve("3"),
+          MemberList.of(members),
+          dir.resolve("secret"),
+          AGREES);
+      for (Future<?> party : setUp) {
+        party.get();
+      }
+
+      Path log = programs.start(Programs.quorate(List.of(), node(lines.get(2), stick)), replica);
+      assertHolds(ElectionFolder.readManifest(dir.resolve("e")).idHex(), Files.readString(log));
+      assertFalse(Participant.hasJoined(Invitation.parse(lines.get(1)), dir.resolve("2")));
+    }
+  }
+
+  private Object[] node(String invitation, Path backup) {
+    return new Object[] {
+      "node",
+      invitation,
+      "--election",
+      dir.resolve("2"),
+      "--keys",
+      dir.resolve("2.key"),
+      "--data",
+      dir.resolve("data"),
+      "--backup",
+      backup,
+      "--threads=1"
+    };
+  }
+
+  @Test
+  void nextYearsFileHasNewTimesAndCountsAndNoCards() throws Exception {
+    String earlier =
+        ELECTION
+                .formatted("a:443", "b:443", "r:443", "r:7300")
+                .replace("name = \"R\"", "name = \"R\", card = \"r.card\"")
+            + """
+            officer_card = "officer.card"
+            section_column = "Region"
+            minimum_group = 1
+            section = [{ name = "North", members = 1, public = true }, { name = "Isles", members = 1 }]
+            """;
+    Path next = dir.resolve("next.toml");
+    Object[] command = {
+      "election",
+      "new",
+      next,
+      "--like",
+      Files.writeString(dir.resolve("e.toml"), earlier),
+      "--opens=2091-05-01 09:00",
+      "--members",
+      Files.writeString(dir.resolve("m.csv"), "id,Region\n1,north\n2,North\n3,South\n")
+    };
+
+    Cli.run(1, DeskFixture.with(new Object[] {"--closes=May"}, command));
+    assertFalse(Files.exists(next));
+    Object[] whole = DeskFixture.with(new Object[] {"--closes=2091-05-02 09:00"}, command);
+    Cli.run(0, whole);
+    assertHolds("exists already", Cli.run(1, whole));
+
+    Definition definition = ElectionFile.sketch(next);
+    assertEquals(3, definition.members());
+    assertEquals(Instant.parse("2091-05-02T09:00:00Z"), definition.closes());
+    assertNotNull(definition.officerKey());
+    assertEquals("South", definition.sections().name(1));
+    assertHolds("name = 'North'\nmembers = 2\npublic = true", Files.readString(next));
+    assertFalse(Files.readString(next).contains("card"));
+  }
+}
