@@ -77,3 +77,7 @@ Next come the replicas. In E one used 2.0 cores when calm and 2.45 with three si
   In B two authorities ran two processes on their one machine. One of them used 2.0 cores when calm, where a single process used 1.5.
 - **D also shows that receipts do not stay level past capacity.** They fell from about 8,700 a second to 6,100 with one site cut off, stayed there when it returned, and were 3,600 with three cut off.
 - **We expected compiling to take much of a server in its first fault.** In A, with no warm-up, it took 0.04 to 0.1 cores.
+
+## The size of a machine
+
+**Are an authority's cores worth more in fewer machines?** One drill at 4,500 a second can give each authority another layout, under the same load.
