@@ -153,11 +153,24 @@ public final class WorkloadFile {
         // size a real election. See journal/honest-load.md and journal/one-machine-limit.md.
         f.has("voters") ? Words.parse(Voters.values(), "voters", f.text("voters")) : Voters.BOOTH,
         f.numberOrZero("reading_s", MAX_READING_S),
+        // Adds voters whose session is not done by Cast. It gains no speed, and shows their wait:
+        // a worst p99 of 1,005 to 1,230 ms beside the others' 780. Off, since nobody has measured
+        // how many real members hurry. Turn it on to time a session under faults. See
+        // journal/version-3-against-0.5.0.md.
         f.numberOrZero("hasty_share", 1),
+        // Puts the sites far apart, which gives honest waits: 60 ms took the median from 50 to 340.
+        // Off, since on separate machines it would add to the real network's delay. Turn it on when
+        // the drill's machines are closer than the election's. See journal/distance-in-drills.md.
         f.has("round_trip_ms") ? (int) f.integer("round_trip_ms", 0, MAX_ROUND_TRIP_MS) : 0,
+        // Gives each voter a distance of her own, which tries her time-outs over a range. It has no
+        // figure. Off, since the targets are for one distance. Turn it on for members who are much
+        // nearer or further than the sites. See journal/distance-in-drills.md.
         f.has("member_round_trip_ms")
             ? f.object("member_round_trip_ms", WorkloadFile::spread)
             : null,
+        // Crowds the first sealers, which tries how members spread from a busy one. It has no
+        // figure. Off, since the page picks evenly. Turn it on to rehearse uneven load. See
+        // journal/distance-in-drills.md.
         f.numberOrZero("sealer_zipf", MAX_ZIPF),
         // Tries the voter's fallback, a post straight to a replica, under load. Off, since members
         // post through their sealer. Turn it on to rehearse failing sealers. It gains no speed, and
