@@ -75,28 +75,26 @@ final class FileSharing implements AutoCloseable {
         .thenApply(notice -> notice.filter(n -> n.run().equals(folder.plan().run())));
   }
 
-  /** Each load generator's notice, in the order of the shares. */
-  List<Optional<HostStatus.Load>> loadNotices() {
+  /** The notices of these load hosts, in order. */
+  List<Optional<HostStatus.Load>> loadNotices(List<Host> loads) {
     var asked =
-        folder.plan().loadHosts().stream()
-            .map(host -> notice(host.loadAddress(), HostStatus.Load.class))
-            .toList();
+        loads.stream().map(host -> notice(host.loadAddress(), HostStatus.Load.class)).toList();
     return asked.stream().map(CompletableFuture::join).toList();
   }
 
-  /** The start that the first load generator has announced, if it has. */
-  Optional<Instant> start() {
-    return notice(folder.plan().loadHosts().getFirst().loadAddress(), HostStatus.Load.class)
+  /** The start that this load host has announced, if it has. */
+  private Optional<Instant> start(Host announcer) {
+    return notice(announcer.loadAddress(), HostStatus.Load.class)
         .join()
         .map(HostStatus.Load::startMs)
         .map(Instant::ofEpochMilli);
   }
 
-  Instant awaitStart() throws InterruptedException {
-    Optional<Instant> start = start();
+  Instant awaitStart(Host announcer) throws InterruptedException {
+    Optional<Instant> start = start(announcer);
     while (start.isEmpty()) {
       Thread.sleep(POLL);
-      start = start();
+      start = start(announcer);
     }
     return start.get();
   }
@@ -106,8 +104,8 @@ final class FileSharing implements AutoCloseable {
     return LocalElection.open(Path.of(folder.plan().election()));
   }
 
-  Manifest fetchManifest(Path data) throws IOException, InterruptedException {
-    Path file = fetchFromSetUp(data, election().electionDir().resolve("manifest"));
+  Manifest fetchManifest(Host source, Path data) throws IOException, InterruptedException {
+    Path file = fetch(source.nodesAddress(), data, election().electionDir().resolve("manifest"));
     return Manifest.decode(Files.readAllBytes(file));
   }
 

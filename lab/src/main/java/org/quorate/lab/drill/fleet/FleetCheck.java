@@ -81,12 +81,12 @@ public final class FleetCheck implements Stage {
     try (OutputFolder _ = OutputFolder.claim(out);
         FileSharing exchange = new FileSharing(folder)) {
       progress.println("Waiting for the election from " + plan.nodeHosts().getFirst().name());
-      Manifest manifest = exchange.fetchManifest(scratch);
+      Manifest manifest = exchange.fetchManifest(plan.nodeHosts().getFirst(), scratch);
       var officer =
           OfficerKeyring.read(
               exchange.fetchFromSetUp(scratch, exchange.election().officerKeyFile()));
       progress.println("Waiting for " + plan.loadHosts().getFirst().name() + " to start the load");
-      Instant start = exchange.awaitStart();
+      Instant start = exchange.awaitStart(plan.loadHosts().getFirst());
       progress.println("Voting starts at " + start);
       LoadClock clock = new LoadClock(start);
       Narrator say = new Narrator(clock, progress::println);
@@ -128,7 +128,7 @@ public final class FleetCheck implements Stage {
     int allHeardMs = say.clock().millis();
     int tellAtMs = PROGRESS_EVERY_MS;
     while (!votersFinished) {
-      List<Optional<HostStatus.Load>> notices = exchange.loadNotices();
+      List<Optional<HostStatus.Load>> notices = exchange.loadNotices(plan.loadHosts());
       int now = say.clock().millis();
       int silent = notices.indexOf(Optional.<HostStatus.Load>empty());
       if (silent < 0) {

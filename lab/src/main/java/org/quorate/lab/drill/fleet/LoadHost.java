@@ -8,6 +8,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.CredentialSeed;
 import org.quorate.lab.drill.Background;
@@ -114,7 +117,7 @@ public final class LoadHost {
     shown.addAll(List.of(historyFile(plan, host), summaryFile(plan, host)));
     exchange.show(host.loadAddress(), this::notice, data, shown);
     try (Background<Boolean> _ = host.nodes().isEmpty() ? setUp.help(host, out) : null) {
-      return exchange.fetchManifest(data);
+      return exchange.fetchManifest(plan.manifestSourceFor(host), data);
     }
   }
 
@@ -134,7 +137,7 @@ public final class LoadHost {
       warm = true;
       Instant start =
           host.loadShare() > 1
-              ? exchange.awaitStart()
+              ? exchange.awaitStart(plan.announcerFor(host))
               : startAt != null ? startAt : onceAllAreReady(manifest);
       startMs = start.toEpochMilli();
       out.println("Voting starts at " + start);
@@ -145,24 +148,34 @@ public final class LoadHost {
     }
   }
 
+  /** Each need be ready only once, since of a thousand some one is always slow to answer. */
   private Instant onceAllAreReady(Manifest manifest) throws InterruptedException {
     Probe probe = new Probe(manifest, exchange.network());
     Instant tellAt = Instant.now().plus(PROGRESS_EVERY);
+    List<String> nodes = probe.notReady();
+    List<Host> cold = plan.loadHosts();
     while (true) {
-      List<String> nodes = probe.notReady();
-      long cold =
-          exchange.loadNotices().stream().filter(n -> n.isEmpty() || !n.get().warm()).count();
-      if (nodes.isEmpty() && cold == 0) {
+      nodes = probe.notReady(Set.copyOf(nodes)::contains);
+      cold = stillCold(cold);
+      if (nodes.isEmpty() && cold.isEmpty()) {
         return Instant.now().plus(LEAD);
       }
       if (Instant.now().isAfter(tellAt)) {
         tellAt = Instant.now().plus(PROGRESS_EVERY);
         out.printf(
             "Waiting for %d load generators and %d nodes, such as %s%n",
-            cold, nodes.size(), nodes.stream().limit(4).toList());
+            cold.size(), nodes.size(), nodes.stream().limit(4).toList());
       }
       Thread.sleep(FileSharing.POLL);
     }
+  }
+
+  private List<Host> stillCold(List<Host> loads) {
+    List<Optional<HostStatus.Load>> notices = exchange.loadNotices(loads);
+    return IntStream.range(0, loads.size())
+        .filter(i -> !notices.get(i).map(HostStatus.Load::warm).orElse(false))
+        .mapToObj(loads::get)
+        .toList();
   }
 
   private HostStatus notice() {

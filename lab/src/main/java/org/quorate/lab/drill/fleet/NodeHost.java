@@ -109,7 +109,7 @@ public final class NodeHost {
         jvms.serve(plan.workload(), election, data.resolve(plan.run()).resolve(NODES_DATA));
     running = cluster;
     out.println("Started " + host.nodes().stream().map(NodeSpec::name).toList());
-    play(cluster, new LoadClock(exchange.awaitStart()), untilS);
+    play(cluster, new LoadClock(exchange.awaitStart(plan.announcerFor(host))), untilS);
   }
 
   private void play(Cluster cluster, LoadClock clock, double untilS) throws InterruptedException {

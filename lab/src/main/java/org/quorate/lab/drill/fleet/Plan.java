@@ -21,6 +21,8 @@ public record Plan(
   /** A throwaway election's voters have this long to finish. */
   private static final double DRAIN_S = 4;
 
+  private static final int HOSTS_PER_ANNOUNCER = 32;
+
   public Plan {
     if (version != VERSION) {
       throw new IllegalArgumentException("the plan is from another version; make it again");
@@ -58,6 +60,24 @@ public record Plan(
   /** The hosts that make load. The first announces the start. */
   public List<Host> loadHosts() {
     return hosts.stream().filter(host -> host.loadShare() > 0).toList();
+  }
+
+  /**
+   * The load host from which another host learns the start. Only a few ask the first, and they tell
+   * the rest, so that a thousand machines do not all poll one.
+   */
+  Host announcerFor(Host asker) {
+    List<Host> loads = loadHosts();
+    List<Host> announcers =
+        loads.subList(0, Math.min(loads.size(), Math.ceilDiv(hosts.size(), HOSTS_PER_ANNOUNCER)));
+    return announcers.get(
+        announcers.contains(asker) ? 0 : hosts.indexOf(asker) % announcers.size());
+  }
+
+  /** The node host that a load host polls for the manifest. The first is busy with the set-up. */
+  Host manifestSourceFor(Host load) {
+    List<Host> sources = nodeHosts();
+    return sources.get(load.loadShare() % sources.size());
   }
 
   public Layout layout() {

@@ -3,6 +3,7 @@ package org.quorate.lab.drill.judge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
 import org.quorate.client.addresses.AddressBook;
@@ -103,20 +105,28 @@ public final class Probe {
 
   /** The addresses of the servers, counters and workers that are not ready for voters. */
   public List<String> notReady() {
-    Map<String, CompletableFuture<Optional<Boolean>>> asked = new TreeMap<>();
+    return notReady(_ -> true);
+  }
+
+  /** The same, among only some addresses. */
+  public List<String> notReady(Predicate<String> among) {
+    AddressBook book = new AddressBook(definition);
+    List<Endpoint> all = new ArrayList<>();
     for (int j = 1; j <= definition.authorities().size(); j++) {
-      new AddressBook(definition).servers(j).forEach(to -> askHealth(asked, to));
-      askHealth(asked, Endpoints.counter(definition, j));
+      all.addAll(book.servers(j));
+      all.add(Endpoints.counter(definition, j));
     }
     for (int r = 1; r <= definition.replicas().size(); r++) {
-      new AddressBook(definition).publicPorts(r).forEach(to -> askHealth(asked, to));
+      all.addAll(book.publicPorts(r));
+    }
+    Map<String, CompletableFuture<Optional<Boolean>>> asked = new TreeMap<>();
+    for (Endpoint to : all) {
+      if (among.test(to.address())) {
+        asked.computeIfAbsent(to.address(), _ -> ask(to, "/health", _ -> true));
+      }
     }
     Map<String, Boolean> ready = answers(asked);
     return asked.keySet().stream().filter(address -> !ready.containsKey(address)).toList();
-  }
-
-  private void askHealth(Map<String, CompletableFuture<Optional<Boolean>>> asked, Endpoint to) {
-    asked.computeIfAbsent(to.address(), _ -> ask(to, "/health", _ -> true));
   }
 
   private <T> Map<Integer, CompletableFuture<Optional<T>>> askReplicas(
