@@ -82,7 +82,7 @@ Either catches her lie, as a sealer that keeps records does. Neither reads a bal
 A mark has a tag, or one lying peer could empty every stock. It has the time in nanoseconds too, so that a restored run which has counted past the lost one still knows a strange mark.
 A coercer can read `E` in the lost run's ballots, so a session takes no commit until it has been delivered.
 
-What is left: every peer that answers has restarted, lies or never heard from the lost run. And a session that was open in the snapshot can take a step again before the first answer, as it always could.
+That guard trusted a peer that had restarted, and let an open session repeat a step. [B661](bugs/B661.md) has the fixes, and what is left.
 No real snapshot was restored: the tests run two guards from one key and one past.
 
 **The first guard did nothing on real sockets.** Its tests passed on the network in memory, but the HTTP server gave handlers no header except `range`. `SocketsTest` now follows a mark there and back.

@@ -1,9 +1,31 @@
 # B661: A server resumed from a snapshot can reuse a session if no peer remembers
 
-State: open
+State: fixed, but for one limit of any design and one that we chose
 
 - **Found by:** a model, in the design of [prepared sessions](../prepared-sessions.md)
-- **How it shows:** Only in a test with two copies of the guard. No real snapshot was resumed.
-- **Cause:** Nothing on the machine shows that it went back, so its peers are the witnesses. They keep their marks in memory, and a restart loses them. A session that was open in the snapshot can also repeat a step before any peer has answered.
-- **Test:** `SnapshotGuardTest.aRestoredSealerForgetsThoughEveryPeerHasRestarted` is expected to fail. The open session has no test.
-- **Plan:** A sealer drops its stock unless a peer that it has marked before shows that it remembers. Dropping costs only CPU.
+- **How it showed:** Only in tests with two copies of the guard. No real snapshot was resumed.
+- **Cause:** Nothing on the machine shows that it went back, so its peers are the witnesses. A peer that had restarted said nothing, and that counted as "no lost run". A commit or a response asked no peer at all.
+- **Fix:** A peer's answer names its own run, and a new run is no witness until an older one has confirmed a later mark (`MarkWitnesses`). With no witness, the server drops its sessions.
+  A step on another connection than its session's open waits until peers have answered a new mark. A coercer has her code, but not the keys of her connection.
+- **Test:** `SnapshotGuardTest.aRestoredSealerForgetsThoughEveryPeerHasRestarted` failed with `its sessions are kept`. Its neighbours cover silent witnesses, a long cut and the open session.
+  `SocketsTest.aStepOnAnotherConnectionThanItsOpenWaitsForThePeers` fails with `hers comes first` if the wait is taken out.
+- **Cost:** A member who reconnects within a session waits for a frame's round trip at each later step, and up to 150 ms more at an idle server. So may one behind a proxy with a pool of connections. A server drops what it prepared before its first peer answered.
+- **Not built:** Dropping sessions whenever one peer, or three, do not remember. Three liars could then end every session all day. Holding their notes harms only them.
+
+## What no design can fix
+
+Take two runs that are the same until T, when server S holds a session. From then on S has the same clocks and randomness in both.
+
+| | run A | run B |
+|---|---|---|
+| At T | S pauses. | S is copied. It uses the session with peers 1 to 3, while 4 to 6 cannot be reached. The copy is put back. |
+| Later | Peers 1 to 3 are down, and S goes on with 4 to 6. | The same. |
+
+S and peers 4 to 6 have the same memory and messages in both, so they do the same. In A three sites have failed, and S must go on. In B it uses the session again.
+Peers that lie, or were put back with it, give the same two runs. A server with no stock would lose only the sessions that were open, and one that dropped them all whenever a peer fell silent could be stopped by one liar.
+
+## What we chose to leave
+
+A step that asks no peer is a function of the server's memory and the request. So from one snapshot, one commit gets a seal and another gets `k`. Only a message to a peer, sent after the request came, can prevent that.
+On her own connection we do not send one: two more round trips would add 120 ms or more, at 60 ms apart, for each member who presses Cast before her ballot is ready.
+To use the gap, someone needs her connection's keys and its state at the snapshot, and must get there before the first peer's answer. Whoever has those keys and a recording can already check her story ([B132](B132.md)).

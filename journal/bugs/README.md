@@ -367,11 +367,10 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B652](B652.md) | An address edited in an older file of codes is mailed unnoticed | fixed |
 | [B653](B653.md) | A locked register's index shows which words begin alike | fixed |
 | [B660](B660.md) | `result.csv` gives a section's question the whole election's turnout | fixed |
-| [B661](B661.md) | A server resumed from a snapshot can reuse a session if no peer remembers | open |
+| [B661](B661.md) | A server resumed from a snapshot can reuse a session if no peer remembers | a limit remains |
 | [B662](B662.md) | A stretch that only a damaged replica has can stop the board | fixed |
 | [B750](B750.md) | A late member whose house number has a column of its own is not seen to be on the roll | fixed |
 | [B740](B740.md) | A move between sections can leave a member with no code | fixed |
-| [B662](B662.md) | A stretch that only a damaged replica has can stop the board | open |
 | [B680](B680.md) | A member with a saved ballot sleeps through the board's return | fixed |
 | [B681](B681.md) | An officer's close refuses members who pressed Cast well before it | fixed |
 | [B682](B682.md) | A drill counts a member's reading as a wait for the close | fixed |

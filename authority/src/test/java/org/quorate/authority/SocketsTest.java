@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.counting.Shard;
 import org.quorate.base.Json;
@@ -114,7 +116,43 @@ class SocketsTest extends OnSockets {
       assertEquals(
           200, send(server, Request.post("/open", attempt(member, 1).openRequest())).status());
     }
-    assertTrue(returned.stream().anyMatch(mark -> !mark.isEmpty() && sent.contains(mark)));
+    assertTrue(
+        returned.stream()
+            .anyMatch(mark -> mark.contains(" ") && sent.contains(mark.split(" ", 2)[1])));
+  }
+
+  /** Her own connection needs no peer. Any other might be a coercer's, after a snapshot. */
+  @Test
+  void aStepOnAnotherConnectionThanItsOpenWaitsForThePeers() throws IOException {
+    serveBoard();
+    for (int authority = 2; authority <= 4; authority++) {
+      start(config(authority, "data"));
+    }
+    var config = config(1, "data");
+    var healed = new AtomicReference<>(CompletableFuture.completedFuture(true));
+    Network cuttable =
+        new ForwardingNetwork(keep(HttpNetwork.node(config.keys().tls(), 1))) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            return Objects.requireNonNull(healed.get())
+                .thenCompose(_ -> super.send(to, request, timeout));
+          }
+        };
+    keep(AuthorityNode.start(config, cuttable));
+    Endpoint server = new AddressBook(fixture.definition).server(1, 0);
+    eventually("its health", () -> send(server, Request.get("/health")).status() == 200);
+    Attempt attempt = new Attempt(fixture.manifest, fixture.key(0), 1, hers -> send(server, hers));
+    byte[] commit = attempt.commitRequest(attempt.ask("/open", attempt.openRequest()));
+
+    CompletableFuture<Boolean> healing = new CompletableFuture<>();
+    healed.set(healing);
+    CompletableFuture<Void> taken = new CompletableFuture<>();
+    Request copy = Request.post("/commit", commit).withHold(new Hold(_ -> taken.complete(null)));
+    var stranger = keep(HttpNetwork.client(1)).send(server, copy, Duration.ofMinutes(1));
+    var _ = CompletableFuture.anyOf(taken, stranger).join();
+    assertEquals(200, send(server, Request.post("/commit", commit)).status(), "hers comes first");
+    healing.complete(true);
+    assertEquals(404, stranger.join().status());
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.quorate.authority.identity.Authority;
@@ -176,7 +177,7 @@ final class CastingSteps implements AutoCloseable {
 
   private void enter(Ready ready) {
     OpenRequest open = OpenRequest.of(self.parameters(), ready.job.request());
-    door.enter(new Entrant(ready.authentic, open, ready.job.waiting()));
+    door.enter(new Entrant(ready.authentic, open, ready.job.connection(), ready.job.waiting()));
   }
 
   /** Each who is let in holds a place at the gate, until her wish ends or she is turned back. */
@@ -204,7 +205,7 @@ final class CastingSteps implements AutoCloseable {
       Sealer.Opened opened = results.get(i).value();
       SealerSession session = opened.session();
       // Installing is atomic: of two copies of an open, one loses here.
-      if (!sessions.install(entrant.open().stamp(), session)) {
+      if (!sessions.install(entrant.open().stamp(), entrant.connection(), session)) {
         door.turnBack(entrant, STALE_OPEN);
         continue;
       }
@@ -215,8 +216,22 @@ final class CastingSteps implements AutoCloseable {
               order.wanted(),
               Order.Kind.SESSION,
               entrant.waiting(),
-              session::ended,
-              (notes, leftOut) -> deliveries.deliver(entrant, opened, notes, leftOut)));
+              () -> session.ended() && !session.isForgotten(),
+              (notes, leftOut) -> deliver(entrant, opened, notes, leftOut)));
+    }
+  }
+
+  /** If the {@link SnapshotGuard} has dropped her session meanwhile, she gets another. */
+  private void deliver(
+      Entrant entrant,
+      Sealer.Opened opened,
+      SortedMap<Integer, byte[]> notes,
+      List<Integer> leftOut) {
+    if (opened.session().isForgotten()) {
+      sessions.releaseIfEnded(opened.session());
+      door.enterAgain(entrant);
+    } else {
+      deliveries.deliver(entrant, opened, notes, leftOut);
     }
   }
 

@@ -4,4 +4,4 @@ import org.quorate.protocol.masking.Authentic;
 import org.quorate.protocol.masking.OpenRequest;
 
 /** A member at the gate, whose open has been authenticated. */
-record Entrant(Authentic request, OpenRequest open, HeldRequest waiting) {}
+record Entrant(Authentic request, OpenRequest open, long connection, HeldRequest waiting) {}

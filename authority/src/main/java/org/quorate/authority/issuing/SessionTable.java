@@ -16,9 +16,9 @@ import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.masking.SealerSession;
 
 /**
- * The live sessions, which belong to no connection. A member may have a few, and one too many ends
- * her earliest by her own stamps. So an open that is replayed or held back ends none that she began
- * after it. Thread-safe and bounded: when the table is full, its oldest session ends.
+ * The live sessions, which any connection may continue. A member may have a few, and one too many
+ * ends her earliest by her own stamps. So an open that is replayed or held back ends none that she
+ * began after it. Thread-safe and bounded: when the table is full, its oldest session ends.
  */
 public final class SessionTable {
   /** Time for a member to look over her answers between open and Cast. */
@@ -36,11 +36,13 @@ public final class SessionTable {
 
   private static final class Live {
     final long stamp;
+    final long connection;
     final long opened;
     final SealerSession session;
 
-    Live(long stamp, long opened, SealerSession session) {
+    Live(long stamp, long connection, long opened, SealerSession session) {
       this.stamp = stamp;
+      this.connection = connection;
       this.opened = opened;
       this.session = session;
     }
@@ -77,7 +79,7 @@ public final class SessionTable {
   }
 
   /** Adds a session, or ends it if its open is no longer fresh. */
-  synchronized boolean install(long stamp, SealerSession session) {
+  synchronized boolean install(long stamp, long connection, SealerSession session) {
     int member = session.member();
     if (!isFresh(member, stamp)) {
       session.end();
@@ -88,7 +90,7 @@ public final class SessionTable {
     } else if (byAge.size() == capacity) {
       end(byAge.getFirst());
     }
-    Live live = new Live(stamp, uptime.getAsLong(), session);
+    Live live = new Live(stamp, connection, uptime.getAsLong(), session);
     byAge.add(live);
     byMember.computeIfAbsent(member, _ -> new ArrayList<>(1)).add(live);
     return true;
@@ -102,6 +104,12 @@ public final class SessionTable {
       }
     }
     return null;
+  }
+
+  /** Whether the session's open came on this connection. */
+  synchronized boolean beganOn(long connection, int member, byte[] id) {
+    return of(member).stream()
+        .anyMatch(live -> live.connection == connection && Arrays.equals(live.session.id(), id));
   }
 
   synchronized void releaseIfEnded(SealerSession session) {

@@ -8,6 +8,7 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,18 +28,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds out that this server was put back from a snapshot of its memory, before it gives a second
- * member a prepared session. Nothing on the machine can show that, so its peers are the witnesses.
+ * Finds out that this server was put back from a snapshot of its memory, before it uses a session a
+ * second time. Nothing on the machine can show that, so its peers are the witnesses.
  *
- * <p>Each round of opens has a new mark, which frames carry. A peer answers with the highest mark
- * that it had before. One that this server made and does not remember comes from a future that it
- * has lost. A member learns of her session only with the peers' notes, so those answers are read
- * first. journal/prepared-sessions.md has the limits. Thread-safe.
+ * <p>Frames carry a mark, which is new once a session has been used. A peer answers with its own
+ * run, and the highest mark that it had before. One that this server made and does not remember
+ * comes from a future that it has lost. It then drops its sessions, as it does when no peer that
+ * would remember answers ({@link MarkWitnesses}). A member learns of her session only with the
+ * peers' notes, so all that is settled first. journal/bugs/B661.md has the limits. Thread-safe.
  */
 final class SnapshotGuard {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotGuard.class);
 
-  /** A server opens far fewer rounds than this while no peer answers. */
+  /** A peer whose highest mark is older than so many is no witness. */
   private static final int MARKS_KEPT = 16_384;
 
   /** For each authority: far more than it has servers. */
@@ -84,9 +86,12 @@ final class SnapshotGuard {
     }
   }
 
+  private record Sent(long number, String text) {}
+
   private final LongSupplier nanos;
-  private final LongSupplier sessionsOpened;
+  private final LongSupplier sessionUses;
   private final Runnable forget;
+  private final MarkWitnesses witnesses;
 
   /** The highest mark of each run of each peer, least recently raised first. */
   private final Map<Pin, SequencedMap<Long, Marker>> witnessed = new HashMap<>();
@@ -97,25 +102,28 @@ final class SnapshotGuard {
   private byte[] key;
   private long run;
   private long number;
-  private long openedAtMark = -1;
-  private String latest = "";
+  private long usesAtMark = -1;
+  private Sent latest = new Sent(0, "");
 
   /**
    * Starts a run under a secret, new key.
    *
+   * @param peersNeeded how many other authorities' notes a ballot takes
    * @param forget ends every session, prepared or open
    */
   SnapshotGuard(
       byte[] key,
       Collection<Pin> peers,
+      int peersNeeded,
       LongSupplier nanos,
-      LongSupplier sessionsOpened,
+      LongSupplier sessionUses,
       Runnable forget) {
     this.key = key;
     this.run = nameOf(key);
     this.nanos = nanos;
-    this.sessionsOpened = sessionsOpened;
+    this.sessionUses = sessionUses;
     this.forget = forget;
+    witnesses = new MarkWitnesses(peersNeeded);
     peers.forEach(peer -> witnessed.put(peer, new LinkedHashMap<>()));
   }
 
@@ -131,11 +139,17 @@ final class SnapshotGuard {
         if (!request.path().contains(AuthorityLinks.PATH)) {
           return super.send(to, request, timeout);
         }
-        return super.send(to, request.withHeader(Request.MARK, mark()), timeout)
-            .thenApply(
+        Sent sent = mark();
+        return super.send(to, request.withHeader(Request.MARK, sent.text), timeout)
+            .thenCompose(
                 reply -> {
-                  check(reply.headers().get(Request.MARK));
-                  return reply;
+                  String answer = reply.headers().getOrDefault(Request.MARK, "");
+                  if (reply.status() != 200) {
+                    return reply.now();
+                  }
+                  CompletableFuture<Void> usable = read(to, sent.number, answer);
+                  release();
+                  return usable.thenApply(_ -> reply);
                 });
       }
     };
@@ -144,43 +158,102 @@ final class SnapshotGuard {
   /** The witness's side, around the handler of frames. */
   Handler witnessing(Handler frames) {
     return request -> {
-      String earlier = witness(request.caller().pin(), request.headers().get(Request.MARK));
-      CompletableFuture<Response> reply = frames.handle(request);
-      return earlier == null
-          ? reply
-          : reply.thenApply(one -> one.withHeader(Request.MARK, earlier));
+      String answer = answerTo(request.caller().pin(), request.headers().get(Request.MARK));
+      return frames.handle(request).thenApply(reply -> reply.withHeader(Request.MARK, answer));
     };
   }
 
-  private synchronized String mark() {
-    long opened = sessionsOpened.getAsLong();
-    if (opened != openedAtMark) {
-      openedAtMark = opened;
+  /**
+   * Completes once peers have answered a mark that is newer than this call, and any sessions that
+   * their answers put in doubt have ended.
+   */
+  synchronized CompletableFuture<Void> askPeers() {
+    renewMark();
+    return witnesses.whenAnswered(number + 1);
+  }
+
+  /** Call it at each of the server's ticks. */
+  void tick() {
+    synchronized (this) {
+      if (witnesses.hasNewcomer()) {
+        renewMark();
+      }
+      if (witnesses.givesUp()) {
+        LOG.info("no peer that remembers this server answers it, so it drops all its sessions");
+        dropSessions();
+      }
+    }
+    release();
+  }
+
+  private void release() {
+    List<CompletableFuture<Void>> due;
+    synchronized (this) {
+      due = witnesses.takeDue();
+    }
+    due.forEach(wait -> wait.complete(null));
+  }
+
+  private void renewMark() {
+    usesAtMark = -1;
+  }
+
+  private synchronized Sent mark() {
+    long uses = sessionUses.getAsLong();
+    if (uses != usesAtMark) {
+      usesAtMark = uses;
       long now = nanos.getAsLong();
       made[Math.floorMod(++number, MARKS_KEPT)] = now;
-      latest = new Marker(run, number, now, tag(number, now)).text();
+      latest = new Sent(number, new Marker(run, number, now, tag(number, now)).text());
     }
     return latest;
   }
 
-  private synchronized void check(@Nullable String answered) {
-    Marker mark = Marker.parse(answered);
-    if (mark == null || mark.run != run || mark.number <= number - MARKS_KEPT) {
-      return;
+  /** Takes a peer's answer to a mark. The result completes when its notes may be used. */
+  private synchronized CompletableFuture<Void> read(Endpoint peer, long sent, String answer) {
+    String[] parts = answer.split(" ", 2);
+    Marker earlier = parts.length == 2 ? Marker.parse(parts[1]) : null;
+    boolean tooOld = false;
+    if (earlier != null && earlier.run == run && madeButForgot(earlier)) {
+      tooOld = earlier.number <= number - MARKS_KEPT;
+      if (!tooOld) {
+        LOG.warn(
+            "this server was put back from a snapshot or cloned, so it drops all its sessions");
+        dropSessions();
+        key = newKey();
+        run = nameOf(key);
+        renewMark();
+      }
     }
+    if (witnesses.isWitness(peer, parts[0]) && !tooOld) {
+      witnesses.confirm(sent);
+    } else {
+      witnesses.meet(peer, parts[0], number + 1);
+      if (witnesses.hasNoWitness()) {
+        dropSessions();
+      }
+    }
+    return witnesses.answered(peer.pin(), sent);
+  }
+
+  private boolean madeButForgot(Marker mark) {
     boolean remembered =
         mark.number <= number && made[Math.floorMod(mark.number, MARKS_KEPT)] == mark.nanos;
-    if (!remembered && MessageDigest.isEqual(mark.tag, tag(mark.number, mark.nanos))) {
-      LOG.warn("this server was put back from a snapshot or cloned, so it drops all its sessions");
-      forget.run();
-      key = newKey();
-      run = nameOf(key);
-      openedAtMark = -1;
-    }
+    return !remembered && MessageDigest.isEqual(mark.tag, tag(mark.number, mark.nanos));
+  }
+
+  private void dropSessions() {
+    forget.run();
+    witnesses.startAfresh(number);
+  }
+
+  private synchronized String answerTo(@Nullable Pin sender, @Nullable String sent) {
+    String earlier = witness(sender, sent);
+    return Long.toHexString(run) + (earlier == null ? "" : " " + earlier);
   }
 
   /** Returns the highest mark that it had of the same run, if that is another. */
-  private synchronized @Nullable String witness(@Nullable Pin sender, @Nullable String sent) {
+  private @Nullable String witness(@Nullable Pin sender, @Nullable String sent) {
     SequencedMap<Long, Marker> runs = witnessed.get(sender);
     Marker mark = Marker.parse(sent);
     if (runs == null || mark == null) {

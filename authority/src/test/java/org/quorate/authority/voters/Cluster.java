@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.quorate.authority.MemoryNetwork;
@@ -94,7 +95,15 @@ final class Cluster implements AutoCloseable {
   private final AtomicLong nanos = new AtomicLong();
   private final AtomicInteger framesAtWork = new AtomicInteger();
 
+  /** Each server's answer to a mark, which it gives even when it lies. */
+  private final Map<String, String> runs = new ConcurrentHashMap<>();
+
   Cluster(Parties parties, CastingServer.Capacity capacity) {
+    this(parties, capacity, _ -> true);
+  }
+
+  /** The servers whose addresses pass the test have already probed their peers. */
+  Cluster(Parties parties, CastingServer.Capacity capacity, Predicate<String> hasProbed) {
     this.parties = parties;
     board = new FakeBoard(parties);
     for (Authority self : parties.authorities) {
@@ -102,6 +111,19 @@ final class Cluster implements AutoCloseable {
           .servers()
           .forEach(address -> nodes.put(address, start(self, address, capacity)));
     }
+    meet(hasProbed);
+  }
+
+  /** As real servers do in their first moments, each finds its witnesses against snapshots. */
+  private void meet(Predicate<String> probes) {
+    for (int probe = 0; probe < 2; probe++) {
+      nanos.addAndGet(Duration.ofMillis(CastingLimits.PEER_PROBE_EVERY).toNanos());
+      nodes.entrySet().stream()
+          .filter(node -> probes.test(node.getKey()))
+          .forEach(node -> node.getValue().server.tick());
+      eventually("the first probes", () -> framesAtWork.get() == 0);
+    }
+    calls.clear();
   }
 
   static CompletableFuture<Response> dead() {
@@ -190,6 +212,7 @@ final class Cluster implements AutoCloseable {
       Call call, List<Integer> silent, Function<MaskJob, byte[]> note) {
     var jobs = RelayFrame.decode(parties.parameters, call.request.body()).jobs();
     return Response.ok(new RelayFrame.Reply(silent, jobs.stream().map(note).toList()).encode())
+        .withHeader(Request.MARK, runs.getOrDefault(call.to.address(), ""))
         .now();
   }
 
@@ -264,6 +287,9 @@ final class Cluster implements AutoCloseable {
     Futures.then(
         handle(Objects.requireNonNull(nodes.get(call.to.address())), call.request),
         (response, _) -> {
+          if (response != null && frame == 1) {
+            runs.put(call.to.address(), response.headers().getOrDefault(Request.MARK, ""));
+          }
           passedOn.complete(response == null ? Response.text(500, "failed") : response);
           framesAtWork.addAndGet(-frame);
         });

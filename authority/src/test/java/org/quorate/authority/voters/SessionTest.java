@@ -286,6 +286,9 @@ class SessionTest extends ClusterFixture {
 
   @Test
   void aFloodOfForgeriesTakesTheSlowLaneAndCostsItsVictimNothing() {
+    // The others' probes would count as a large round.
+    cluster.close();
+    cluster = new Cluster(parties, capacity(), "a1:1"::equals);
     byte[] forgery = forged(attempt(3).openRequest());
     for (int i = 0; i < 40; i++) {
       assertEquals(403, send(1, "/open", forgery).join().status());
@@ -319,7 +322,10 @@ class SessionTest extends ClusterFixture {
 
   /** Sends them all at once. */
   private List<byte[]> accepted(String path, List<byte[]> requests) {
-    return requests.parallelStream().map(body -> send(1, path, body)).toList().stream()
+    return requests.parallelStream()
+        .map(body -> cluster.handle(1, Request.post(path, body)))
+        .toList()
+        .stream()
         .map(CompletableFuture::join)
         .filter(reply -> reply.status() == 200)
         .map(Response::body)

@@ -43,7 +43,7 @@ public abstract class Sealer {
   private final AuthoritySecrets secrets;
   private final Parameters parameters;
   private final Supplier<PreparedStock> emptyStock;
-  private final AtomicLong sessionsOpened = new AtomicLong();
+  private final AtomicLong sessionUses = new AtomicLong();
   private volatile PreparedStock stock;
 
   /**
@@ -75,9 +75,9 @@ public abstract class Sealer {
     return PreparedSession.packedBytes(parameters.allPapers()) + OBJECT_BYTES;
   }
 
-  /** How many sessions it has ever opened. */
-  public long sessionsOpened() {
-    return sessionsOpened.get();
+  /** How many opens and later steps it has ever taken. */
+  public long sessionUses() {
+    return sessionUses.get();
   }
 
   /** Ends every session: open, prepared, or being prepared. */
@@ -127,7 +127,7 @@ public abstract class Sealer {
 
   private Opened opened(
       CastingRequest request, PreparedSession.Unpacked prepared, PreparedStock from) {
-    sessionsOpened.incrementAndGet();
+    sessionUses.incrementAndGet();
     SessionName name =
         new SessionName(request.member(), authority, prepared.reply().session().clone());
     return new Opened(new SealerSession(name, prepared.secrets(), from), prepared.reply());
@@ -142,6 +142,7 @@ public abstract class Sealer {
   protected final byte[] body(Call call, Step step) {
     CastingRequest request = call.request.expect(step, authority);
     call.session.requireOwn(request);
+    sessionUses.incrementAndGet();
     return request.body();
   }
 }

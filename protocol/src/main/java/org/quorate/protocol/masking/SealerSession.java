@@ -76,6 +76,11 @@ public final class SealerSession {
     return ended || source.isForgotten();
   }
 
+  /** Whether it ended with all of its sealer's sessions, through no fault of hers. */
+  public synchronized boolean isForgotten() {
+    return !ended && source.isForgotten();
+  }
+
   /** Drops the session's secrets, as when it expires or a new one replaces it. */
   public synchronized void end() {
     ended = true;
