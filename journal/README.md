@@ -26,6 +26,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [paper-and-device-check](paper-and-device-check.md) | Envelope codes, groups and stand-in counts for paper; closing the device check's holes |
 | [presentation](presentation.md) | Which of logo, photos and order are signed, and what each could leak |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
+| [preparing-in-a-browser](preparing-in-a-browser.md) | A form for the election file, and the organiser's steps as jobs |
 | [help-desk](help-desk.md) | The register in SQLite, and pages for clerks and members |
 | [lost-amendments](lost-amendments.md) | Putting back the amendments that a restore would lose |
 | [limits-on-revocation](limits-on-revocation.md) | Why revocations have a limit, and when counters wait for their operators |

@@ -1,27 +1,15 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.PendingFile;
-import org.quorate.client.site.Explanations;
 import org.quorate.client.site.Translation;
-import org.quorate.organiser.electionfile.ElectionFile;
-import org.quorate.organiser.electionfile.PagePreview;
-import org.quorate.organiser.mail.MailPreview;
-import org.quorate.organiser.mail.Messages;
-import org.quorate.organiser.mail.Messages.Kind;
-import org.quorate.protocol.definition.Definition;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.prepare.PreviewFolder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,9 +25,6 @@ import picocli.CommandLine.Parameters;
       "  quorate preview election.toml --out preview --members members.csv --template cy.txt"
     })
 final class PreviewCommand implements Callable<Integer> {
-  /** Marks a folder as one that this command may write again. */
-  private static final String MARK = ".quorate-preview";
-
   @Parameters(paramLabel = "FILE", description = "The election file.")
   private Path file;
 
@@ -66,14 +51,7 @@ final class PreviewCommand implements Callable<Integer> {
   @Mixin private RollCommand.ListFormat format;
   @Mixin private MailCommand.AddressOptions address;
 
-  @Option(names = "--template", paramLabel = "FILE", description = "As for `mail send`.")
-  private List<Path> codeTemplates = new ArrayList<>();
-
-  @Option(names = "--reminder-template", paramLabel = "FILE", description = "For `mail remind`.")
-  private List<Path> reminderTemplates = new ArrayList<>();
-
-  @Option(names = "--letter-template", paramLabel = "FILE", description = "For `mail letters`.")
-  private List<Path> letterTemplates = new ArrayList<>();
+  @Mixin private TemplateOptions templates;
 
   @Option(names = "--language", paramLabel = "TAG", description = "As for `mail send`.")
   private String language = "";
@@ -83,38 +61,13 @@ final class PreviewCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Definition definition = ElectionFile.sketch(file);
-    List<Explanations> about = ElectionFile.explanations(file, definition);
     List<Translation> translations = new ArrayList<>();
     for (Path each : texts) {
       translations.add(Translation.read(each));
     }
-    MailPreview mail = new MailPreview(definition, site);
-    if (members != null) {
-      mail.use(format.of(members), address.lines);
-    }
-    Map<String, String> files =
-        mail.files(
-            List.of(
-                new Messages(definition, about, Kind.CODE, codeTemplates, language),
-                new Messages(definition, about, Kind.REMINDER, reminderTemplates, language),
-                new Messages(definition, about, Kind.LETTER, letterTemplates, language)));
-    if (Files.exists(out) && !Files.exists(out.resolve(MARK))) {
-      try (Stream<Path> others = Files.list(out)) {
-        if (others.findAny().isPresent()) {
-          throw new FileAlreadyExistsException(out.toString());
-        }
-      }
-    }
-    PendingFile.replace(out.resolve(MARK), new byte[0]);
-    PagePreview.write(file, translations, out.resolve("page.html"));
-    for (var each : files.entrySet()) {
-      // She may have changed a template where it lies.
-      Path target = out.resolve(each.getKey());
-      if (each.getKey().endsWith(".html") || !Files.exists(target)) {
-        PendingFile.replace(target, each.getValue().getBytes(UTF_8));
-      }
-    }
+    MemberList list = members == null ? null : format.of(members);
+    new PreviewFolder(file, site, list, address.lines, templates.byKind(), language, translations)
+        .writeTo(out);
     System.out.printf("Open %s in a browser.%n", out.resolve("index.html"));
     return 0;
   }

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 /** Uses the desk as a browser does: it keeps cookies, follows redirects and sends hidden fields. */
 final class DeskVisitor {
   private static final Pattern FIELD =
-      Pattern.compile("<input [^>]*name=\"(\\w+)\" value=\"([^\"]*)\"");
+      Pattern.compile("<input (?!type=\"checkbox)[^>]*name=\"(\\w+)\" value=\"([^\"]*)\"");
   private static final HttpClient PLAIN =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -59,6 +59,19 @@ final class DeskVisitor {
         HttpRequest.newBuilder(desk.resolve(path))
             .header("Origin", origin)
             .header("Content-Type", "application/x-www-form-urlencoded")
+            .POST(HttpRequest.BodyPublishers.ofString(form)));
+  }
+
+  String upload(String path, String action, String file) throws IOException, InterruptedException {
+    String part = "--edge\r\nContent-Disposition: form-data; name=%s\r\n\r\n%s\r\n";
+    String form =
+        part.formatted("token", fields.get("token"))
+            + part.formatted("action", action)
+            + part.formatted("file; filename=a", file)
+            + "--edge--";
+    return send(
+        HttpRequest.newBuilder(desk.resolve(path))
+            .header("Content-Type", "multipart/form-data; boundary=edge")
             .POST(HttpRequest.BodyPublishers.ofString(form)));
   }
 

@@ -45,15 +45,6 @@ class NodeCommandTest {
       replica = [{ name = "R", address = "%s", peer_address = "%s" }]
       """;
 
-  private static final Operator AGREES =
-      new Operator() {
-        @Override
-        public void say(String text) {}
-
-        @Override
-        public void confirm(String question) {}
-      };
-
   @TempDir Path dir;
 
   private static Future<?> inBackground(Callable<Manifest> party) {
@@ -78,7 +69,11 @@ class NodeCommandTest {
           inBackground(
               () ->
                   Coordinator.run(
-                      dir.resolve("e.toml"), dir.resolve("e"), coordinator, List.of(), AGREES)));
+                      dir.resolve("e.toml"),
+                      dir.resolve("e"),
+                      coordinator,
+                      List.of(),
+                      Operator.AGREEING)));
       Path invited = dir.resolve("e.coordinator/invitations.txt");
       while (!Files.exists(invited) && !setUp.getFirst().isDone()) {
         Thread.sleep(20);
@@ -98,14 +93,14 @@ class NodeCommandTest {
                         Invitation.parse(lines.get(p)),
                         dir.resolve("" + p),
                         dir.resolve(p + ".key"),
-                        AGREES)));
+                        Operator.AGREEING)));
       }
       Participant.joinAsRegistrar(
           Invitation.parse(lines.get(3)),
           dir.resolve("3"),
           MemberList.of(members),
           dir.resolve("secret"),
-          AGREES);
+          Operator.AGREEING);
       for (Future<?> party : setUp) {
         party.get();
       }

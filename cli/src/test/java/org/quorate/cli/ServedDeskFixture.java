@@ -97,6 +97,9 @@ abstract class ServedDeskFixture extends DeskFixture {
             .redirectError(ProcessBuilder.Redirect.appendTo(dir.resolve("desk.log").toFile()))
             .start();
     String line = desk.inputReader(UTF_8).readLine();
+    for (; line != null && !line.contains("http"); line = desk.inputReader(UTF_8).readLine()) {
+      passwords.put("organiser", line.substring(line.lastIndexOf(' ') + 1));
+    }
     assertNotNull(line, Files.readString(dir.resolve("desk.log")));
     address = URI.create(line.substring(line.indexOf("http")));
   }

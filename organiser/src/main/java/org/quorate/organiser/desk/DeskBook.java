@@ -26,7 +26,7 @@ public final class DeskBook implements AutoCloseable {
 
   private static final List<String> SCHEMA =
       List.of(
-          "CREATE TABLE staff (name TEXT PRIMARY KEY, officer INTEGER NOT NULL,"
+          "CREATE TABLE staff (name TEXT PRIMARY KEY, role TEXT NOT NULL,"
               + " most INTEGER NOT NULL, password_hash TEXT NOT NULL)",
           "CREATE TABLE log (number INTEGER PRIMARY KEY, millis INTEGER NOT NULL, who TEXT NOT NULL,"
               + " act TEXT NOT NULL, member TEXT NOT NULL, outcome TEXT NOT NULL, allowance TEXT NOT NULL)",
@@ -47,6 +47,7 @@ public final class DeskBook implements AutoCloseable {
     DECLINE,
     SEND_LINK,
     PORTAL_CODE,
+    PREPARE,
     ADD_STAFF,
     REMOVE_STAFF
   }
@@ -76,9 +77,14 @@ public final class DeskBook implements AutoCloseable {
   private final Database database;
   private final InstantSource clock;
 
+  public static Path beside(Path secret) {
+    return Path.of(secret + ".desk");
+  }
+
+  /** {@code secret} must be no link, so that all find the same book. It need not exist yet. */
   public DeskBook(Path secret, InstantSource clock) throws IOException {
     this.clock = clock;
-    Path file = Path.of(secret.toRealPath() + ".desk");
+    Path file = beside(secret);
     if (!Files.exists(file)) {
       Database.openPrivate(file).close();
     }
@@ -116,7 +122,7 @@ public final class DeskBook implements AutoCloseable {
           database.run(
               "INSERT OR REPLACE INTO staff VALUES (?, ?, ?, ?)",
               staff.name(),
-              staff.isOfficer(),
+              staff.role().name(),
               staff.limit(),
               staff.passwordHash());
           note(staff.name(), Act.ADD_STAFF, Ending.DONE);
@@ -144,7 +150,8 @@ public final class DeskBook implements AutoCloseable {
   }
 
   private static Staff staffIn(ResultSet row) throws SQLException {
-    return new Staff(row.getString(1), row.getBoolean(2), row.getInt(3), row.getString(4));
+    return new Staff(
+        row.getString(1), Staff.Role.valueOf(row.getString(2)), row.getInt(3), row.getString(4));
   }
 
   synchronized void note(String who, Act act, Ending ending) throws IOException {

@@ -1,30 +1,37 @@
 package org.quorate.organiser.desk;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.util.Optional;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.Deque;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Consumer;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
+import org.quorate.client.addresses.Directory;
+import org.quorate.election.ElectionFolder;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
 import org.quorate.net.PublicCertificate;
-import org.quorate.organiser.Database;
-import org.quorate.organiser.mail.SentLog;
+import org.quorate.organiser.mail.MailServer;
+import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.SingleMails;
-import org.quorate.organiser.operators.ClusterStatus;
+import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.organiser.operators.StatusProbe;
+import org.quorate.organiser.prepare.OfficeFolder;
+import org.quorate.organiser.prepare.Preparation;
+import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.LiveDesk;
+import org.quorate.protocol.definition.Manifest;
 
 /** The running help desk: its ports, and its watch on the board. Voting never depends on it. */
 public final class DeskService implements AutoCloseable {
-  private static final Duration REFRESH = Duration.ofSeconds(5);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /**
    * Where the desk listens.
@@ -41,98 +48,74 @@ public final class DeskService implements AutoCloseable {
   /** The members' port, the address at which they reach it, and where they can sign in. */
   public record ForMembers(InetSocketAddress listen, URI address, @Nullable Portal portal) {}
 
-  private final LiveDesk live;
   private final DeskBook book;
-  private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(3);
+  private final Settings settings;
+  private final InstantSource clock;
+  private final StaffPages pages;
   private final WebFront staff;
-  private @Nullable LostCodePages lostCodes;
-  private @Nullable WebFront members;
-  private volatile @Nullable ClusterStatus status;
-  private volatile SentLog.Counts mailing = new SentLog.Counts(0, 0, 0);
-  private volatile long sentLogBytes;
 
-  /** The caller closes its arguments, after this. */
-  public DeskService(
-      LiveDesk live,
-      DeskBook book,
-      SingleMails mails,
-      Supplier<Instant> deadline,
-      StatusProbe probe,
-      Settings settings)
-      throws IOException {
-    this.live = live;
+  /** What it has opened, the newest first. */
+  private final Deque<Closeable> opened = new ConcurrentLinkedDeque<>();
+
+  /** The caller closes the book, after this. */
+  public DeskService(DeskBook book, Settings settings, InstantSource clock) throws IOException {
     this.book = book;
-    InstantSource clock = live.desk.clock();
-    Casework work = new Casework(live, book, mails, deadline);
-    var officer = new OfficerPages(live, book, () -> Optional.ofNullable(status), () -> mailing);
-    staff =
-        new WebFront(
-            settings.staff,
-            settings.certificate,
-            live.definition(),
-            new StaffPages(work, officer, clock));
-    try {
-      if (settings.members != null) {
-        Require.that(
-            live.definition().registrars() == 1,
-            "with two registrars no desk can make a code alone. Leave out --members-url.");
-        lostCodes =
-            new LostCodePages(work, settings.members.address, settings.members.portal, clock);
-        members =
-            new WebFront(
-                settings.members.listen, settings.certificate, live.definition(), lostCodes);
-      }
-    } catch (IOException | RuntimeException e) {
-      staff.close();
-      throw e;
+    this.settings = settings;
+    this.clock = clock;
+    pages = new StaffPages(book, clock);
+    staff = new WebFront(settings.staff, settings.certificate, pages);
+  }
+
+  /** Serves the organiser's pages, and the help desk's once the codes are out. */
+  public void prepare(OfficeFolder folder, Preparation.Settings given, Consumer<String> warn)
+      throws IOException {
+    Preparation.HelpDeskOpener opener =
+        messages -> {
+          Network network =
+              Directory.open(ElectionFolder.readManifest(folder.election), folder.election);
+          opened.push(network::close);
+          HelpDesk desk = HelpDesk.of(folder.election, folder.secret, network, PATIENCE, warn);
+          open(desk, given.smtp(), messages, given.site());
+          return desk;
+        };
+    Preparation preparation = new Preparation(folder, given, opener);
+    opened.push(preparation::close);
+    pages.preparation = new PreparationPages(preparation, book, clock);
+  }
+
+  /** Serves the pages about members, and those for them. */
+  public void open(HelpDesk desk, MailServer smtp, Messages messages, URI site) throws IOException {
+    LiveDesk live = new LiveDesk(desk);
+    opened.push(live::close);
+    Manifest manifest = desk.board().manifest();
+    Network nodes = Directory.open(HttpNetwork.knocking(), manifest, desk.election());
+    opened.push(nodes::close);
+    VotingWatch voting = VotingWatch.start(desk.board(), desk.warn());
+    opened.push(voting::close);
+    var mails = new SingleMails(smtp, messages, site, live.headings());
+    Casework work = new Casework(live, book, mails, () -> voting.get().deadline());
+    if (settings.members != null) {
+      Require.that(
+          live.definition().registrars() == 1,
+          "with two registrars no desk can make a code alone. Leave out --members-url.");
+      var lostCodes =
+          new LostCodePages(work, settings.members.address, settings.members.portal, clock);
+      opened.push(lostCodes::close);
+      opened.push(new WebFront(settings.members.listen, settings.certificate, lostCodes)::close);
     }
-    repeat(this::followBoard);
-    repeat(() -> followMailing(settings.sentLog));
-    repeat(() -> status = probe.ask(clock.instant()));
+    DeskWatch watch = new DeskWatch(live, book, new StatusProbe(manifest, nodes), settings.sentLog);
+    opened.push(watch::close);
+    pages.members =
+        new StaffPages.AboutMembers(new ClerkPages(work, new FormSeal()), watch.pages());
   }
 
   public URI address() {
     return staff.address();
   }
 
-  private void repeat(Database.Work step) {
-    Runnable guarded =
-        () -> {
-          try {
-            step.run();
-          } catch (IOException | RuntimeException e) {
-            if (!watch.isShutdown()) {
-              live.desk.warn().accept(String.valueOf(e.getMessage()));
-            }
-          }
-        };
-    var _ = watch.scheduleWithFixedDelay(guarded, 0, REFRESH.toMillis(), TimeUnit.MILLISECONDS);
-  }
-
-  private void followMailing(Path log) throws IOException {
-    long bytes = log.toFile().length();
-    if (bytes != sentLogBytes) {
-      sentLogBytes = bytes;
-      mailing = SentLog.countsIn(log);
-    }
-  }
-
-  private void followBoard() throws IOException {
-    boolean wasClosed = live.hasClosed();
-    live.refresh();
-    int ballots = live.heard().orElseThrow().states().voted().cardinality();
-    if (ballots > 0 && !wasClosed) {
-      book.noteTurnout(live.desk.board().manifest().idHex(), ballots);
-    }
-  }
-
   @Override
-  public void close() {
+  public void close() throws IOException {
     staff.close();
-    if (members != null && lostCodes != null) {
-      members.close();
-      lostCodes.close();
-    }
-    watch.close();
+    IOUtils.close(opened.toArray(Closeable[]::new));
   }
 }

@@ -23,6 +23,7 @@ import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.CodeState;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.organiser.registrar.Holder;
+import org.quorate.protocol.definition.Definition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,11 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     byMail = new MemberPasses(work.live(), LINK_LIFE);
     byPortal = new MemberPasses(work.live(), SIGN_IN_LIFE);
     attempts = new Attempts(TRIES_FROM_AN_ADDRESS, clock);
+  }
+
+  @Override
+  public Optional<Definition> election() {
+    return Optional.of(work.live().definition());
   }
 
   @Override

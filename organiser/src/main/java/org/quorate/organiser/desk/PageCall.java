@@ -7,17 +7,22 @@ import com.samskivert.mustache.Template;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.protocol.definition.Definition;
@@ -37,8 +42,9 @@ final class PageCall {
 
   private final HttpExchange exchange;
   private final Map<String, String> fields;
+  private Map<String, Path> files = Map.of();
 
-  PageCall(HttpExchange exchange, Map<String, String> fields, Definition definition) {
+  PageCall(HttpExchange exchange, Map<String, String> fields, Optional<Definition> election) {
     this.exchange = exchange;
     this.fields = fields;
     words =
@@ -52,7 +58,7 @@ final class PageCall {
     }
     model.put("t", words.all());
     model.put("lang", words.language().toLanguageTag());
-    model.put("election", words.title(definition));
+    model.put("election", election.map(words::title).orElse("Quorate"));
     model.put(
         "languages",
         DeskWords.LANGUAGES.stream()
@@ -68,14 +74,46 @@ final class PageCall {
       String[] parts = pair.split("=", 2);
       String value = parts.length < 2 ? "" : URLDecoder.decode(parts[1], UTF_8);
       Require.that(value.length() <= MAX_FIELD_CHARS, "a field has over 4,000 characters.");
-      fields.putIfAbsent(parts[0], value.replace("\r\n", "\n").strip());
+      fields.putIfAbsent(parts[0], tidy(value));
     }
     return fields;
   }
 
+  static String tidy(String typed) {
+    return typed.replace("\r\n", "\n").strip();
+  }
+
+  static boolean hasFiles(HttpExchange exchange) {
+    return String.valueOf(exchange.getRequestHeaders().getFirst("Content-Type"))
+        .startsWith("multipart/form-data");
+  }
+
+  /** Until this is called, a form with files has no fields. Returns null for any other request. */
+  @Nullable PostedFiles readFiles(Path uploads) throws IOException {
+    if (!hasFiles(exchange)) {
+      return null;
+    }
+    PostedFiles form = PostedFiles.read(exchange.getRequestBody(), header("Content-Type"), uploads);
+    fields.putAll(form.fields());
+    files = form.files();
+    return form;
+  }
+
+  Map<String, Path> files() {
+    return files;
+  }
+
+  Map<String, String> fields() {
+    return Collections.unmodifiableMap(fields);
+  }
+
+  String path() {
+    return exchange.getRequestURI().getRawPath();
+  }
+
   /** As in {@code GET /member}. */
   String route() {
-    return exchange.getRequestMethod() + " " + exchange.getRequestURI().getRawPath();
+    return exchange.getRequestMethod() + " " + path();
   }
 
   /** Empty if there is none. */
@@ -166,6 +204,14 @@ final class PageCall {
         failure instanceof DeskRefusal known ? words.get(known.reason) : words.get("not_finished"));
     model.put("detail", Objects.requireNonNullElse(failure.getMessage(), ""));
     return failure instanceof IOException ? 503 : 409;
+  }
+
+  /** Answers with a file, under this content security policy. */
+  OutputStream stream(String type, String policy) throws IOException {
+    exchange.getResponseHeaders().set("Content-Type", type);
+    exchange.getResponseHeaders().set("Content-Security-Policy", policy);
+    exchange.sendResponseHeaders(200, 0);
+    return exchange.getResponseBody();
   }
 
   void redirect(String path) throws IOException {

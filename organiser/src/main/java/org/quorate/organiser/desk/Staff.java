@@ -12,11 +12,21 @@ import org.quorate.tlog.Sha256;
 /**
  * Someone who may sign in to the help desk.
  *
- * @param isOfficer whether she also sees the overview and the log
  * @param limit how many changes she may ask for, approve or make in any 24 hours
  * @param passwordHash the SHA-256, in hex, of a password that is too random to need a slower hash
  */
-public record Staff(String name, boolean isOfficer, int limit, String passwordHash) {
+public record Staff(String name, Role role, int limit, String passwordHash) {
+  /** Each can do all that those before it can, and is the key of its words. */
+  public enum Role {
+    CLERK,
+    /** She also sees the overview and the log. */
+    OFFICER,
+    /**
+     * She also manages the staff and prepares the election, so she is trusted as the registrar is.
+     */
+    ORGANISER
+  }
+
   private static final String LETTERS = "abcdefghjkmnpqrstvwxyz0123456789";
 
   /** 100 random bits. */
@@ -28,12 +38,16 @@ public record Staff(String name, boolean isOfficer, int limit, String passwordHa
     return password.toString();
   }
 
-  public static Staff of(String name, boolean isOfficer, int limit, String password) {
+  public static Staff of(String name, Role role, int limit, String password) {
     Require.that(
         plain(name).matches("[\\p{L}\\p{N}][\\p{L}\\p{N}._@-]{0,63}"),
         "a name is up to 64 letters, digits and . _ @ -, and starts with a letter or a digit.");
     Require.that(limit >= 0, "--limit must be at least 0.");
-    return new Staff(plain(name), isOfficer, limit, hash(password));
+    return new Staff(plain(name), role, limit, hash(password));
+  }
+
+  boolean isOfficer() {
+    return role != Role.CLERK;
   }
 
   /** A name as it is stored, however it was typed. */

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.definition.Definition;
 
 /** Lets staff in, and sends each request to its page if her role allows it. */
 final class StaffPages implements WebFront.Pages {
@@ -11,48 +13,93 @@ final class StaffPages implements WebFront.Pages {
 
   /** The words that a redirect may ask for. */
   private static final Set<String> NEWS =
-      Set.of("code_sent", "asked", "corrected", "corrected_untold", "declined");
+      Set.of("code_sent", "asked", "corrected", "corrected_untold", "declined", "saved");
+
+  /** The pages that need the register. */
+  record AboutMembers(ClerkPages clerk, OfficerPages officer) {}
 
   private final SignIns signIns;
   private final FormSeal seal = new FormSeal();
-  private final ClerkPages clerk;
-  private final OfficerPages officer;
+  private final StaffListPage staffList;
 
-  StaffPages(Casework work, OfficerPages officer, InstantSource clock) {
-    this.officer = officer;
-    signIns = new SignIns(work.book(), clock);
-    clerk = new ClerkPages(work, seal);
+  /** Null until the codes are out. */
+  volatile @Nullable AboutMembers members;
+
+  /** Null unless this desk prepares the election too. */
+  volatile @Nullable PreparationPages preparation;
+
+  StaffPages(DeskBook book, InstantSource clock) {
+    signIns = new SignIns(book, clock);
+    staffList = new StaffListPage(book);
+  }
+
+  @Override
+  public Optional<Definition> election() {
+    return Optional.ofNullable(members).map(open -> open.officer.live().definition());
   }
 
   @Override
   public void serve(PageCall call) throws IOException {
-    String cookie = call.cookie(COOKIE);
-    Staff staff = signIns.find(cookie).orElse(null);
+    Staff staff = signIns.find(call.cookie(COOKIE)).orElse(null);
     if (call.route().equals("POST /sign-in")) {
       signIn(call);
-      return;
-    }
-    boolean reads = call.route().startsWith("GET ");
-    String token = seal.of("form", cookie);
-    if (staff == null || !(reads || FormSeal.same(token, call.field("token")))) {
-      if (!reads) {
-        call.model.put("problem", call.words.get("signed_out"));
+    } else if (staff == null) {
+      askToSignIn(call);
+    } else {
+      PreparationPages preparing = staff.role() == Staff.Role.ORGANISER ? preparation : null;
+      // Nobody else's upload is read at all.
+      try (PostedFiles _ = preparing == null ? null : call.readFiles(preparing.folder.uploads)) {
+        serve(call, staff, preparing);
+      } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+        call.show(call.explain(e), "help_desk");
       }
-      call.show(call.route().equals("GET /") ? 200 : 403, "sign_in");
+    }
+  }
+
+  private void serve(PageCall call, Staff staff, @Nullable PreparationPages preparing)
+      throws IOException {
+    String token = seal.of("form", call.cookie(COOKIE));
+    if (!call.route().startsWith("GET ") && !FormSeal.same(token, call.field("token"))) {
+      askToSignIn(call);
       return;
     }
+    AboutMembers open = members;
+    boolean isOrganiser = staff.role() == Staff.Role.ORGANISER;
     call.model.put("staff", staff.name());
     call.model.put("isOfficer", staff.isOfficer());
+    call.model.put("isOrganiser", isOrganiser);
+    call.model.put("prepares", preparing != null);
+    call.model.put("isOpen", open != null);
     call.model.put("token", token);
     if (NEWS.contains(call.field("news"))) {
       call.model.put("news", call.words.get(call.field("news")));
     }
-    clerk.fillFrame(call);
-    try {
-      route(call, staff, cookie);
-    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
-      call.show(call.explain(e), "help_desk");
+    if (open != null) {
+      open.clerk.fillFrame(call);
     }
+    if (call.route().equals("POST /sign-out")) {
+      signIns.signOut(staff, call.cookie(COOKIE));
+      call.redirect("/");
+    } else if (isOrganiser && call.path().startsWith("/staff")) {
+      routeStaffList(call, staff);
+    } else if (preparing != null && call.path().startsWith(PreparationPages.PATH)) {
+      if (!preparing.serve(call, staff)) {
+        refuse(call, "no_page");
+      }
+    } else if (open != null) {
+      route(call, staff, open.clerk, open.officer);
+    } else if (preparing != null) {
+      call.redirect(PreparationPages.PATH + "members");
+    } else {
+      refuse(call, "not_open");
+    }
+  }
+
+  private static void askToSignIn(PageCall call) throws IOException {
+    if (!call.route().startsWith("GET ")) {
+      call.model.put("problem", call.words.get("signed_out"));
+    }
+    call.show(call.route().equals("GET /") ? 200 : 403, "sign_in");
   }
 
   private void signIn(PageCall call) throws IOException {
@@ -67,7 +114,16 @@ final class StaffPages implements WebFront.Pages {
     }
   }
 
-  private void route(PageCall call, Staff staff, String cookie) throws IOException {
+  private void routeStaffList(PageCall call, Staff staff) throws IOException {
+    switch (call.route()) {
+      case "POST /staff" -> staffList.add(call, staff);
+      case "POST /staff/remove" -> staffList.remove(call, staff);
+      default -> staffList.show(call, staff);
+    }
+  }
+
+  private static void route(PageCall call, Staff staff, ClerkPages clerk, OfficerPages officer)
+      throws IOException {
     switch (call.route()) {
       case "GET /", "POST /" -> clerk.search(call, staff);
       case "GET /member" -> clerk.member(call, staff, 200);
@@ -78,17 +134,15 @@ final class StaffPages implements WebFront.Pages {
       case "GET /approvals" -> clerk.approvals(call, staff);
       case "POST /approve" -> clerk.approve(call, staff);
       case "POST /decline" -> clerk.decline(call, staff);
-      case "POST /sign-out" -> {
-        signIns.signOut(staff, cookie);
-        call.redirect("/");
-      }
       case String route when route.equals("GET /overview") && staff.isOfficer() ->
           officer.overview(call);
       case String route when route.equals("GET /log") && staff.isOfficer() -> officer.log(call);
-      default -> {
-        call.model.put("problem", call.words.get("no_page"));
-        call.show(404, "help_desk");
-      }
+      default -> refuse(call, "no_page");
     }
+  }
+
+  private static void refuse(PageCall call, String words) throws IOException {
+    call.model.put("problem", call.words.get(words));
+    call.show(404, "help_desk");
   }
 }

@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Pattern;
@@ -36,18 +37,16 @@ final class WebFront implements AutoCloseable {
 
   interface Pages {
     void serve(PageCall call) throws IOException;
+
+    /** For the pages' title. Empty while it is being prepared. */
+    Optional<Definition> election();
   }
 
   private final HttpServer server;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final boolean secure;
-  private final Definition definition;
 
-  WebFront(
-      InetSocketAddress address,
-      @Nullable PublicCertificate certificate,
-      Definition definition,
-      Pages pages)
+  WebFront(InetSocketAddress address, @Nullable PublicCertificate certificate, Pages pages)
       throws IOException {
     Require.that(
         !address.isUnresolved(), address.getHostString() + " is no address of this machine.");
@@ -60,7 +59,6 @@ final class WebFront implements AutoCloseable {
             "sun.net.httpserver.maxReqTime", "20",
             "jdk.httpserver.maxConnections", "1000")
         .forEach(System.getProperties()::putIfAbsent);
-    this.definition = definition;
     secure = certificate != null;
     try {
       server =
@@ -125,7 +123,7 @@ final class WebFront implements AutoCloseable {
     try {
       fields =
           PageCall.parse(
-              posts
+              posts && !PageCall.hasFiles(exchange)
                   ? new String(
                       exchange.getRequestBody().readNBytes(PageCall.MAX_FORM_BYTES + 1), ISO_8859_1)
                   : Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), ""));
@@ -134,7 +132,7 @@ final class WebFront implements AutoCloseable {
       return;
     }
     try {
-      pages.serve(new PageCall(exchange, fields, definition));
+      pages.serve(new PageCall(exchange, fields, pages.election()));
     } catch (IOException | RuntimeException e) {
       LOG.warn("a page failed", e);
       if (exchange.getResponseCode() < 0) {

@@ -109,6 +109,10 @@ public final class ElectionDraft {
     }
   }
 
+  public boolean invitesOfficer() {
+    return top.path("invite_officer").asBoolean(false);
+  }
+
   public ListColumns columns() {
     return new ListColumns(get("section_column"), get("weight_column"));
   }

@@ -61,6 +61,7 @@ final class ChangeJournal {
   /** By each id that a member has given up, the one that she has now. */
   private final Map<String, String> renamed = new HashMap<>();
 
+  private final Set<String> corrected = new HashSet<>();
   private final List<Change> logged = new ArrayList<>();
   private int revocations;
 
@@ -107,6 +108,7 @@ final class ChangeJournal {
             kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
       }
       case "corrected" -> {
+        corrected.add(id);
         if (pending.replace(id, change) == null) {
           standing.accept(change.holder());
         }
@@ -158,6 +160,11 @@ final class ChangeJournal {
     renamed.put(former, id);
     standing.accept(member.at(Amendment.NONE));
     standing.accept(member.withId(id));
+  }
+
+  /** The ids whose details were ever corrected. */
+  Set<String> corrected() {
+    return Collections.unmodifiableSet(corrected);
   }
 
   Set<String> givenUp() {

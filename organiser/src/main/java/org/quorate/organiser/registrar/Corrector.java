@@ -48,6 +48,27 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
     }
   }
 
+  /**
+   * Brings the rows of {@code roll issue}'s file up to every correction since, wherever it was
+   * made.
+   */
+  public void updateFirstCodes() throws IOException {
+    int firstSpare = desk.board().manifest().definition().members();
+    try (Register register = desk.open()) {
+      List<Holder> corrected =
+          register.journal().corrected().stream()
+              .flatMap(id -> register.find(id).stream())
+              .filter(member -> member.hasCode() && member.index() < firstSpare)
+              .toList();
+      if (codes != null && !corrected.isEmpty()) {
+        try (SecretDraft draft = SecretDraft.open(codes.toRealPath())) {
+          rewrite(codes, draft, corrected, register);
+          HexFields.scrub(codes.toRealPath(), draft::commit);
+        }
+      }
+    }
+  }
+
   /** Returns a line for her. */
   public List<String> run(Holder member) throws IOException {
     try (Register register = desk.open()) {

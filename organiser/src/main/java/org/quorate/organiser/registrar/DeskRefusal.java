@@ -20,6 +20,10 @@ public final class DeskRefusal extends IllegalStateException {
     CLOSED,
     OVER_LIMIT,
     TWO_REGISTRARS,
+    BUSY,
+    CODES_ARE_OUT,
+    UNFINISHED,
+    NOT_SET_UP,
     MAIL_DOWN,
     NOT_MAILED
   }

@@ -35,7 +35,7 @@ public final class Links {
         .orElse(site + "#");
   }
 
-  static void requireSafe(URI site) {
+  public static void requireSafe(URI site) {
     boolean secure =
         site.getHost() != null
             && ("https".equals(site.getScheme())

@@ -9,11 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
@@ -42,6 +45,7 @@ import org.quorate.protocol.definition.Manifest;
  */
 public final class Coordinator {
   private static final String KEY_KIND = "coordinator-key";
+  private static final String INVITATIONS = "invitations.txt";
   private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
   /** Lets the answer to the last party out before the port closes. */
@@ -70,12 +74,29 @@ public final class Coordinator {
   public static Manifest run(
       Path file, Path election, String address, List<String> reset, Operator operator)
       throws IOException, InterruptedException {
-    if (!address.matches("[\\w.:\\[\\]-]+:[1-9]\\d{0,4}")
-        || address.startsWith("0.0.0.0:")
-        || address.startsWith("[::]:")) {
-      throw new IllegalArgumentException(
-          "--address must be the host:port at which the others reach this machine.");
-    }
+    Path kept = SetUpFiles.beside(election, ".coordinator").resolve(INVITATIONS);
+    return run(
+        file,
+        election,
+        address,
+        reset,
+        operator,
+        invited ->
+            operator.say(
+                "Give each party its own line, for `quorate node` or `quorate election join`. They are also in %s.\n\n%s"
+                    .formatted(kept, lines(invited))));
+  }
+
+  /** The same, where {@code invite} gets each party's invitation once it can be used. */
+  public static Manifest run(
+      Path file,
+      Path election,
+      String address,
+      List<String> reset,
+      Operator operator,
+      Consumer<Map<String, Invitation>> invite)
+      throws IOException, InterruptedException {
+    requireAddress(address);
     Optional<Manifest> earlier = SetUpFiles.finished(election);
     try (DataFolder state = DataFolder.open(SetUpFiles.beside(election, ".coordinator"));
         ExecutorService files = Executors.newSingleThreadExecutor();
@@ -96,7 +117,14 @@ public final class Coordinator {
       network.listen(
           ListenOptions.open(address, identity, SetUpApi.PIECE_BYTES),
           request -> coordinator.handle(request, files));
-      coordinator.invite(new Endpoint(address, identity.pin()), state.resolve("invitations.txt"));
+      Endpoint here = new Endpoint(address, identity.pin());
+      Map<String, Invitation> invited = new LinkedHashMap<>();
+      setUpState
+          .seats()
+          .forEach(
+              seat -> invited.put(seat.who(), new Invitation(here, seat.role(), seat.token())));
+      PendingFile.replaceSecret(state.resolve(INVITATIONS), lines(invited).getBytes(UTF_8));
+      invite.accept(invited);
       return coordinator.watch(state.resolve("finished"));
     }
   }
@@ -108,22 +136,19 @@ public final class Coordinator {
     return HexFields.read(file, fields -> TlsIdentity.decode(fields.expect(KEY_KIND).get("tls")));
   }
 
-  private void invite(Endpoint here, Path file) throws IOException {
-    String lines =
-        setUpState.seats().stream()
-            .map(
-                seat ->
-                    seat.who()
-                        + "\t"
-                        + new Invitation(here, seat.role(), seat.token()).text()
-                        + "\n")
-            .collect(joining());
-    PendingFile.replaceSecret(file, lines.getBytes(UTF_8));
-    operator.say(
-        "Give each party its own line, for `quorate node` or `quorate election join`. They are also in "
-            + file
-            + ".\n\n"
-            + lines);
+  public static void requireAddress(String address) {
+    if (!address.matches("[\\w.:\\[\\]-]+:[1-9]\\d{0,4}")
+        || address.startsWith("0.0.0.0:")
+        || address.startsWith("[::]:")) {
+      throw new IllegalArgumentException(
+          "--address must be the host:port at which the others reach this machine.");
+    }
+  }
+
+  private static String lines(Map<String, Invitation> invited) {
+    return invited.entrySet().stream()
+        .map(one -> one.getKey() + "\t" + one.getValue().text() + "\n")
+        .collect(joining());
   }
 
   private Manifest watch(Path scratch) throws IOException, InterruptedException {

@@ -4,6 +4,16 @@ import org.quorate.election.Progress;
 
 /** The person who runs a set-up command. */
 public interface Operator {
+  /** Hears nothing, and agrees to everything. */
+  Operator AGREEING =
+      new Operator() {
+        @Override
+        public void say(String text) {}
+
+        @Override
+        public void confirm(String question) {}
+      };
+
   /** Any thread may call it. */
   void say(String text);
 

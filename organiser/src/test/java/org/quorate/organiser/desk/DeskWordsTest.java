@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.quorate.organiser.prepare.DeskJob;
+import org.quorate.organiser.prepare.Preparation;
 import org.quorate.organiser.registrar.CodeState;
 import org.quorate.organiser.registrar.DeskRefusal;
 
@@ -16,6 +18,9 @@ class DeskWordsTest {
       assertEquals(DeskWords.LANGUAGES.getFirst().all().keySet(), words.all().keySet());
       Stream.<Enum<?>[]>of(
               CodeState.values(),
+              Staff.Role.values(),
+              Preparation.Step.values(),
+              DeskJob.State.values(),
               DeskRefusal.Reason.values(),
               DeskBook.Act.values(),
               DeskBook.Ending.values())

@@ -1,0 +1,195 @@
+package org.quorate.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.quorate.cli.SmallElection.SITE;
+import static org.quorate.cli.SmallElection.assertHolds;
+import static org.quorate.cli.SmallElection.codesIn;
+
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quorate.lab.fixture.Cli;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.organiser.setup.Invitation;
+import org.quorate.organiser.setup.Operator;
+import org.quorate.organiser.setup.Participant;
+import org.quorate.protocol.definition.Manifest;
+
+/** {@code quorate desk prepare}: a whole election through its pages. */
+@Timeout(300)
+class DeskPrepareTest extends ServedDeskFixture {
+  private String coordinator = "";
+
+  @Override
+  Object[] serve(Object... more) {
+    return with(
+        more,
+        "desk",
+        "prepare",
+        dir,
+        "--address",
+        coordinator,
+        SITE,
+        "--smtp=smtp://127.0.0.1:" + relay.getPortAllocated(),
+        "--from=vote@example.org");
+  }
+
+  /** Presses a button, and returns its page once the step has ended or asks. */
+  private static String press(DeskVisitor visitor, String page, String action, String... typed)
+      throws Exception {
+    String path = "/prepare/" + page;
+    visitor.get(path);
+    visitor.fields.put("action", action);
+    visitor.post(path, typed);
+    while (visitor.page.contains("http-equiv=\"refresh\"")) {
+      Thread.sleep(50);
+      visitor.get(path);
+    }
+    return visitor.page;
+  }
+
+  @Test
+  void anOrganiserGoesFromAListToAPublishedResult() throws Exception {
+    try (PortBlock ports = PortBlock.reserve()) {
+      coordinator = ports.nextAddress();
+      relay.start();
+      // The nodes are named by their cards, so the fixture can run them.
+      small = new SmallElection(dir, "minimum_turnout = 2");
+      PathUtils.deleteDirectory(small.election);
+      start();
+      DeskVisitor organiser = as("organiser");
+      organiser.get("/staff");
+      organiser.post("/staff", "name", "olive", "role", "OFFICER");
+      passwords.put(
+          "olive", organiser.page.replaceFirst("(?s).*Password: <strong>([\\w-]+).*", "$1"));
+
+      draft(organiser);
+      setUp(organiser);
+      kill();
+      start();
+      organiser = as("organiser");
+      sendCodesAndVote(organiser);
+
+      assertHolds("no result yet", press(organiser, "result", "publish_result"));
+      assertHolds("tick the box", press(organiser, "result", "close_early"));
+      assertHolds("Closed:", press(organiser, "result", "close_early", "sure", "on"));
+      small.awaitStatus("3 of 3 authorities have opened");
+      assertHolds("3 of 5 members", press(organiser, "result", "publish_result"));
+      assertHolds("A shed?", organiser.get("/prepare/files/result/result.html"));
+      Cli.run(0, "audit", dir.resolve("site/record"), small.id());
+    }
+  }
+
+  private void draft(DeskVisitor organiser) throws Exception {
+    String list = "id,name,email\n1,Al,al@example.org\n2,Bo,typo@example.org\n3,Cy,\n";
+    for (String last : List.of("3,Di,", "4,Di,")) {
+      organiser.get("/prepare/members");
+      organiser.upload("/prepare/members", "check_list", list + last);
+      await(organiser, "/prepare/members", last.startsWith("3") ? "on lines 4, 5" : "4 members");
+    }
+    DeskVisitor otherTab = as("organiser");
+    otherTab.get("/prepare/election");
+    assertHolds("is not a date", press(organiser, "election", "save_form", "closes", "soon"));
+    assertHolds("is not a date", press(organiser, "setup", "coordinate"));
+    assertHolds("has changed", otherTab.post("/prepare/election", "action", "save_form"));
+    press(
+        organiser,
+        "election",
+        "save_form",
+        "closes",
+        SmallElection.inMinutes(60),
+        "question1_text",
+        "A shed?");
+    press(organiser, "preview", "make_preview");
+    assertHolds("Al", organiser.get("/prepare/files/preview/index.html"));
+    assertHolds("Finish the set-up", press(organiser, "codes", "issue_codes"));
+  }
+
+  private void setUp(DeskVisitor organiser) throws Exception {
+    assertHolds("Needs your answer", press(organiser, "setup", "coordinate"));
+    assertHolds("another step is under way", press(organiser, "election", "save_form"));
+    assertHolds("Stopped", press(organiser, "setup", "stop"));
+    press(organiser, "setup", "coordinate");
+    List<FutureTask<Manifest>> parties = new ArrayList<>();
+    Matcher invited =
+        Pattern.compile(" (\\w\\d)<td>.*(quorate://[^<]+)")
+            .matcher(organiser.get("/prepare/invitations"));
+    while (invited.find()) {
+      String name = invited.group(1);
+      Invitation invitation = Invitation.parse(invited.group(2));
+      parties.add(
+          new FutureTask<>(
+              () ->
+                  Participant.join(
+                      invitation,
+                      dir.resolve(name),
+                      dir.resolve(name + ".key"),
+                      Operator.AGREEING)));
+      Thread.startVirtualThread(parties.getLast());
+    }
+    assertEquals(7, parties.size());
+    assertHolds("is signed", press(organiser, "setup", "agree"));
+    for (FutureTask<Manifest> party : parties) {
+      assertHolds(party.get().idHex(), organiser.page);
+    }
+
+    // No code is made for a file that the set-up has not seen. This edit needs no new signatures.
+    press(organiser, "election", "save_form", "contact", "Olive");
+    assertHolds("Finish the set-up", press(organiser, "codes", "issue_codes"));
+    assertHolds(parties.getFirst().get().idHex(), press(organiser, "setup", "coordinate"));
+    small.start("a1", "a2", "a3", "r1", "r2", "r3", "r4");
+    small.startLate();
+    small.awaitStatus("Open until");
+  }
+
+  private void sendCodesAndVote(DeskVisitor organiser) throws Exception {
+    assertHolds("4 codes made", press(organiser, "codes", "issue_codes"));
+    press(organiser, "text", "save_text", "text", "version = 1");
+    assertEquals(409, organiser.status);
+
+    DeskVisitor olive = as("olive");
+    organiser.get("/member?id=2");
+    organiser.post("/correct", "email", "bo@example.org");
+    olive.get("/approvals");
+    olive.post("/approve");
+    assertEquals(List.of(), codesIn(mails.take().text()));
+    assertHolds("2 sent", press(organiser, "codes", "send_codes"));
+    assertHolds("0 sent, 2 sent before", press(organiser, "codes", "send_codes"));
+    Mail bos =
+        mails.stream().filter(mail -> mail.to().equals("bo@example.org")).findFirst().orElseThrow();
+    small.vote(0, codesIn(bos.text()).getFirst());
+    mails.clear();
+
+    assertHolds("letters-", press(organiser, "codes", "write_letters"));
+    String letters = organiser.page.replaceFirst("(?s).*(/prepare/files/letters/[^\"]+).*", "$1");
+    assertHolds("Cy", organiser.get(letters));
+    for (String path : List.of(letters, "/prepare/codes", "/staff")) {
+      olive.get(path);
+      assertEquals(404, olive.status);
+      olive.post(path, "action", "delete_codes", "sure", "on", "name", "eve", "role", "ORGANISER");
+      assertEquals(404, olive.status);
+    }
+    for (String name : List.of("codes.csv", "letters/../codes.csv", "letters/..%2Froll.secret")) {
+      organiser.get("/prepare/files/" + name);
+      assertEquals(404, organiser.status);
+    }
+    press(organiser, "codes", "delete_codes", "sure", "on");
+    assertFalse(Files.exists(dir.resolve("codes.csv")) || Files.exists(dir.resolve("letters")));
+
+    organiser.get("/member?id=1");
+    organiser.post("/new-code");
+    small.vote(0, mailedCode("al@example.org"));
+    organiser.get("/add");
+    organiser.post("/add", "id", "9", "name", "Kit", "email", "kit@example.org");
+    olive.get("/approvals");
+    olive.post("/approve");
+    small.vote(0, mailedCode("kit@example.org"));
+  }
+}

@@ -1,0 +1,75 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.quorate.organiser.Database;
+import org.quorate.organiser.mail.SentLog;
+import org.quorate.organiser.operators.ClusterStatus;
+import org.quorate.organiser.operators.StatusProbe;
+import org.quorate.organiser.registrar.LiveDesk;
+
+/** Follows the board, the nodes' health and the mailing, for the desk's pages. */
+final class DeskWatch implements AutoCloseable {
+  private static final Duration REFRESH = Duration.ofSeconds(5);
+
+  private final LiveDesk live;
+  private final DeskBook book;
+  private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(3);
+  private volatile @Nullable ClusterStatus status;
+  private volatile SentLog.Counts mailing = new SentLog.Counts(0, 0, 0);
+  private volatile long sentLogBytes;
+
+  DeskWatch(LiveDesk live, DeskBook book, StatusProbe probe, Path sentLog) {
+    this.live = live;
+    this.book = book;
+    repeat(this::followBoard);
+    repeat(() -> followMailing(sentLog));
+    repeat(() -> status = probe.ask(live.desk.clock().instant()));
+  }
+
+  OfficerPages pages() {
+    return new OfficerPages(live, book, () -> Optional.ofNullable(status), () -> mailing);
+  }
+
+  private void repeat(Database.Work step) {
+    Runnable guarded =
+        () -> {
+          try {
+            step.run();
+          } catch (IOException | RuntimeException e) {
+            if (!watch.isShutdown()) {
+              live.desk.warn().accept(String.valueOf(e.getMessage()));
+            }
+          }
+        };
+    var _ = watch.scheduleWithFixedDelay(guarded, 0, REFRESH.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void followMailing(Path log) throws IOException {
+    long bytes = log.toFile().length();
+    if (bytes != sentLogBytes) {
+      sentLogBytes = bytes;
+      mailing = SentLog.countsIn(log);
+    }
+  }
+
+  private void followBoard() throws IOException {
+    boolean wasClosed = live.hasClosed();
+    live.refresh();
+    int ballots = live.heard().orElseThrow().states().voted().cardinality();
+    if (ballots > 0 && !wasClosed) {
+      book.noteTurnout(live.desk.board().manifest().idHex(), ballots);
+    }
+  }
+
+  @Override
+  public void close() {
+    watch.close();
+  }
+}

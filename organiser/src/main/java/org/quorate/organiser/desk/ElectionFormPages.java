@@ -1,0 +1,167 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.quorate.organiser.prepare.ElectionDraft;
+import org.quorate.organiser.prepare.ElectionForm;
+import org.quorate.organiser.prepare.FormSetting;
+import org.quorate.organiser.prepare.FormSetting.Type;
+import org.quorate.organiser.prepare.Preparation;
+import org.quorate.organiser.registrar.DeskRefusal;
+
+/** The organiser's pages that write the election file. */
+record ElectionFormPages(Preparation work, FormSeal seal) {
+  private static final String FORM = "/prepare/election";
+
+  void showForm(PageCall call, int status) throws IOException {
+    String text = work.folder.text();
+    ElectionForm form;
+    try {
+      form = new ElectionForm(ElectionDraft.parse(work.folder.electionFile, text));
+    } catch (IllegalArgumentException notToml) {
+      showText(call, status);
+      return;
+    }
+    // After a refusal her typing is shown again, as long as the fields still mean the same.
+    Map<String, String> typed = isCurrent(call, text) ? call.fields() : Map.of();
+    call.model.put("top", fields(call.words, form.fields(), typed));
+    List<Map<String, Object>> lists = new ArrayList<>();
+    for (String list : ElectionForm.LISTS) {
+      lists.add(
+          Map.of(
+              "list", list,
+              "title", call.words.get(list + "_list"),
+              "about", call.words.get(list + "_about"),
+              "item", call.words.get(list),
+              "add", call.words.get(list + "_add"),
+              "hasOptions", list.equals("question"),
+              "tables", tables(call.words, form.tables(list), typed)));
+    }
+    call.model.put("lists", lists);
+    fill(call, text);
+    call.show(status, "prepare_election");
+  }
+
+  void showText(PageCall call, int status) throws IOException {
+    String text = work.folder.text();
+    call.model.put("text", call.field("text").isEmpty() ? text : call.field("text"));
+    fill(call, text);
+    call.show(status, "prepare_text");
+  }
+
+  private void fill(PageCall call, String text) throws IOException {
+    call.model.put("seen", seal.of("election", text));
+    call.model.put(
+        "fault", Files.exists(work.folder.electionFile) ? work.folder.fault().orElse("") : "");
+  }
+
+  private static List<Map<String, Object>> tables(
+      DeskWords words, List<ElectionForm.Table> tables, Map<String, String> typed) {
+    List<Map<String, Object>> all = new ArrayList<>();
+    for (ElectionForm.Table table : tables) {
+      Map<String, Object> one = new HashMap<>(fields(words, table.fields(), typed));
+      one.put("prefix", table.prefix());
+      one.put("number", all.size() + 1);
+      one.put("options", tables(words, table.options(), typed));
+      one.put("newOptions", typed.getOrDefault(table.prefix() + ElectionForm.NEW_OPTIONS, ""));
+      all.add(one);
+    }
+    return all;
+  }
+
+  /** A rare setting is folded away only while it is not set. */
+  private static Map<String, Object> fields(
+      DeskWords words, List<ElectionForm.Field> fields, Map<String, String> typed) {
+    List<Map<String, Object>> usual = new ArrayList<>();
+    List<Map<String, Object>> rare = new ArrayList<>();
+    for (ElectionForm.Field field : fields) {
+      String value = typed.isEmpty() ? field.value() : typed.getOrDefault(field.name(), "");
+      (field.setting().isRare() && value.isEmpty() ? rare : usual).add(field(words, field, value));
+    }
+    return Map.of("usual", usual, "rare", rare, "hasRare", !rare.isEmpty());
+  }
+
+  private static Map<String, Object> field(
+      DeskWords words, ElectionForm.Field field, String value) {
+    FormSetting setting = field.setting();
+    Type type = setting.type();
+    boolean hasLines = type == Type.PROSE || type == Type.LINES || value.contains("\n");
+    String control =
+        hasLines
+            ? "isArea"
+            : type == Type.FLAG ? "isBox" : type == Type.CHOICE ? "isChoice" : "isLine";
+    return Map.of(
+        "field",
+        field.name(),
+        "label",
+        words.get("setting_" + setting.name()),
+        "setting",
+        setting.name(),
+        "language",
+        field.language(),
+        "value",
+        value,
+        control,
+        true,
+        "isTicked",
+        value.equals("true"),
+        "isPicture",
+        type == Type.PICTURE,
+        "choices",
+        Stream.concat(Stream.of(value, ""), setting.choices().stream()).distinct().toList());
+  }
+
+  private boolean isCurrent(PageCall call, String text) {
+    return FormSeal.same(seal.of("election", text), call.field("seen"));
+  }
+
+  private void edit(PageCall call, Preparation.Edit edit) throws IOException {
+    work.edit(
+        earlier -> {
+          DeskRefusal.unless(isCurrent(call, earlier), DeskRefusal.Reason.CHANGED_MEANWHILE);
+          return edit.of(earlier);
+        });
+  }
+
+  /** Returns where to go next, as the others do. */
+  String saveForm(PageCall call) throws IOException {
+    StringBuilder next = new StringBuilder(FORM + "?news=saved");
+    edit(
+        call,
+        earlier -> {
+          Map<String, String> typed = new HashMap<>(call.fields());
+          for (var picture : call.files().entrySet()) {
+            typed.put(picture.getKey(), work.folder.keepPicture(picture.getValue()));
+          }
+          ElectionDraft draft = ElectionDraft.parse(work.folder.electionFile, earlier);
+          ElectionForm form = new ElectionForm(draft);
+          form.apply(typed);
+          if (ElectionForm.LISTS.contains(call.field("add"))) {
+            next.append('#').append(form.add(call.field("add")));
+          }
+          return draft.text();
+        });
+    return next.toString();
+  }
+
+  String saveText(PageCall call) throws IOException {
+    edit(call, _ -> call.field("text") + "\n");
+    return "/prepare/text?news=saved";
+  }
+
+  String beginFromFile(PageCall call) throws IOException {
+    Path upload = call.files().get("file");
+    if (upload == null) {
+      throw new IllegalArgumentException("choose an election file first.");
+    }
+    work.beginFrom(upload);
+    work.awaitBriefly(Preparation.Step.CHECK_LIST);
+    return FORM + "?news=saved";
+  }
+}

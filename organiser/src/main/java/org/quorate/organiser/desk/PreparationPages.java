@@ -1,0 +1,293 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import org.quorate.base.Require;
+import org.quorate.organiser.electionfile.DefinitionSummary;
+import org.quorate.organiser.prepare.DeskJob;
+import org.quorate.organiser.prepare.ElectionDraft;
+import org.quorate.organiser.prepare.ListChoices;
+import org.quorate.organiser.prepare.OfficeFolder;
+import org.quorate.organiser.prepare.Preparation;
+import org.quorate.organiser.prepare.Preparation.Step;
+import org.quorate.organiser.registrar.DeskRefusal;
+import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Manifest;
+
+/** The organiser's pages, from the member list to the result. */
+final class PreparationPages {
+  static final String PATH = "/prepare/";
+  private static final List<String> ORDER =
+      List.of("members", "election", "preview", "setup", "codes", "result");
+  private static final DeskBook.Allowance UNLIMITED =
+      DeskBook.Allowance.daily("preparing", Long.MAX_VALUE);
+
+  final OfficeFolder folder;
+  private final Preparation work;
+  private final DeskBook book;
+  private final FormSeal seal = new FormSeal();
+  private final ElectionFormPages election;
+  private final PreparedFiles files;
+  private final InstantSource clock;
+
+  PreparationPages(Preparation work, DeskBook book, InstantSource clock) {
+    this.work = work;
+    this.book = book;
+    this.clock = clock;
+    folder = work.folder;
+    election = new ElectionFormPages(work, seal);
+    files = new PreparedFiles(folder);
+  }
+
+  private static String pageOf(Step step) {
+    return switch (step) {
+      case CHECK_LIST -> "members";
+      case MAKE_PREVIEW -> "preview";
+      case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER -> "setup";
+      case ISSUE_CODES, SEND_TRIAL, SEND_CODES, WRITE_LETTERS, SEND_REMINDERS, DELETE_CODES ->
+          "codes";
+      case CLOSE_EARLY, PUBLISH_RESULT -> "result";
+    };
+  }
+
+  /** Returns false if there is no such page. */
+  boolean serve(PageCall call, Staff staff) throws IOException {
+    String page = call.path().substring(PATH.length());
+    if (call.path().startsWith(PreparedFiles.PATH)) {
+      book.look(staff.name(), DeskBook.Act.PREPARE, page, UNLIMITED);
+      return files.send(call, call.path().substring(PreparedFiles.PATH.length()));
+    }
+    if (!ORDER.contains(page) && !page.equals("text") && !page.equals("invitations")) {
+      return false;
+    }
+    if (!call.route().startsWith("POST ")) {
+      show(call, page, 200);
+      return true;
+    }
+    try {
+      String action = call.field("action");
+      book.change(
+          staff.name(),
+          DeskBook.Act.PREPARE,
+          action,
+          UNLIMITED,
+          () -> call.redirect(act(call, action)));
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      int status = call.explain(e);
+      call.model.compute("detail", (_, detail) -> folder.shorten(String.valueOf(detail)));
+      show(call, page, status);
+    }
+    return true;
+  }
+
+  /** Returns where to go next. */
+  private String act(PageCall call, String action) throws IOException {
+    return switch (action) {
+      case "save_form" -> election.saveForm(call);
+      case "save_text" -> election.saveText(call);
+      case "begin_from_file" -> election.beginFromFile(call);
+      case "stop" -> {
+        work.stop(Duration.ofSeconds(5));
+        yield call.path();
+      }
+      case "agree" -> {
+        agree(call.field("seen"));
+        yield call.path();
+      }
+      default -> {
+        Step step = Step.valueOf(action.toUpperCase(Locale.ROOT));
+        start(call, step);
+        work.awaitBriefly(step);
+        yield PATH + pageOf(step);
+      }
+    };
+  }
+
+  private void agree(String seen) {
+    for (Step step : Step.values()) {
+      Optional<DeskJob.View> view = work.job(step).map(DeskJob::view);
+      if (view.isPresent() && FormSeal.same(seal.of("job", view.get().toString()), seen)) {
+        work.job(step).ifPresent(job -> job.agreeTo(view.get()));
+        work.awaitBriefly(step);
+        return;
+      }
+    }
+    throw new DeskRefusal(DeskRefusal.Reason.CHANGED_MEANWHILE);
+  }
+
+  private void start(PageCall call, Step step) throws IOException {
+    switch (step) {
+      case CHECK_LIST ->
+          work.checkList(
+              call.files().get("file"),
+              choices(call),
+              new ListColumns(call.field("section_column"), call.field("weight_column")));
+      case MAKE_PREVIEW -> work.makePreview();
+      case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER ->
+          work.setUp(call.field("reset").lines().toList(), isTicked(call, "officer"));
+      case ISSUE_CODES -> work.issueCodes();
+      case SEND_TRIAL -> work.sendTrial(call.field("email"));
+      case SEND_CODES -> work.sendCodes(number(call, "rate"));
+      case SEND_REMINDERS -> work.sendReminders(number(call, "rate"), number(call, "round"));
+      case WRITE_LETTERS -> work.writeLetters(isTicked(call, "everyone"));
+      case DELETE_CODES -> whenSure(call, work::deleteCodes);
+      case CLOSE_EARLY -> whenSure(call, work::closeEarly);
+      case PUBLISH_RESULT -> work.publishResult();
+    }
+  }
+
+  private static ListChoices choices(PageCall call) {
+    return new ListChoices(
+        call.field("encoding"),
+        call.field("id_column"),
+        call.field("email_column"),
+        call.field("sheet"),
+        call.field("keep_line"));
+  }
+
+  private static boolean isTicked(PageCall call, String box) {
+    return !call.field(box).isEmpty();
+  }
+
+  private static void whenSure(PageCall call, Runnable step) {
+    Require.that(isTicked(call, "sure"), "tick the box first.");
+    step.run();
+  }
+
+  private static int number(PageCall call, String field) {
+    Require.that(
+        call.field(field).matches("[1-9]\\d{0,5}"),
+        "give the " + field + " as a whole number from 1.");
+    return Integer.parseInt(call.field(field));
+  }
+
+  private void show(PageCall call, String page, int status) throws IOException {
+    // Jobs come first: a page that shows one as ended must also show what it did.
+    fillJobs(call, page, status == 200);
+    call.model.put(
+        "steps",
+        Map.of(
+            "all",
+            ORDER.stream()
+                .map(
+                    one ->
+                        Map.of(
+                            "page",
+                            one,
+                            "label",
+                            call.words.get("prepare_" + one),
+                            "isHere",
+                            one.equals(page)))
+                .toList()));
+    call.model.put("codesAreOut", folder.codesAreOut());
+    call.model.put("electionId", folder.manifest().map(Manifest::idHex).orElse(""));
+    switch (page) {
+      case "election" -> election.showForm(call, status);
+      case "text" -> election.showText(call, status);
+      default -> {
+        fill(call, page);
+        call.show(status, "prepare_" + page);
+      }
+    }
+  }
+
+  private void fillJobs(PageCall call, String page, boolean mayReload) {
+    Optional<Step> running = work.running();
+    List<Map<String, Object>> jobs = new ArrayList<>();
+    boolean asks = false;
+    for (Step step : Step.values()) {
+      DeskJob.View view = work.job(step).map(DeskJob::view).orElse(null);
+      if (view != null && pageOf(step).equals(page)) {
+        boolean isAsking = view.state() == DeskJob.State.ASKING;
+        asks |= isAsking;
+        jobs.add(
+            isAsking ? 0 : jobs.size(),
+            Map.of(
+                "label", call.words.get(step),
+                "state", call.words.get(view.state()),
+                "output", folder.shorten(String.join("\n", view.lines())),
+                "isFolded", view.state() == DeskJob.State.DONE && page.equals("setup"),
+                "note", folder.shorten(view.note()),
+                "hasFailed", view.state() == DeskJob.State.FAILED,
+                "question", isAsking ? seal.of("job", view.toString()) : ""));
+      }
+    }
+    call.model.put("jobs", jobs);
+    if (running.isPresent()) {
+      String place = pageOf(running.get());
+      call.model.put("running", Map.of("page", place, "label", call.words.get(running.get())));
+      call.model.put("reloads", mayReload && !asks && place.equals(page));
+    }
+  }
+
+  private void fill(PageCall call, String page) throws IOException {
+    Map<String, Object> model = call.model;
+    model.put("site", work.settings.site().toString());
+    model.put("siteFolder", folder.site.toAbsolutePath().normalize().toString());
+    switch (page) {
+      case "members" -> fillMembers(call);
+      case "preview" -> {
+        Optional<String> fault = folder.fault();
+        model.put("fault", fault.orElse(""));
+        model.put(
+            "summary",
+            fault.isPresent() ? "" : DefinitionSummary.of(folder.electionFile, clock.instant()));
+        model.put(
+            "hasPreview",
+            work.job(Step.MAKE_PREVIEW)
+                .filter(job -> job.view().state() == DeskJob.State.DONE)
+                .isPresent());
+      }
+      case "codes" -> {
+        model.put("hasCodes", Files.exists(folder.codes));
+        model.put("letters", files.links("letters"));
+      }
+      case "result" -> {
+        model.put("results", files.links("result"));
+        model.put("hasResult", !files.links("result").isEmpty());
+        model.put("canClose", Files.exists(folder.officerKeys));
+      }
+      default -> fillSetUp(call);
+    }
+  }
+
+  private void fillMembers(PageCall call) throws IOException {
+    ListChoices choices = folder.choices();
+    ElectionDraft draft = folder.draft();
+    call.model.put(
+        "list",
+        Map.of(
+            "encoding", choices.encoding(),
+            "idColumn", choices.idColumn(),
+            "emailColumn", choices.emailColumn(),
+            "sheet", choices.sheet(),
+            "keepLine", choices.keepLine(),
+            "sectionColumn", draft.get("section_column"),
+            "weightColumn", draft.get("weight_column"),
+            "exists", folder.members().isPresent()));
+  }
+
+  private void fillSetUp(PageCall call) throws IOException {
+    boolean asOfficer = work.job(Step.JOIN_AS_OFFICER).isPresent();
+    call.model.put("fault", folder.fault().orElse(""));
+    call.model.put("invitesOfficer", folder.draft().invitesOfficer());
+    call.model.put("keepsOfficer", Files.exists(folder.officerKeys) || !folder.hasInvited());
+    call.model.put("hasParties", !work.invitations().isEmpty());
+    List<Map<String, String>> parties = new ArrayList<>();
+    work.invitations()
+        .forEach(
+            (who, invitation) -> {
+              boolean isHere =
+                  who.matches("registrar( 1)?") || (asOfficer && who.equals("officer"));
+              parties.add(Map.of("who", who, "invitation", isHere ? "" : invitation.text()));
+            });
+    call.model.put("parties", parties);
+  }
+}

@@ -1,0 +1,78 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+import org.quorate.organiser.prepare.OfficeFolder;
+
+/** Serves the organiser what the steps have written for her, and no other file of the folder. */
+record PreparedFiles(OfficeFolder folder) {
+  static final String PATH = "/prepare/files/";
+  private static final Pattern NAME =
+      Pattern.compile("(preview|letters|result)/((?:templates/)?\\w[\\w.-]*)");
+
+  /** Each page's own policy narrows this. */
+  private static final String POLICY =
+      "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
+
+  private Path place(String kind) {
+    return switch (kind) {
+      case "preview" -> folder.preview;
+      case "letters" -> folder.letters;
+      default -> folder.site.resolve("result");
+    };
+  }
+
+  /** The files of one kind, as links. */
+  List<Map<String, String>> links(String kind) throws IOException {
+    try (Stream<Path> files =
+        Files.isDirectory(place(kind)) ? Files.list(place(kind)) : Stream.empty()) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .sorted()
+          .map(name -> Map.of("label", name, "link", PATH + kind + "/" + name))
+          .toList();
+    }
+  }
+
+  /** Returns false if there is no such file. */
+  boolean send(PageCall call, String name) throws IOException {
+    if (name.equals("site.zip") && folder.codesAreOut()) {
+      sendSite(call);
+      return true;
+    }
+    Matcher parts = NAME.matcher(name);
+    Path file = parts.matches() ? place(parts.group(1)).resolve(parts.group(2)) : null;
+    if (name.equals("election.toml")) {
+      file = folder.electionFile;
+    }
+    if (file == null || !Files.isRegularFile(file)) {
+      return false;
+    }
+    String type =
+        name.endsWith(".html") ? "text/html" : name.endsWith(".csv") ? "text/csv" : "text/plain";
+    Files.copy(file, call.stream(type + "; charset=utf-8", POLICY));
+    return true;
+  }
+
+  private void sendSite(PageCall call) throws IOException {
+    try (Stream<Path> all = Files.walk(folder.site)) {
+      // After a failure the archive is left unfinished, so that it cannot pass for a whole one.
+      ZipOutputStream zip = new ZipOutputStream(call.stream("application/zip", POLICY));
+      zip.setLevel(Deflater.NO_COMPRESSION);
+      for (Path file : all.filter(Files::isRegularFile).toList()) {
+        zip.putNextEntry(new ZipEntry(folder.site.relativize(file).toString()));
+        Files.copy(file, zip);
+      }
+      zip.close();
+    }
+  }
+}

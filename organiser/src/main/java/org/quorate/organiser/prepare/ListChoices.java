@@ -1,0 +1,50 @@
+package org.quorate.organiser.prepare;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.quorate.base.Json;
+import org.quorate.base.Require;
+import org.quorate.election.HexFields;
+import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.MemberList;
+
+/**
+ * How to read the member list, as it was typed: {@code roll check}'s options. Each may be empty.
+ */
+public record ListChoices(
+    String encoding, String idColumn, String emailColumn, String sheet, String keepLine) {
+  private static final String KIND = "list-choices";
+  static final ListChoices NONE = new ListChoices("", "", "", "", "");
+
+  MemberList of(Path file) {
+    Require.that(
+        keepLine.matches("(?:\\d{1,18}+(?:[, ]++|$))*+"),
+        "give the lines to keep as numbers, as in 7, 12.");
+    Charset charset = encoding.isEmpty() ? UTF_8 : Charset.forName(encoding, null);
+    if (charset == null) {
+      throw new IllegalArgumentException(DisplayText.quoted(encoding) + " is no known encoding.");
+    }
+    Set<Long> kept =
+        Pattern.compile("\\d+")
+            .matcher(keepLine)
+            .results()
+            .map(line -> Long.valueOf(line.group()))
+            .collect(Collectors.toSet());
+    return new MemberList(file, charset, idColumn, emailColumn, sheet, kept);
+  }
+
+  byte[] encode() {
+    return new HexFields(KIND).put("json", Json.MAPPER.writeValueAsBytes(this)).encode();
+  }
+
+  static ListChoices read(Path file) throws IOException {
+    return HexFields.read(
+        file, fields -> Json.read(fields.expect(KIND).get("json"), ListChoices.class));
+  }
+}

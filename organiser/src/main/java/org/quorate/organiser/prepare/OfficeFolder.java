@@ -1,0 +1,179 @@
+package org.quorate.organiser.prepare;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.DataFolder;
+import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
+import org.quorate.client.site.Picture;
+import org.quorate.election.ElectionFolder;
+import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.registrar.RegisterFiles;
+import org.quorate.protocol.definition.Manifest;
+
+/**
+ * The private folder in which the desk prepares one election. Its files are those that the commands
+ * take, and they alone say how far the election has come, so the desk can be killed at any time.
+ */
+public final class OfficeFolder implements AutoCloseable {
+  public final Path electionFile;
+  public final Path election;
+  public final Path secret;
+  public final Path codes;
+  public final Path sentLog;
+  public final Path letters;
+  public final Path preview;
+  public final Path officerKeys;
+
+  /** Public: the voting pages, and later the record and the result. */
+  public final Path site;
+
+  /** Files on their way in. */
+  public final Path uploads;
+
+  final Path coordinators;
+  private final Path list;
+  private final Path choices;
+
+  /**
+   * Exists only if {@link #election} was set up from the election file and the list as they are.
+   */
+  private final Path signed;
+
+  private final DataFolder folder;
+  private boolean codesAreOut;
+
+  /** It refuses a folder that another desk is using. */
+  public OfficeFolder(Path dir, Path site) throws IOException {
+    ElectionFolder.requireOutside(site, dir);
+    folder = DataFolder.open(dir.toAbsolutePath().normalize());
+    this.site = site;
+    electionFile = folder.resolve("election.toml");
+    election = folder.resolve("election");
+    secret = folder.resolve("roll.secret");
+    codes = folder.resolve("codes.csv");
+    sentLog = folder.resolve("mail.sent");
+    letters = folder.resolve("letters");
+    preview = folder.resolve("preview");
+    officerKeys = folder.resolve("officer.key");
+    coordinators = folder.resolve("set-up");
+    list = folder.resolve("members.list");
+    choices = folder.resolve("members.choices");
+    signed = folder.resolve("election.signed");
+    uploads = PendingFile.createFolder(folder.resolve("uploads"));
+    PathUtils.cleanDirectory(uploads);
+    Require.that(
+        codesAreOut() || PathUtils.isEmptyDirectory(PendingFile.createFolder(site)),
+        site + " holds other files. Give --site-folder a new folder.");
+  }
+
+  Path resolve(String name) {
+    return folder.resolve(name);
+  }
+
+  /** A message, with this folder's files under their short names. */
+  public String shorten(String message) {
+    return message.replace(folder.path() + "/", "");
+  }
+
+  /**
+   * It stops looking once they are, since closing the register's file would drop SQLite's locks.
+   */
+  public synchronized boolean codesAreOut() throws IOException {
+    codesAreOut = codesAreOut || (Files.exists(secret) && RegisterFiles.isRegister(secret));
+    return codesAreOut;
+  }
+
+  /** Empty until the set-up has ended, and after any later edit. */
+  public Optional<Manifest> manifest() throws IOException {
+    return Files.exists(signed) || codesAreOut()
+        ? Optional.of(ElectionFolder.readManifest(election))
+        : Optional.empty();
+  }
+
+  /** Whether a set-up has ever been started. */
+  public boolean hasInvited() {
+    return Files.exists(Path.of(coordinators + ".coordinator", "seats.json"));
+  }
+
+  void noteSigned(boolean isSigned) throws IOException {
+    if (isSigned) {
+      PendingFile.replace(signed, new byte[0]);
+    } else {
+      PendingFile.delete(signed);
+    }
+  }
+
+  public String text() throws IOException {
+    return Files.exists(electionFile)
+        ? ElectionFile.text(electionFile)
+        : ElectionDraft.blank().text();
+  }
+
+  public ElectionDraft draft() throws IOException {
+    return ElectionDraft.parse(electionFile, text());
+  }
+
+  /** The text goes through the election file's own limits first, so that it can be read again. */
+  void write(String text) throws IOException {
+    Path next = uploads.resolve("election.toml");
+    PendingFile.replace(next, text.getBytes(UTF_8));
+    var _ = ElectionDraft.parse(electionFile, ElectionFile.text(next));
+    if (!Files.exists(electionFile) || Files.mismatch(next, electionFile) >= 0) {
+      noteSigned(false);
+    }
+    PendingFile.rename(next, electionFile);
+  }
+
+  /** The first thing that is wrong with the election file. */
+  public Optional<String> fault() throws IOException {
+    try {
+      Require.that(Files.exists(electionFile), "the election's form has not been saved.");
+      var _ = ElectionFile.explanations(electionFile, ElectionFile.sketch(electionFile));
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.of(shorten(String.valueOf(e.getMessage())));
+    }
+  }
+
+  /** Keeps an uploaded picture, and returns its path from the election file. */
+  public String keepPicture(Path upload) throws IOException {
+    Picture picture = Picture.read(upload);
+    String name = "pictures/" + Path.of(picture.name()).getFileName();
+    PendingFile.replace(folder.resolve(name), picture.bytes());
+    return name;
+  }
+
+  public ListChoices choices() throws IOException {
+    return Files.exists(choices) ? ListChoices.read(choices) : ListChoices.NONE;
+  }
+
+  public Optional<MemberList> members() throws IOException {
+    return Files.exists(list) ? Optional.of(choices().of(list)) : Optional.empty();
+  }
+
+  MemberList requireMembers() throws IOException {
+    return members().orElseThrow(() -> new IllegalStateException("upload the member list first."));
+  }
+
+  void writeList(@Nullable Path upload, ListChoices given) throws IOException {
+    var _ = given.of(list);
+    noteSigned(false);
+    PendingFile.replace(choices, given.encode());
+    if (upload != null) {
+      PendingFile.rename(upload, list);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    folder.close();
+  }
+}

@@ -1,0 +1,317 @@
+package org.quorate.organiser.prepare;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.ElectionFolder;
+import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.mail.MailServer;
+import org.quorate.organiser.mail.Messages;
+import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.members.Banding;
+import org.quorate.organiser.members.Census;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.registrar.DeskRefusal;
+import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Links;
+import org.quorate.organiser.setup.Coordinator;
+import org.quorate.organiser.setup.Invitation;
+import org.quorate.organiser.setup.Operator;
+import org.quorate.organiser.setup.Participant;
+import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Manifest;
+
+/**
+ * The organiser's and the registrar's steps, for a person at a browser. One step runs at a time,
+ * but for the parties of the set-up, and nothing is edited while one runs or once the codes are
+ * out. Thread-safe.
+ */
+public final class Preparation implements AutoCloseable {
+  /** Each is the key of its words. */
+  public enum Step {
+    CHECK_LIST,
+    MAKE_PREVIEW,
+    COORDINATE,
+    JOIN_AS_REGISTRAR,
+    JOIN_AS_OFFICER,
+    ISSUE_CODES,
+    SEND_TRIAL,
+    SEND_CODES,
+    WRITE_LETTERS,
+    SEND_REMINDERS,
+    DELETE_CODES,
+    CLOSE_EARLY,
+    PUBLISH_RESULT
+  }
+
+  /**
+   * What only the person who starts the desk can set.
+   *
+   * @param address where the parties of the set-up reach this machine
+   * @param site the voting page's address
+   */
+  public record Settings(
+      String address, URI site, MailServer smtp, Map<Kind, List<Path>> templates) {}
+
+  /** Opens the pages about members, given the mail that carries a code. */
+  public interface HelpDeskOpener {
+    HelpDesk open(Messages messages) throws IOException;
+  }
+
+  /** Makes an election file's new text. */
+  public interface Edit {
+    String of(String earlier) throws IOException;
+  }
+
+  private static final List<Step> OWN_PARTIES =
+      List.of(Step.JOIN_AS_REGISTRAR, Step.JOIN_AS_OFFICER);
+
+  public final OfficeFolder folder;
+  public final Settings settings;
+  private final HelpDeskOpener opener;
+  private volatile @Nullable HelpDesk helpDesk;
+  private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
+  private volatile Map<String, Invitation> invitations = Map.of();
+
+  public Preparation(OfficeFolder folder, Settings settings, HelpDeskOpener opener)
+      throws IOException {
+    Links.requireSafe(settings.site);
+    Coordinator.requireAddress(settings.address);
+    this.folder = folder;
+    this.settings = settings;
+    this.opener = opener;
+    openToMembers();
+  }
+
+  /** Its latest run since the desk started. */
+  public Optional<DeskJob> job(Step step) {
+    return Optional.ofNullable(jobs.get(step));
+  }
+
+  /** Lets a quick step end before its page is shown. */
+  public void awaitBriefly(Step step) {
+    job(step).ifPresent(job -> job.await(Duration.ofSeconds(2)));
+  }
+
+  public Optional<Step> running() {
+    return Stream.of(Step.values())
+        .filter(step -> job(step).filter(job -> !job.hasEnded()).isPresent())
+        .findFirst();
+  }
+
+  private synchronized void start(Step step, DeskJob.Work work) {
+    DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
+    startBeside(step, work);
+  }
+
+  private void startBeside(Step step, DeskJob.Work work) {
+    DeskJob job = new DeskJob(work);
+    job.start();
+    jobs.put(step, job);
+  }
+
+  private void requireEditable() throws IOException {
+    DeskRefusal.unless(!folder.codesAreOut(), DeskRefusal.Reason.CODES_ARE_OUT);
+    DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
+  }
+
+  /** The new text need only be TOML, so that unfinished work is kept. */
+  public synchronized void edit(Edit edit) throws IOException {
+    requireEditable();
+    folder.write(edit.of(folder.text()));
+    jobs.keySet().retainAll(Set.of(Step.CHECK_LIST));
+  }
+
+  /** Begins from an election file, as {@code election new --like} does, but keeps its times. */
+  public synchronized void beginFrom(Path upload) throws IOException {
+    ElectionDraft draft = ElectionDraft.parse(folder.electionFile, ElectionFile.text(upload));
+    draft.forgetCards();
+    edit(_ -> draft.text());
+    if (folder.members().isPresent()) {
+      checkList(null, folder.choices(), draft.columns());
+    }
+  }
+
+  /** Checks the upload, or else the earlier list, and puts its counts into the election file. */
+  public synchronized void checkList(
+      @Nullable Path upload, ListChoices choices, ListColumns columns) throws IOException {
+    requireEditable();
+    folder.writeList(upload, choices);
+    MemberList list = folder.requireMembers();
+    jobs.clear();
+    start(
+        Step.CHECK_LIST,
+        job -> {
+          MemberList.Checked checked =
+              list.check(job.progress()).warning(Census.unreadWeights(list, columns));
+          job.say(checked.columns());
+          checked.warnings().forEach(warning -> job.say("warning: " + warning));
+          ElectionDraft draft = folder.draft();
+          draft
+              .count(Census.tables(list, columns, job.progress()))
+              .forEach(note -> job.say("note: " + note));
+          folder.write(draft.text());
+          job.say(checked.members() + " members");
+        });
+  }
+
+  public synchronized void makePreview() throws IOException {
+    requireSoundFile();
+    var preview =
+        new PreviewFolder(
+            folder.electionFile,
+            settings.site,
+            folder.members().orElse(null),
+            List.of(),
+            settings.templates,
+            "",
+            List.of());
+    start(Step.MAKE_PREVIEW, _ -> preview.writeTo(folder.preview));
+  }
+
+  private void requireSoundFile() throws IOException {
+    Optional<String> fault = folder.fault();
+    if (fault.isPresent()) {
+      throw new DeskRefusal(DeskRefusal.Reason.UNFINISHED, fault.get());
+    }
+  }
+
+  /**
+   * Coordinates the set-up, and joins it as the first registrar.
+   *
+   * @param reset the parties that get new invitations
+   * @param asOfficer whether it also joins as the officer, if one is invited
+   */
+  public synchronized void setUp(List<String> reset, boolean asOfficer) throws IOException {
+    requireEditable();
+    requireSoundFile();
+    MemberList list = folder.requireMembers();
+    folder.noteSigned(false);
+    jobs.keySet().retainAll(Set.of(Step.CHECK_LIST, Step.MAKE_PREVIEW));
+    start(
+        Step.COORDINATE,
+        job -> {
+          Banding.of(ElectionFile.sketch(folder.electionFile))
+              .requireFit(list, list.check(job.progress()), job.progress());
+          try {
+            Manifest manifest =
+                Coordinator.run(
+                    folder.electionFile,
+                    folder.coordinators,
+                    settings.address,
+                    reset,
+                    job,
+                    invited -> join(invited, list, asOfficer));
+            // If all had this election already, the coordinator may end before they have asked.
+            OWN_PARTIES.forEach(this::awaitBriefly);
+            folder.noteSigned(
+                ElectionFolder.readManifest(folder.election).idHex().equals(manifest.idHex()));
+          } finally {
+            OWN_PARTIES.forEach(party -> job(party).ifPresent(DeskJob::stop));
+          }
+        });
+  }
+
+  private void join(Map<String, Invitation> invited, MemberList list, boolean asOfficer) {
+    invitations = invited;
+    Invitation registrars =
+        invited.values().stream()
+            .filter(one -> one.role().equals(Invitation.REGISTRAR))
+            .findFirst()
+            .orElseThrow();
+    startBeside(
+        Step.JOIN_AS_REGISTRAR,
+        job -> {
+          Participant.joinAsRegistrar(registrars, folder.election, list, folder.secret, job);
+          folder.noteSigned(true);
+        });
+    Invitation officers = invited.get("officer");
+    if (asOfficer && officers != null) {
+      // The same person confirms the definition as the registrar, so she is not asked twice.
+      startBeside(
+          Step.JOIN_AS_OFFICER,
+          _ ->
+              Participant.join(
+                  officers, folder.resolve("officer"), folder.officerKeys, Operator.AGREEING));
+    }
+  }
+
+  /** By party, those of the latest set-up since the desk started. */
+  public Map<String, Invitation> invitations() {
+    return invitations;
+  }
+
+  private SignedElection signed() throws IOException {
+    return new SignedElection(
+        folder,
+        settings,
+        folder.manifest().orElseThrow(() -> new DeskRefusal(DeskRefusal.Reason.NOT_SET_UP)),
+        helpDesk);
+  }
+
+  public synchronized void issueCodes() throws IOException {
+    SignedElection signed = signed();
+    start(
+        Step.ISSUE_CODES,
+        job -> {
+          if (!folder.codesAreOut()) {
+            signed.issueCodes(job);
+          }
+          openToMembers();
+        });
+  }
+
+  private void openToMembers() throws IOException {
+    if (helpDesk == null && folder.codesAreOut()) {
+      signed().writeSiteOnce();
+      helpDesk = opener.open(signed().messages(Kind.CODE));
+    }
+  }
+
+  public void sendTrial(String address) {
+    start(Step.SEND_TRIAL, job -> signed().sendTrial(address, job));
+  }
+
+  public void sendCodes(int perSecond) {
+    start(Step.SEND_CODES, job -> signed().send(Kind.CODE, perSecond, 1, job));
+  }
+
+  public void sendReminders(int perSecond, int round) {
+    start(Step.SEND_REMINDERS, job -> signed().send(Kind.REMINDER, perSecond, round, job));
+  }
+
+  public void writeLetters(boolean everyone) {
+    start(Step.WRITE_LETTERS, job -> signed().writeLetters(everyone, job));
+  }
+
+  public void deleteCodes() {
+    start(Step.DELETE_CODES, _ -> signed().deleteCodes());
+  }
+
+  public void closeEarly() {
+    start(Step.CLOSE_EARLY, job -> signed().closeEarly(job));
+  }
+
+  public void publishResult() {
+    start(Step.PUBLISH_RESULT, job -> signed().publishResult(job));
+  }
+
+  /** Every step can be stopped at any time, and goes on when it is started again. */
+  public void stop(Duration patience) {
+    jobs.values().forEach(DeskJob::stop);
+    jobs.values().forEach(job -> job.await(patience));
+  }
+
+  @Override
+  public void close() {
+    stop(Duration.ofSeconds(20));
+  }
+}

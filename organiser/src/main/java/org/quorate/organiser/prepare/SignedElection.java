@@ -1,0 +1,198 @@
+package org.quorate.organiser.prepare;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
+import org.quorate.audit.Mirror;
+import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
+import org.quorate.client.addresses.Directory;
+import org.quorate.client.orders.ClosingOrder;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.ForkException;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.site.Explanations;
+import org.quorate.client.site.Site;
+import org.quorate.election.ElectionFolder;
+import org.quorate.election.OfficerKeyring;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.mail.Letters;
+import org.quorate.organiser.mail.MailMerge;
+import org.quorate.organiser.mail.MailReport;
+import org.quorate.organiser.mail.Mailing;
+import org.quorate.organiser.mail.Messages;
+import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.VotingWatch;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.operators.Backup;
+import org.quorate.organiser.operators.WaitForMembers;
+import org.quorate.organiser.registrar.Corrector;
+import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Registrar;
+import org.quorate.organiser.result.ElectionResult;
+import org.quorate.organiser.result.ResultFiles;
+import org.quorate.protocol.definition.Manifest;
+
+/** The steps of a {@link Preparation} after the set-up. Each does what its command does. */
+record SignedElection(
+    OfficeFolder folder,
+    Preparation.Settings settings,
+    Manifest manifest,
+    @Nullable HelpDesk helpDesk) {
+  private interface MergeWork {
+    void on(MailMerge merge) throws IOException;
+  }
+
+  private List<Explanations> explanations() throws IOException {
+    return ElectionFile.explanations(folder.electionFile, manifest.definition());
+  }
+
+  Messages messages(Kind kind) throws IOException {
+    return new Messages(
+        manifest.definition(),
+        explanations(),
+        kind,
+        settings.templates().getOrDefault(kind, List.of()),
+        "");
+  }
+
+  void issueCodes(DeskJob job) throws IOException {
+    var registrar =
+        new Registrar(folder.requireMembers(), folder.election, folder.secret, job.progress());
+    job.say(registrar.issueCodes(settings.site(), folder.codes).members() + " codes made.");
+  }
+
+  /** The manifest goes last, so a site that has it is whole. */
+  void writeSiteOnce() throws IOException {
+    String last = "manifest";
+    if (Files.exists(folder.site.resolve(last))) {
+      Require.that(
+          ElectionFolder.readManifest(folder.site).idHex().equals(manifest.idHex()),
+          folder.site + " holds another election's pages. Give --site-folder a new folder.");
+      return;
+    }
+    Map<String, byte[]> files = Site.direct(manifest, List.of(), explanations()).files();
+    for (String name :
+        files.keySet().stream().sorted(Comparator.comparing(last::equals)).toList()) {
+      PendingFile.replace(folder.site.resolve(name), requireNonNull(files.get(name)));
+    }
+  }
+
+  private void merge(Kind kind, DeskJob job, MergeWork work) throws IOException {
+    if (helpDesk == null || !Files.exists(folder.codes)) {
+      throw new IllegalStateException("there is no file of codes.");
+    }
+    // Otherwise a code would go to an address that the help desk has since corrected.
+    new Corrector(helpDesk, folder.codes).updateFirstCodes();
+    try (Network network = Directory.open(manifest, folder.election);
+        VotingWatch watch = VotingWatch.start(new BoardQuery(manifest, network), job::say)) {
+      MailMerge merge = new MailMerge(MemberList.of(folder.codes), manifest, messages(kind), watch);
+      merge.requireAddressChecks();
+      merge.check(job.progress()).forEach(job::say);
+      work.on(merge);
+    }
+  }
+
+  private Mailing mailing(MailMerge merge, int perSecond, int round) {
+    return new Mailing(
+        merge,
+        settings.smtp(),
+        new Mailing.Settings(
+            perSecond,
+            4,
+            round,
+            Mailing.Resend.NONE,
+            Duration.ofMillis(250),
+            Duration.ofMinutes(5)));
+  }
+
+  void sendTrial(String address, DeskJob job) throws IOException {
+    merge(
+        Kind.CODE,
+        job,
+        merge ->
+            job.say(
+                "Sent %d to %s, and none to any member."
+                    .formatted(mailing(merge, 1, 1).trial(address), address)));
+  }
+
+  void send(Kind kind, int perSecond, int round, DeskJob job) throws IOException {
+    merge(
+        kind,
+        job,
+        merge -> {
+          Mailing mailing = mailing(merge, perSecond, round);
+          // The messages under way get their answers, so that none is left unknown.
+          job.stopBy(() -> mailing.stop("stopped at the desk."));
+          Path failures =
+              folder.resolve(kind == Kind.CODE ? "codes-failed.csv" : "codes-reminders-failed.csv");
+          MailReport report = mailing.send(folder.sentLog, failures, job.progress(), job::say);
+          job.say(report.write(folder.codes));
+          Require.that(report.isComplete(), "some members were not reached.");
+        });
+  }
+
+  void writeLetters(boolean everyone, DeskJob job) throws IOException {
+    merge(
+        Kind.LETTER,
+        job,
+        merge -> {
+          deleteLetters();
+          job.say(Letters.write(merge, everyone, List.of(), folder.letters, job.progress()));
+        });
+  }
+
+  private void deleteLetters() throws IOException {
+    PathUtils.deleteDirectory(PendingFile.createFolder(folder.letters));
+  }
+
+  void deleteCodes() throws IOException {
+    deleteLetters();
+    PendingFile.delete(folder.codes);
+  }
+
+  void closeEarly(DeskJob job) throws IOException, InterruptedException {
+    OfficerKeyring officer = OfficerKeyring.read(folder.officerKeys);
+    Backup.requireOfficer(manifest.definition(), officer);
+    try (Network network = Directory.open(manifest, folder.election)) {
+      WaitForMembers.of(manifest, network, job::say).await(Duration.ofMinutes(5));
+      long position =
+          new ClosingOrder(manifest, officer.signing(), network).post(Duration.ofMinutes(1));
+      job.say("Closed: the close entry is at log position " + position + ".");
+    }
+  }
+
+  void publishResult(DeskJob job) throws IOException {
+    Path copy = folder.site.resolve("record");
+    Optional<String> id = Optional.of(manifest.idHex());
+    try (Directory network = Directory.open(HttpNetwork.client(4), manifest, folder.election)) {
+      network.askBoard();
+      try (PublicRecord board = PublicRecord.replicas(manifest.definition(), network)) {
+        Mirror mirror = Mirror.open(board, copy, id, job.progress()).withResult();
+        try {
+          var _ = mirror.update();
+        } catch (ForkException e) {
+          throw new IllegalStateException(mirror.describe(e), e);
+        }
+        mirror.warning().ifPresent(job::say);
+      }
+    }
+    try (PublicRecord record = PublicRecord.folder(copy)) {
+      ElectionResult result = ElectionResult.audit(record, id, job.progress());
+      ResultFiles.write(
+          result, explanations().getFirst().printStyle(), folder.site.resolve("result"));
+      job.say(ResultFiles.text(result));
+    }
+  }
+}
