@@ -9,7 +9,7 @@ public final class Sockets {
     return (int) ConnectionLimit.PUBLIC.most();
   }
 
-  /** True from nine tenths of the limit. */
+  /** True from 98% of the limit. */
   public static boolean areShort() {
     return ConnectionLimit.PUBLIC.isShort();
   }

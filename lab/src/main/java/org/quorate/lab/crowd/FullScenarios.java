@@ -12,7 +12,7 @@ final class FullScenarios {
   private static final double SPEED = 0.25;
 
   /** Real servers with 20,000 files had sockets for about so many seconds of their capacity. */
-  private static final int SOCKET_SECONDS = 22;
+  private static final int SOCKET_SECONDS = 26;
 
   private FullScenarios() {}
 

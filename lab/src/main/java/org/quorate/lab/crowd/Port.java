@@ -61,7 +61,7 @@ final class Port {
   }
 
   boolean isShort() {
-    return open >= limit * 0.9;
+    return open >= limit * 0.98;
   }
 
   /** Her hello has reached the kernel. */
@@ -187,7 +187,7 @@ final class Port {
       return;
     }
     knocking.add(connection);
-    if (knocking.size() > limit - open + limit / 16) {
+    if (knocking.size() > limit - open + limit / 64 + 16) {
       shed(knocking.getFirst());
     }
     shakeHands();
@@ -206,7 +206,7 @@ final class Port {
       connection.admitted = true;
       crowd.counts.add(Count.HANDSHAKES, 1);
       loops.run(Costs.HANDSHAKE, () -> send(() -> connection.voter.connected(connection)));
-      if (open >= limit * 0.95 && !idle.isEmpty()) {
+      if (open >= limit * 0.99 && !idle.isEmpty()) {
         cut(idle.getFirst(), true);
       }
     }

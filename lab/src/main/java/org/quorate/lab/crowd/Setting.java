@@ -31,8 +31,8 @@ double speed = 1;
   /** For each replica. */
   int workers = 1;
 
-  /** Strangers' connections that a process takes: four fifths of 20,000 files. */
-  int sockets = 16_000;
+  /** Strangers' connections that a process takes, with 20,000 files. */
+int sockets = 19_000;
 
   /** One way. */
   int voterDelay = 1;
