@@ -9,7 +9,10 @@ public final class Sockets {
     return (int) ConnectionLimit.PUBLIC.most();
   }
 
-  /** True from 98% of the limit. */
+  /** The strangers' connections that it has. */
+public static int open() { return ConnectionLimit.PUBLIC.open(); }
+
+/** True from 98% of the limit. */
   public static boolean areShort() {
     return ConnectionLimit.PUBLIC.isShort();
   }

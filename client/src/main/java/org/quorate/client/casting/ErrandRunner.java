@@ -1,5 +1,6 @@
 package org.quorate.client.casting;
 
+import org.quorate.protocol.line.Greeting;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -81,6 +82,9 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   /** The last server that she said hello to, if it greeted her and did not ask for a rest. */
   private volatile @Nullable Peer withRoom;
 
+/** The ms that it asked her to leave between hellos, or 0. */
+private volatile int hoursGap;
+
   /** The credential is for an errand that makes a ballot. */
   ErrandRunner(
       ReplyJudge judge,
@@ -134,26 +138,28 @@ final class ErrandRunner<E extends Errand<?>> implements World {
 
   /** Says hello again at each gap, for as long as the errand runs and her sealer has room. */
   void watchHours() {
-    parts
-        .network()
-        .after(
-            Duration.ofMillis(CastingLimits.HOURS_GAP),
-            () -> {
-              Peer sealer = withRoom;
-              if (sealer != null && !result.isDone()) {
-                parts.totals().count(Event.HELLOS);
-                Request hello = Request.get("/hello/" + judge.member());
-                Futures.then(
-                    parts.network().send(endpoint(sealer), hello, TIMEOUT),
-                    (reply, _) -> saidHello(sealer, reply == null ? NO_REPLY : reply));
-                watchHours();
-              }
-            });
-  }
+watchHours(0, CastingLimits.HOURS_GAP);
+}
 
-  private void saidHello(Peer sealer, Response reply) {
-    withRoom = reply.status() == 200 && reply.retryAfter().isZero() ? sealer : null;
-  }
+/** Her first greeting, which says how long the gap is, comes after she has begun to wait. */
+private void watchHours(int waited, int gap) {
+Runnable due = () -> {
+ Peer sealer = withRoom;
+ if (sealer == null || result.isDone()) { return; }
+ if (hoursGap > gap) { watchHours(gap, hoursGap); return; }
+ parts.totals().count(Event.HELLOS);
+ Request hello = Request.get("/hello/" + judge.member());
+ Futures.then(parts.network().send(endpoint(sealer), hello, TIMEOUT), (reply, _) -> saidHello(sealer, reply == null ? NO_REPLY : reply));
+ watchHours();
+};
+Cancel timer = parts.network().after(Duration.ofMillis((long) gap - waited), due);
+Futures.then(result, (_, _) -> timer.cancel());
+}
+
+private void saidHello(Peer sealer, Response reply) {
+hoursGap = Math.min(reply.millis(Greeting.HOURS_GAP_HEADER), CastingLimits.CROWDED_HOURS_GAP);
+withRoom = reply.status() == 200 && reply.retryAfter().isZero() ? sealer : null;
+}
 
   @Override
   public void send(Ask ask) {

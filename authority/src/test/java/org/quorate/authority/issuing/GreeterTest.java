@@ -1,0 +1,15 @@
+package org.quorate.authority.issuing;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+import org.quorate.protocol.line.CastingLimits;
+
+class GreeterTest {
+  @Test
+  void theMorePagesAreOpenTheLessOftenEachSaysHello() {
+    assertEquals(CastingLimits.HOURS_GAP, Greeter.hoursGap(250));
+    assertEquals(40_000, Greeter.hoursGap(1_000));
+    assertEquals(CastingLimits.CROWDED_HOURS_GAP, Greeter.hoursGap(Integer.MAX_VALUE));
+  }
+}
