@@ -1,5 +1,6 @@
 package org.quorate.net;
 
+import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -97,22 +98,23 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
       SslHandler tls =
           Tls.accepting(port.keys.forName(name), context.alloc(), connection.halfRecord);
       tls.setHandshakeTimeoutMillis(0);
-      context.pipeline().addFirst(new Meter(queue, tls)).replace(this, null, tls);
+      context.pipeline().addFirst(new Meter(connection, queue, tls)).replace(this, null, tls);
     } else {
       EventLoops.cut(channel);
     }
   }
 
   /**
-   * Charges the rest of the handshake, which is most of it if the client needs a second hello. It
-   * also puts what the server says to that read in one packet: its settings and its first answer.
+   * Charges the rest of the handshake, which is most of it if the client needs a second hello. It also puts the server's settings in one packet with its first answer, if that comes soon.
    */
   private static final class Meter extends ChannelDuplexHandler {
-    private final HandshakeQueue queue;
-    private final SslHandler tls;
-    private boolean reading;
+    private static final Duration SETTINGS_WAIT = Duration.ofMillis(200);
 
-    Meter(HandshakeQueue queue, SslHandler tls) {
+private final ServerConnection connection;
+private final HandshakeQueue queue; private final SslHandler tls; private boolean reading;
+private @Nullable Cancel withholding;
+
+Meter(ServerConnection connection, HandshakeQueue queue, SslHandler tls) { this.connection = connection;
       this.queue = queue;
       this.tls = tls;
     }
@@ -132,19 +134,22 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
     @Override
     public void flush(ChannelHandlerContext context) {
       // A failed handshake's alert must go out before the close.
-      if (!reading || !tls.handshakeFuture().isSuccess()) {
-        context.flush();
-      }
-    }
+if (!reading || !tls.handshakeFuture().isSuccess()) { send(context); }
+}
 
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      context.fireChannelReadComplete();
-      reading = false;
-      context.flush();
-      if (tls.handshakeFuture().isSuccess() && !context.isRemoved()) {
-        context.pipeline().remove(this);
-      }
-    }
+@Override
+public void channelReadComplete(ChannelHandlerContext context) {
+context.fireChannelReadComplete();
+reading = false;
+if (withholding == null && connection.awaitsHandler()) {
+withholding = EventLoops.after(context.channel().eventLoop(), SETTINGS_WAIT, () -> send(context));
+} else { send(context); }
+}
+
+private void send(ChannelHandlerContext context) {
+if (withholding != null) { withholding.cancel(); }
+context.flush();
+if (tls.handshakeFuture().isSuccess() && !context.isRemoved()) { context.pipeline().remove(this); }
+}
   }
 }
