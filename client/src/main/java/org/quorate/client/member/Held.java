@@ -1,5 +1,6 @@
 package org.quorate.client.member;
 
+import org.quorate.protocol.line.Waiting;
 import static org.quorate.protocol.line.CastingLimits.LONGEST_BEAT_GAP;
 import static org.quorate.protocol.line.CastingLimits.beatGap;
 
@@ -17,9 +18,9 @@ public final class Held {
     boolean beat();
   }
 
-  private record Due(long at, Waiter waiter) {}
+  private record Due(long at, Waiter waiter, int beats) {}
 
-  /** By the number of beats so far. All in one queue wait equally long, so each is in order. */
+  /** By the length of the gap. All in one queue wait equally long, so each is in order. */
   private final List<Queue<Due>> queues = new ArrayList<>();
 
   public Held() {
@@ -30,33 +31,27 @@ public final class Held {
 
   /** Thread-safe. */
   public void add(Waiter waiter, long now) {
-    add(0, waiter, now);
+    add(0, waiter, 0, now);
   }
 
   /** As {@link #add}, for a request that has just been sent its first beat. */
-  public void addBeaten(Waiter waiter, long now) {
-    add(1, waiter, now);
-  }
+  public void addBeaten(Waiter waiter, Waiting.Kind kind, long now) {
+// A distant board takes longer than the usual gap, so every post would cost a second beat.
+// She allows twice that gap, and her patience.
+add(kind == Waiting.Kind.POSTS ? 2 : 1, waiter, 1, now); }
 
   /** Sends the beats that are due. Call it from one timer. */
   public void tick(long now) {
-    for (int beats = 0; beats < queues.size(); beats++) {
-      for (Waiter waiter : takeDue(queues.get(beats), now)) {
-        if (waiter.beat()) {
-          add(Math.min(beats + 1, queues.size() - 1), waiter, now);
-        }
-      }
-    }
-  }
+    for (Queue<Due> queue : queues) { for (Due due : takeDue(queue, now)) { if (due.waiter.beat()) {
+int beats = Math.min(due.beats + 1, queues.size() - 1);
+add(beats, due.waiter, beats, now); } } } }
 
-  private synchronized void add(int beats, Waiter waiter, long now) {
-    queues.get(beats).add(new Due(now + beatGap(beats), waiter));
-  }
+private synchronized void add(int gap, Waiter waiter, int beats, long now) { queues.get(gap).add(new Due(now + beatGap(gap), waiter, beats)); }
 
-  private synchronized List<Waiter> takeDue(Queue<Due> queue, long now) {
-    List<Waiter> due = new ArrayList<>();
+  private synchronized List<Due> takeDue(Queue<Due> queue, long now) {
+    List<Due> due = new ArrayList<>();
     while (!queue.isEmpty() && queue.element().at <= now) {
-      due.add(queue.remove().waiter);
+      due.add(queue.remove());
     }
     return due;
   }

@@ -1,5 +1,7 @@
 package org.quorate.lab.crowd;
 
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.line.Waiting;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -24,8 +26,8 @@ final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
 
   boolean answered;
 
-  /** Whether it had its first beat as it arrived. */
-  boolean beaten;
+  /** Its kind, if it had its first beat as it arrived. */
+Waiting.@Nullable Kind beaten;
 
   Supplier<Beat> news = () -> Beat.WORKING;
   Runnable onLeave = () -> {};

@@ -126,8 +126,7 @@ final class Port {
           if (!connection.closedByServer) {
             connection.serving = call;
             handler.accept(call);
-            if (call.beaten) {
-              held.addBeaten(call, crowd.now());
+            if (call.beaten != null) { held.addBeaten(call, call.beaten, crowd.now());
             } else if (!call.answered) {
               held.add(call, crowd.now());
             }
