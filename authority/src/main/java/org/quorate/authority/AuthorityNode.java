@@ -44,6 +44,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.SigningRecord;
 import org.quorate.group.Group;
 import org.quorate.net.Endpoint;
+import org.quorate.net.HandshakeLimit;
 import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
@@ -355,7 +356,8 @@ public final class AuthorityNode implements AutoCloseable {
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(nodeKeys())
-            .withCrowding(() -> casting != null && casting.isCrowded());
+            .withHandshakes(
+                HandshakeLimit.HALF.byTurns(() -> casting == null || casting.takeHandshake()));
     own(
         network.listen(
             options,

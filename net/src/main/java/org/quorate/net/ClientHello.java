@@ -1,6 +1,5 @@
 package org.quorate.net;
 
-import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -10,6 +9,7 @@ import io.netty.handler.ssl.AbstractSniHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -105,16 +105,20 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   }
 
   /**
-   * Charges the rest of the handshake, which is most of it if the client needs a second hello. It also puts the server's settings in one packet with its first answer, if that comes soon.
+   * Charges the rest of the handshake, which is most of it if the client needs a second hello. It
+   * also puts the server's settings in one packet with its first answer, if that comes soon.
    */
   private static final class Meter extends ChannelDuplexHandler {
     private static final Duration SETTINGS_WAIT = Duration.ofMillis(200);
 
-private final ServerConnection connection;
-private final HandshakeQueue queue; private final SslHandler tls; private boolean reading;
-private @Nullable Cancel withholding;
+    private final ServerConnection connection;
+    private final HandshakeQueue queue;
+    private final SslHandler tls;
+    private boolean reading;
+    private @Nullable Cancel withholding;
 
-Meter(ServerConnection connection, HandshakeQueue queue, SslHandler tls) { this.connection = connection;
+    Meter(ServerConnection connection, HandshakeQueue queue, SslHandler tls) {
+      this.connection = connection;
       this.queue = queue;
       this.tls = tls;
     }
@@ -134,22 +138,31 @@ Meter(ServerConnection connection, HandshakeQueue queue, SslHandler tls) { this.
     @Override
     public void flush(ChannelHandlerContext context) {
       // A failed handshake's alert must go out before the close.
-if (!reading || !tls.handshakeFuture().isSuccess()) { send(context); }
-}
+      if (!reading || !tls.handshakeFuture().isSuccess()) {
+        send(context);
+      }
+    }
 
-@Override
-public void channelReadComplete(ChannelHandlerContext context) {
-context.fireChannelReadComplete();
-reading = false;
-if (withholding == null && connection.awaitsHandler()) {
-withholding = EventLoops.after(context.channel().eventLoop(), SETTINGS_WAIT, () -> send(context));
-} else { send(context); }
-}
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      context.fireChannelReadComplete();
+      reading = false;
+      if (withholding == null && connection.awaitsHandler()) {
+        withholding =
+            EventLoops.after(context.channel().eventLoop(), SETTINGS_WAIT, () -> send(context));
+      } else {
+        send(context);
+      }
+    }
 
-private void send(ChannelHandlerContext context) {
-if (withholding != null) { withholding.cancel(); }
-context.flush();
-if (tls.handshakeFuture().isSuccess() && !context.isRemoved()) { context.pipeline().remove(this); }
-}
+    private void send(ChannelHandlerContext context) {
+      if (withholding != null) {
+        withholding.cancel();
+      }
+      context.flush();
+      if (tls.handshakeFuture().isSuccess() && !context.isRemoved()) {
+        context.pipeline().remove(this);
+      }
+    }
   }
 }

@@ -8,15 +8,12 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BooleanSupplier;
 
 /**
  * Decides when one event loop pays for a TLS handshake. Handshakes get a share of the CPU, and the
  * others wait at the cost of a socket each. The newest goes first, since she has not given up yet.
  */
 final class HandshakeQueue {
-  private static final double SHARE = 0.5;
-  private static final double CROWDED_SHARE = 1 / 6.0;
 
   /** The kernel counts a process's CPU time in steps of this length. */
   private static final Duration PERIOD = Duration.ofMillis(10);
@@ -40,7 +37,7 @@ final class HandshakeQueue {
 
   private final EventLoop loop;
   private final int loops;
-  private final BooleanSupplier crowded;
+  private final HandshakeLimit limit;
   private final long longest;
   private final CpuShare cpu = new CpuShare();
 
@@ -52,10 +49,10 @@ final class HandshakeQueue {
   private boolean earning;
 
   /** The port has that many loops. A hello that has waited for the longest time is closed. */
-  HandshakeQueue(EventLoop loop, int loops, BooleanSupplier crowded, Duration longest) {
+  HandshakeQueue(EventLoop loop, int loops, HandshakeLimit limit, Duration longest) {
     this.loop = loop;
     this.loops = loops;
-    this.crowded = crowded;
+    this.limit = limit;
     this.longest = longest.toNanos();
   }
 
@@ -89,24 +86,36 @@ final class HandshakeQueue {
 
   private void start() {
     starting = false;
-    while (cpu.isLeft() && !waiting.isEmpty()) {
+    while (cpu.isLeft() && !waiting.isEmpty() && limit.takeTurn().getAsBoolean()) {
       long before = threadCpu();
       waiting.pollLastEntry().getKey().shakeHands();
       spentSince(before);
     }
     size = waiting.size();
+    if (size > 0) {
+      keepTime();
+    }
   }
 
   /** Charges a handshake's work, which began at that reading of {@link #threadCpu}. */
   void spentSince(long before) {
     cpu.spend(threadCpu() - before);
-    if (cpu.isLow() && !earning) {
+    if (cpu.isLow()) {
+      keepTime();
+    }
+  }
+
+  private void keepTime() {
+    if (!earning) {
       earning = true;
       beginPeriod(System.nanoTime(), PROCESS.getProcessCpuTime());
     }
   }
 
-  /** Periods run only while the credit is low, so that a quiet server sets few timers. */
+  /**
+   * Periods run only while the credit is low or hellos wait, so that a quiet server sets few
+   * timers.
+   */
   private void beginPeriod(long began, long usedBefore) {
     EventLoops.after(loop, PERIOD, () -> endPeriod(began, usedBefore));
   }
@@ -115,10 +124,7 @@ final class HandshakeQueue {
     long now = System.nanoTime();
     long used = PROCESS.getProcessCpuTime();
     cpu.earn(
-        crowded.getAsBoolean() ? CROWDED_SHARE : SHARE,
-        now - began,
-        now - began - PERIOD.toNanos(),
-        (used - usedBefore) / loops);
+        limit.share(), now - began, now - began - PERIOD.toNanos(), (used - usedBefore) / loops);
     for (Map.Entry<Hello, Long> oldest;
         (oldest = waiting.firstEntry()) != null && now - oldest.getValue() > longest; ) {
       waiting.pollFirstEntry().getKey().shed();

@@ -1,7 +1,6 @@
 package org.quorate.net;
 
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ public record ListenOptions(
     @Nullable Set<Pin> peers,
     @Nullable PublicCertificate publicCertificate,
     Set<Pin> knownPeers,
-    BooleanSupplier crowded,
+    HandshakeLimit handshakes,
     @Nullable String local) {
   /** The largest body that a known peer may send to a public port. */
   public static final int PEER_BODY_BYTES = 4 << 20;
@@ -28,7 +27,15 @@ public record ListenOptions(
       int maxBodyBytes,
       @Nullable Set<Pin> peers,
       @Nullable PublicCertificate publicCertificate) {
-    this(address, identity, maxBodyBytes, peers, publicCertificate, Set.of(), () -> false, null);
+    this(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        Set.of(),
+        HandshakeLimit.HALF,
+        null);
   }
 
   /** HTTPS for anyone, pages of any origin included. */
@@ -54,33 +61,29 @@ public record ListenOptions(
         peers,
         publicCertificate,
         Set.copyOf(pins),
-        crowded,
+        handshakes,
         local);
   }
 
-  /**
-   * While this is true, strangers' handshakes get a quarter of the CPU in place of half. It is
-   * asked often, on event loops.
-   */
-  public ListenOptions withCrowding(BooleanSupplier busy) {
+  public ListenOptions withHandshakes(HandshakeLimit limit) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, busy, local);
+        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, limit, local);
   }
 
   public ListenOptions takingBodiesOf(int bytes) {
     int most = Math.max(maxBodyBytes, bytes);
     return new ListenOptions(
-        address, identity, most, peers, publicCertificate, knownPeers, crowded, local);
+        address, identity, most, peers, publicCertificate, knownPeers, handshakes, local);
   }
 
   public ListenOptions publishedAt(String other) {
     return new ListenOptions(
-        other, identity, maxBodyBytes, peers, publicCertificate, knownPeers, crowded, local);
+        other, identity, maxBodyBytes, peers, publicCertificate, knownPeers, handshakes, local);
   }
 
   /** Binds exactly this {@code host:port} in place of the published address. */
   public ListenOptions boundTo(String other) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, crowded, other);
+        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, handshakes, other);
   }
 }

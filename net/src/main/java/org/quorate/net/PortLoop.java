@@ -60,8 +60,9 @@ final class PortLoop {
     this.exchanges = exchanges;
     this.keys = keys;
     this.limit = limit;
-    ofStrangers = new HandshakeQueue(loop, loops, exchanges.options.crowded(), LONGEST_WAIT);
-    ofNodes = new HandshakeQueue(loop, loops, () -> false, ServerConnection.LONGEST_SILENCE);
+    ofStrangers = new HandshakeQueue(loop, loops, exchanges.options.handshakes(), LONGEST_WAIT);
+    ofNodes =
+        new HandshakeQueue(loop, loops, HandshakeLimit.HALF, ServerConnection.LONGEST_SILENCE);
     for (Stage stage : Stage.values()) {
       stages.put(stage, new LinkedHashSet<>());
     }

@@ -110,11 +110,18 @@ public record Response(
   }
 
   /** The server's retry hint, or zero. It is the server's word: cap it before waiting. */
-  public Duration retryAfter() { return Duration.ofMillis(millis(RETRY_AFTER_MS)); }
+  public Duration retryAfter() {
+    return Duration.ofMillis(millis(RETRY_AFTER_MS));
+  }
 
-/** The milliseconds that a header gives, or 0 if it is missing or is no such number. */
-public int millis(String header) {
-try { return Math.max(0, Integer.parseInt(headers.getOrDefault(header, "0"))); } catch (NumberFormatException e) { return 0; } }
+  /** The milliseconds that a header gives, or 0 if it is missing or is no such number. */
+  public int millis(String header) {
+    try {
+      return Math.max(0, Integer.parseInt(headers.getOrDefault(header, "0")));
+    } catch (NumberFormatException e) {
+      return 0;
+    }
+  }
 
   public String text() {
     return new String(body, UTF_8);

@@ -10,9 +10,11 @@ public final class Sockets {
   }
 
   /** The strangers' connections that it has. */
-public static int open() { return ConnectionLimit.PUBLIC.open(); }
+  public static int open() {
+    return ConnectionLimit.PUBLIC.open();
+  }
 
-/** True from 98% of the limit. */
+  /** True from 98% of the limit. */
   public static boolean areShort() {
     return ConnectionLimit.PUBLIC.isShort();
   }

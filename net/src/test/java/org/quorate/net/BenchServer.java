@@ -25,7 +25,8 @@ record BenchServer(Process process, Endpoint to) implements AutoCloseable {
     Listener listener =
         HttpNetwork.node(identity, 1)
             .listen(
-                ListenOptions.open("127.0.0.1:0", identity, 2000).withCrowding(() -> crowded),
+                ListenOptions.open("127.0.0.1:0", identity, 2000)
+                    .withHandshakes(crowded ? HandshakeLimit.SIXTH : HandshakeLimit.HALF),
                 handler);
     System.out.println("127.0.0.1:" + listener.port() + "\n" + identity.pin().hex());
   }

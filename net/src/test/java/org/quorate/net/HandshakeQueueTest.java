@@ -55,7 +55,7 @@ class HandshakeQueueTest {
     EventLoops loops = new EventLoops("handshakes", 1);
     try {
       EventLoop loop = loops.all().getFirst();
-      HandshakeQueue queue = new HandshakeQueue(loop, 1, () -> true, Duration.ofHours(1));
+      HandshakeQueue queue = new HandshakeQueue(loop, 1, HandshakeLimit.SIXTH, Duration.ofHours(1));
       long began = System.nanoTime();
       EventLoops.run(
           loop,

@@ -32,6 +32,7 @@ class StormTest {
   private final HttpNetwork server = HttpNetwork.node(identity, 1);
   private final HttpNetwork client = HttpNetwork.client(1);
   private final HttpNetwork peer = HttpNetwork.node(friend, 1);
+  private final Semaphore turns = new Semaphore(Integer.MAX_VALUE);
   private final Semaphore arrived = new Semaphore(0);
   private final CompletableFuture<Response> answer = new CompletableFuture<>();
 
@@ -50,7 +51,7 @@ class StormTest {
     ListenOptions options =
         ListenOptions.open("127.0.0.1:0", identity, 1000)
             .withKnownPeers(Set.of(friend.pin()))
-            .withCrowding(() -> true);
+            .withHandshakes(HandshakeLimit.SIXTH.byTurns(turns::tryAcquire));
     return new Endpoint(
         "127.0.0.1:" + server.listen(options, routes, limit).port(), identity.pin());
   }
@@ -90,6 +91,19 @@ class StormTest {
               assertTrue(waited >= 2990, "after " + waited + " ms: " + failure);
               return visit(crowd, to);
             });
+  }
+
+  @Test
+  void aStrangerWaitsForHerTurnAndAPeerNeedsNone() {
+    Endpoint to = listen(new ConnectionLimit(1000));
+    turns.drainPermits();
+    var hers = visit(client, to);
+    assertEquals(200, peer.send(to, GET, PATIENT).join().status());
+    assertFalse(hers.isDone());
+
+    turns.release();
+    assertEquals(200, hers.join().status());
+    assertEquals(0, turns.availablePermits());
   }
 
   @Test

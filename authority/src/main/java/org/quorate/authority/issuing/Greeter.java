@@ -28,14 +28,15 @@ record Greeter(
   private static final Pattern ASKED = Pattern.compile(PATH + "([0-9]{1,9})(/look-up)?");
 
   /** All of a server's open pages together say hello again at most once in so many ms. */
-private static final int BETWEEN_HELLOS = 40;
+  private static final int BETWEEN_HELLOS = 40;
 
-/** How long each of so many open pages is to wait before it says hello again. */
-static int hoursGap(int pages) {
-return Math.clamp((long) BETWEEN_HELLOS * pages, CastingLimits.HOURS_GAP, CastingLimits.CROWDED_HOURS_GAP);
-}
+  /** How long each of so many open pages is to wait before it says hello again. */
+  static int hoursGap(int pages) {
+    return Math.clamp(
+        (long) BETWEEN_HELLOS * pages, CastingLimits.HOURS_GAP, CastingLimits.CROWDED_HOURS_GAP);
+  }
 
-/** The look-up is the first work to be dropped, since her post would find her ballot too. */
+  /** The look-up is the first work to be dropped, since her post would find her ballot too. */
   CompletableFuture<Response> greet(String path) {
     Matcher asked = ASKED.matcher(path);
     int member = asked.matches() ? Integer.parseInt(asked.group(1)) : -1;
@@ -61,8 +62,11 @@ return Math.clamp((long) BETWEEN_HELLOS * pages, CastingLimits.HOURS_GAP, Castin
         Response.ok(new Greeting(ticket, peers.namedTo(self.number()), hours.extension()).encode())
             .withHeader("cache-control", "no-store");
     int gap = hoursGap(Sockets.open());
-if (line.hasLine() || Sockets.areShort()) {
-      reply = reply.withHeader("retry-after-ms", Integer.toString(CastingLimits.CROWDED_HOURS_GAP)); } else if (gap > CastingLimits.HOURS_GAP) { reply = reply.withHeader(Greeting.HOURS_GAP_HEADER, Integer.toString(gap)); }
+    if (line.hasLine() || Sockets.areShort()) {
+      reply = reply.withHeader("retry-after-ms", Integer.toString(CastingLimits.CROWDED_HOURS_GAP));
+    } else if (gap > CastingLimits.HOURS_GAP) {
+      reply = reply.withHeader(Greeting.HOURS_GAP_HEADER, Integer.toString(gap));
+    }
     return reading && Sockets.areShort() ? reply.thenClose() : reply;
   }
 

@@ -3,7 +3,6 @@ package org.quorate.authority.issuing;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.quorate.authority.line.DeliveryRule;
 import org.quorate.authority.line.Gate;
 import org.quorate.client.health.LineStatus;
 import org.quorate.net.Metrics;
@@ -18,24 +17,23 @@ final class LineReport {
   private static final long LOG_EVERY = 10_000;
 
   private final WorkLoop work;
-  private final DeliveryRule rule;
+
   private final AuthorityLinks peers;
   private final VotingHours hours;
   private final LongSupplier uptime;
   private volatile LineStatus latest = new LineStatus(0, 0, 0, 0, "", false, List.of(), List.of());
-  private volatile boolean hasBacklog;
+
   private long loggedAt = -LOG_EVERY;
   private boolean logged;
 
   LineReport(
       WorkLoop work,
-      DeliveryRule rule,
       AuthorityLinks peers,
       VotingHours hours,
       LongSupplier uptime,
       Metrics metrics) {
     this.work = work;
-    this.rule = rule;
+
     this.peers = peers;
     this.hours = hours;
     this.uptime = uptime;
@@ -66,10 +64,6 @@ final class LineReport {
     return !latest.shortOf().isEmpty();
   }
 
-  boolean hasBacklog() {
-    return hasBacklog;
-  }
-
   /** The line in words, or nothing if there is none. */
   String describe() {
     LineStatus line = latest;
@@ -96,7 +90,7 @@ final class LineReport {
   void refresh() {
     long now = uptime.getAsLong();
     latest = work.askGate(gate -> read(gate, now));
-    hasBacklog = work.askGate(gate -> gate.hasBacklog(rule, now));
+
     if (now - loggedAt >= LOG_EVERY && (hasLine() || logged)) {
       loggedAt = now;
       logged = hasLine();

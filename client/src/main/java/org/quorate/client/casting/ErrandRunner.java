@@ -1,6 +1,5 @@
 package org.quorate.client.casting;
 
-import org.quorate.protocol.line.Greeting;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
@@ -38,6 +37,7 @@ import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
@@ -82,8 +82,8 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   /** The last server that she said hello to, if it greeted her and did not ask for a rest. */
   private volatile @Nullable Peer withRoom;
 
-/** The ms that it asked her to leave between hellos, or 0. */
-private volatile int hoursGap;
+  /** The ms that it asked her to leave between hellos, or 0. */
+  private volatile int hoursGap;
 
   /** The credential is for an errand that makes a ballot. */
   ErrandRunner(
@@ -138,28 +138,36 @@ private volatile int hoursGap;
 
   /** Says hello again at each gap, for as long as the errand runs and her sealer has room. */
   void watchHours() {
-watchHours(0, CastingLimits.HOURS_GAP);
-}
+    watchHours(0, CastingLimits.HOURS_GAP);
+  }
 
-/** Her first greeting, which says how long the gap is, comes after she has begun to wait. */
-private void watchHours(int waited, int gap) {
-Runnable due = () -> {
- Peer sealer = withRoom;
- if (sealer == null || result.isDone()) { return; }
- if (hoursGap > gap) { watchHours(gap, hoursGap); return; }
- parts.totals().count(Event.HELLOS);
- Request hello = Request.get("/hello/" + judge.member());
- Futures.then(parts.network().send(endpoint(sealer), hello, TIMEOUT), (reply, _) -> saidHello(sealer, reply == null ? NO_REPLY : reply));
- watchHours();
-};
-Cancel timer = parts.network().after(Duration.ofMillis((long) gap - waited), due);
-Futures.then(result, (_, _) -> timer.cancel());
-}
+  /** Her first greeting, which says how long the gap is, comes after she has begun to wait. */
+  private void watchHours(int waited, int gap) {
+    Runnable due =
+        () -> {
+          Peer sealer = withRoom;
+          if (sealer == null || result.isDone()) {
+            return;
+          }
+          if (hoursGap > gap) {
+            watchHours(gap, hoursGap);
+            return;
+          }
+          parts.totals().count(Event.HELLOS);
+          Request hello = Request.get("/hello/" + judge.member());
+          Futures.then(
+              parts.network().send(endpoint(sealer), hello, TIMEOUT),
+              (reply, _) -> saidHello(sealer, reply == null ? NO_REPLY : reply));
+          watchHours();
+        };
+    Cancel timer = parts.network().after(Duration.ofMillis((long) gap - waited), due);
+    Futures.then(result, (_, _) -> timer.cancel());
+  }
 
-private void saidHello(Peer sealer, Response reply) {
-hoursGap = Math.min(reply.millis(Greeting.HOURS_GAP_HEADER), CastingLimits.CROWDED_HOURS_GAP);
-withRoom = reply.status() == 200 && reply.retryAfter().isZero() ? sealer : null;
-}
+  private void saidHello(Peer sealer, Response reply) {
+    hoursGap = Math.min(reply.millis(Greeting.HOURS_GAP_HEADER), CastingLimits.CROWDED_HOURS_GAP);
+    withRoom = reply.status() == 200 && reply.retryAfter().isZero() ? sealer : null;
+  }
 
   @Override
   public void send(Ask ask) {

@@ -1,6 +1,5 @@
 package org.quorate.client.member;
 
-import org.quorate.protocol.line.Waiting;
 import static org.quorate.protocol.line.CastingLimits.LONGEST_BEAT_GAP;
 import static org.quorate.protocol.line.CastingLimits.beatGap;
 
@@ -8,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import org.quorate.protocol.line.Waiting;
 
 /** A server's side of {@link Ask}: when each request that it holds is due its next beat. */
 public final class Held {
@@ -36,17 +36,26 @@ public final class Held {
 
   /** As {@link #add}, for a request that has just been sent its first beat. */
   public void addBeaten(Waiter waiter, Waiting.Kind kind, long now) {
-// A distant board takes longer than the usual gap, so every post would cost a second beat.
-// She allows twice that gap, and her patience.
-add(kind == Waiting.Kind.POSTS ? 2 : 1, waiter, 1, now); }
+    // A distant board takes longer than the usual gap, so every post would cost a second beat.
+    // She allows twice that gap, and her patience.
+    add(kind == Waiting.Kind.POSTS ? 2 : 1, waiter, 1, now);
+  }
 
   /** Sends the beats that are due. Call it from one timer. */
   public void tick(long now) {
-    for (Queue<Due> queue : queues) { for (Due due : takeDue(queue, now)) { if (due.waiter.beat()) {
-int beats = Math.min(due.beats + 1, queues.size() - 1);
-add(beats, due.waiter, beats, now); } } } }
+    for (Queue<Due> queue : queues) {
+      for (Due due : takeDue(queue, now)) {
+        if (due.waiter.beat()) {
+          int beats = Math.min(due.beats + 1, queues.size() - 1);
+          add(beats, due.waiter, beats, now);
+        }
+      }
+    }
+  }
 
-private synchronized void add(int gap, Waiter waiter, int beats, long now) { queues.get(gap).add(new Due(now + beatGap(gap), waiter, beats)); }
+  private synchronized void add(int gap, Waiter waiter, int beats, long now) {
+    queues.get(gap).add(new Due(now + beatGap(gap), waiter, beats));
+  }
 
   private synchronized List<Due> takeDue(Queue<Due> queue, long now) {
     List<Due> due = new ArrayList<>();

@@ -1,15 +1,15 @@
 package org.quorate.lab.crowd;
 
-import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.line.Waiting;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.authority.line.LineProof;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.Held;
 import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.Waiting;
 
 /** A member's request at a server, from its arrival to its answer. */
 final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
@@ -27,7 +27,7 @@ final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
   boolean answered;
 
   /** Its kind, if it had its first beat as it arrived. */
-Waiting.@Nullable Kind beaten;
+  Waiting.@Nullable Kind beaten;
 
   Supplier<Beat> news = () -> Beat.WORKING;
   Runnable onLeave = () -> {};

@@ -5,17 +5,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Held;
 import org.quorate.lab.crowd.Counts.Count;
+import org.quorate.net.HandshakeLimit;
 import org.quorate.protocol.line.Beat;
 
 /** A model of a process's public port: the transport's rules for handshakes and for sockets. */
 final class Port {
-  private static final double SHARE = 0.5;
-  private static final double CROWDED_SHARE = 1 / 6.0;
+
   private static final int PERIOD = 10;
   private static final int LONGEST_WAIT = 3_000;
   private static final int LEAST_BACKLOG = 256;
@@ -33,7 +32,7 @@ final class Port {
 
   private final Crowd crowd;
   private final Consumer<HeldCall> handler;
-  private final BooleanSupplier crowded;
+  private final HandshakeLimit handshakes;
   private final int limit;
   private final Processor.Strand acceptor;
   private final Queue<Connection> backlog = new ArrayDeque<>();
@@ -49,11 +48,11 @@ final class Port {
   private boolean earning;
   private boolean accepting;
 
-  Port(Crowd crowd, Processor machine, Consumer<HeldCall> handler, BooleanSupplier crowded) {
+  Port(Crowd crowd, Processor machine, Consumer<HeldCall> handler, HandshakeLimit handshakes) {
     this.crowd = crowd;
     this.machine = machine;
     this.handler = handler;
-    this.crowded = crowded;
+    this.handshakes = handshakes;
     limit = crowd.setting.sockets;
     loops = machine.strand(machine.cores);
     acceptor = machine.strand(1);
@@ -126,7 +125,8 @@ final class Port {
           if (!connection.closedByServer) {
             connection.serving = call;
             handler.accept(call);
-            if (call.beaten != null) { held.addBeaten(call, call.beaten, crowd.now());
+            if (call.beaten != null) {
+              held.addBeaten(call, call.beaten, crowd.now());
             } else if (!call.answered) {
               held.add(call, crowd.now());
             }
@@ -194,7 +194,8 @@ final class Port {
 
   private void shakeHands() {
     boolean unlimited = crowd.has(Variant.PAYS_FOR_EVERY_HANDSHAKE);
-    while (!knocking.isEmpty() && (unlimited || credit > 0)) {
+    while (!knocking.isEmpty()
+        && (unlimited || (credit > 0 && handshakes.takeTurn().getAsBoolean()))) {
       Connection connection = knocking.removeLast();
       if (open >= limit) {
         shed(connection);
@@ -217,7 +218,7 @@ final class Port {
 
   private void earn() {
     earning = false;
-    double share = crowded.getAsBoolean() ? CROWDED_SHARE : SHARE;
+    double share = handshakes.share();
     credit = Math.min(saved(), credit + share * PERIOD * machine.cores * machine.pace());
     while (!knocking.isEmpty() && crowd.now() - knocking.getFirst().knockedAt > LONGEST_WAIT) {
       shed(knocking.getFirst());

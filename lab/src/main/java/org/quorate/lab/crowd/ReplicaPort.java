@@ -4,6 +4,7 @@ import static org.quorate.protocol.line.CastingLimits.TICK;
 
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
+import org.quorate.net.HandshakeLimit;
 import org.quorate.protocol.line.Beat;
 
 /** A replica's worker, as members see it when they come to it themselves. */
@@ -15,7 +16,9 @@ final class ReplicaPort {
 
   ReplicaPort(Crowd crowd) {
     this.crowd = crowd;
-    port = new Port(crowd, new Processor(crowd, crowd.setting.cores), this::serve, () -> true);
+    port =
+        new Port(
+            crowd, new Processor(crowd, crowd.setting.cores), this::serve, HandshakeLimit.SIXTH);
     tick();
   }
 

@@ -25,14 +25,14 @@ final class Setting {
 
   int cores = 4;
 
-/** Of the authorities' cores at the start, as a multiple of the table's. */
-double speed = 1;
+  /** Of the authorities' cores at the start, as a multiple of the table's. */
+  double speed = 1;
 
   /** For each replica. */
   int workers = 1;
 
   /** Strangers' connections that a process takes, with 20,000 files. */
-int sockets = 19_000;
+  int sockets = 19_000;
 
   /** One way. */
   int voterDelay = 1;
@@ -78,7 +78,8 @@ int sockets = 19_000;
   /** Ballots a second that no arrangement of these servers could pass, at the table's costs. */
   double capacity() {
     int authorities = Crowd.SIZES.authorities();
-    return Math.min(boardRate, authorities * servers * cores * speed * 1e6 / Costs.ballot(authorities));
+    return Math.min(
+        boardRate, authorities * servers * cores * speed * 1e6 / Costs.ballot(authorities));
   }
 
   /** One core for each authority, with sockets in proportion. */

@@ -12,9 +12,8 @@ import org.quorate.protocol.encoding.Format;
  * @param extension the latest extension with its proof, as a replica serves it, or no bytes
  */
 public record Greeting(Ticket ticket, List<Integer> silent, byte[] extension) {
-/** Beside a greeting: the ms until an open page says hello again, if more than the least. */
-public static final String HOURS_GAP_HEADER = "hours-gap-ms";
-
+  /** Beside a greeting: the ms until an open page says hello again, if more than the least. */
+  public static final String HOURS_GAP_HEADER = "hours-gap-ms";
 
   public static Greeting decode(Parameters parameters, byte[] bytes) {
     return Format.GREETING.read(

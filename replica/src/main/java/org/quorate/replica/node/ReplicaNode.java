@@ -31,6 +31,7 @@ import org.quorate.group.Group;
 import org.quorate.group.VerifyingKey;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
+import org.quorate.net.HandshakeLimit;
 import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
@@ -221,7 +222,7 @@ public final class ReplicaNode implements AutoCloseable {
 
                   // Members come to a replica only when sealers fail them, and must not slow the
                   // board.
-                  .withCrowding(() -> true)
+                  .withHandshakes(HandshakeLimit.SIXTH)
                   .withKnownPeers(sealers),
               publicRoutes));
       LOG.info(

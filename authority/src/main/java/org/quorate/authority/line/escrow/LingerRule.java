@@ -26,7 +26,7 @@ public record LingerRule(int needed) implements DeliveryRule {
   public static final int LONG = 1_000;
 
   /** A line of this much work keeps the cores busy, and is hidden by most members' review. */
-  private static final int BACKLOG = 3_000;
+  private static final int BACKLOG = 4_000;
 
   /** No order waits for an authority past the long linger, so it is sent none past it either. */
   private static final Limits LIMITS = new Limits(LONG, Detector.MOST_SPREAD + 500, 128, BACKLOG);

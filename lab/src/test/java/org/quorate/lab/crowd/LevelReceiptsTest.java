@@ -1,0 +1,19 @@
+package org.quorate.lab.crowd;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.quorate.lab.crowd.Runs.assertAtLeast;
+
+import org.junit.jupiter.api.Test;
+
+/** Receipts far past capacity. All times are virtual. */
+final class LevelReceiptsTest {
+  @Test
+  void aCrowdOutsideCostsLittleOfWhatServersGiveWithAShortLine() {
+    double best = Crowd.run(FullScenarios.burst(Runs.small(), 1, 15, 0)).shareOfCapacity(15, 25);
+    CrowdFigures run = Crowd.run(FullScenarios.burst(Runs.small(), 10, 5, 0));
+    assertEquals(0, run.lost());
+    for (int second = 20; second < 50; second += 5) {
+      assertAtLeast(0.95 * best, run.shareOfCapacity(second, second + 5));
+    }
+  }
+}
