@@ -14,7 +14,7 @@ public final class Sockets {
     return ConnectionLimit.PUBLIC.open();
   }
 
-  /** True from 98% of the limit. */
+  /** True a little before idle connections are closed for room. */
   public static boolean areShort() {
     return ConnectionLimit.PUBLIC.isShort();
   }

@@ -15,7 +15,9 @@ import org.quorate.protocol.line.Beat;
 /** A model of a process's public port: the transport's rules for handshakes and for sockets. */
 final class Port {
 
-  private static final int PERIOD = 10;
+  private static final int MOST_KEPT_FREE = 192;
+private static final int LARGE = 5_000;
+private static final int PERIOD = 10;
   private static final int LONGEST_WAIT = 3_000;
   private static final int LEAST_BACKLOG = 256;
   private static final int BACKLOG_PER_LOOP = 64;
@@ -60,8 +62,9 @@ final class Port {
   }
 
   boolean isShort() {
-    return open >= limit * 0.98;
-  }
+    return open >= limit - 2 * keptFree(); }
+
+private double keptFree() { return Math.min(limit / 20.0, MOST_KEPT_FREE); }
 
   /** Her hello has reached the kernel. */
   void knock(Connection connection) {
@@ -186,7 +189,7 @@ final class Port {
       return;
     }
     knocking.add(connection);
-    if (knocking.size() > limit - open + limit / 64 + 16) {
+    if (knocking.size() > limit - open + Math.min(limit, LARGE) / 16) {
       shed(knocking.getFirst());
     }
     shakeHands();
@@ -206,7 +209,7 @@ final class Port {
       connection.admitted = true;
       crowd.counts.add(Count.HANDSHAKES, 1);
       loops.run(Costs.HANDSHAKE, () -> send(() -> connection.voter.connected(connection)));
-      if (open >= limit * 0.99 && !idle.isEmpty()) {
+      if (open >= limit - keptFree() && !idle.isEmpty()) {
         cut(idle.getFirst(), true);
       }
     }

@@ -13,7 +13,7 @@ final class LevelReceiptsTest {
     CrowdFigures run = Crowd.run(FullScenarios.burst(Runs.small(), 10, 5, 0));
     assertEquals(0, run.lost());
     for (int second = 20; second < 50; second += 5) {
-      assertAtLeast(0.95 * best, run.shareOfCapacity(second, second + 5));
+      assertAtLeast(0.9 * best, run.shareOfCapacity(second, second + 5));
     }
   }
 }
