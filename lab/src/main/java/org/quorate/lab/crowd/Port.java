@@ -16,8 +16,8 @@ import org.quorate.protocol.line.Beat;
 final class Port {
 
   private static final int MOST_KEPT_FREE = 192;
-private static final int LARGE = 5_000;
-private static final int PERIOD = 10;
+  private static final int LARGE = 5_000;
+  private static final int PERIOD = 10;
   private static final int LONGEST_WAIT = 3_000;
   private static final int LEAST_BACKLOG = 256;
   private static final int BACKLOG_PER_LOOP = 64;
@@ -62,9 +62,12 @@ private static final int PERIOD = 10;
   }
 
   boolean isShort() {
-    return open >= limit - 2 * keptFree(); }
+    return open >= limit - 2 * keptFree();
+  }
 
-private double keptFree() { return Math.min(limit / 20.0, MOST_KEPT_FREE); }
+  private double keptFree() {
+    return Math.min(limit / 20.0, MOST_KEPT_FREE);
+  }
 
   /** Her hello has reached the kernel. */
   void knock(Connection connection) {

@@ -68,21 +68,23 @@ final class LingeringTest {
 
   @Test
   void peersThatAnswerLateDoNotShutTheGateOrHoldBackOneReceipt() {
-    assertLatePeersCostLittle(Runs.storm(1.5, 10).with(Variant.FREE_ESCROW));
+    assertLatePeersCostLittle(Runs.storm(1.5, 10).with(Variant.FREE_ESCROW), 10);
   }
 
   @Test
   @KnownBug(id = "B592", failsWith = "is under")
   void theirEscrowCostsAFullServiceUnderATwentiethOfItsReceipts() {
-    assertLatePeersCostLittle(Runs.storm(1.5, 10));
+    assertLatePeersCostLittle(Runs.storm(1.5, 10), 10);
+    assertLatePeersCostLittle(Runs.storm(1.5, 30), 30);
   }
 
-  private static void assertLatePeersCostLittle(Setting late) {
+  private static void assertLatePeersCostLittle(Setting late, int seconds) {
     late.at(
         0, crowd -> IntStream.of(5, 6, 7).forEach(j -> crowd.tell(j, AuthorityLie.JUST_IN_TIME)));
     CrowdFigures lied = Crowd.run(late);
     assertTrue(lied.count(Count.ABSENT_SLOTS) > 0);
     assertAtLeast(
-        0.95 * Crowd.run(Runs.storm(1.5, 10)).shareOfCapacity(2, 10), lied.shareOfCapacity(2, 10));
+        0.95 * Crowd.run(Runs.storm(1.5, seconds)).shareOfCapacity(2, seconds),
+        lied.shareOfCapacity(2, seconds));
   }
 }
