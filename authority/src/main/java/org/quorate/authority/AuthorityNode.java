@@ -1,5 +1,6 @@
 package org.quorate.authority;
 
+import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -340,6 +341,7 @@ public final class AuthorityNode implements AutoCloseable {
       counter.start();
       counting = () -> counter.status().health();
     } else {
+      routes.post(Shard.PATH, newShard().refusingOthers());
       counting = elsewhere;
     }
     HaltGate gate = new HaltGate(counting);
@@ -437,16 +439,20 @@ public final class AuthorityNode implements AutoCloseable {
     HeadTracker heads = newTracker();
     List<Endpoint> shards =
         config.shards().stream().map(at -> new Endpoint(at, self.keys().tls().pin())).toList();
-    LocalCounting local = own(new LocalCounting(self, config.threads(), network));
+    LocalCounting local = newCounting();
     metrics.gauge(
         "quorate.counter.vouched", "Ballots that its own replica had verified", local::skipped);
+    if (casting == null) {
+      // A counter that is behind has not reached the close entry, and needs the servers most.
+      repeat(CHORES_EVERY, new CloseWatch(self, network, hours)::poll);
+    }
     CpuUse cpu = new CpuUse();
     return new Counter(
         self,
         config.clock(),
         network,
         heads,
-        new Dispatcher(self, network, local, shards, backlog -> allowance(casting, backlog)),
+        new Dispatcher(self, network, local, shards, this::idleServers, backlog -> allowance(casting, backlog)),
         new Arrears(
             Arrears.limit(self.parameters(), config.threads()),
             () -> demand(casting, cpu),
@@ -455,15 +461,33 @@ public final class AuthorityNode implements AutoCloseable {
         config.patience());
   }
 
+  /** Once voting has ended, the servers in other processes count what the counter has left. */
+  private List<Endpoint> idleServers() {
+    if (!hours.hasEnded()) {
+      return List.of();
+    }
+    Set<String> here = addresses();
+    return network.book().servers(self.number()).stream()
+        .filter(server -> !here.contains(server.address()))
+        .toList();
+  }
+
+  private LocalCounting newCounting() {
+    boolean hasNoServer = Collections.disjoint(addresses(), servers());
+    return own(new LocalCounting(self, config.threads(), network, hasNoServer));
+  }
+
+  private Shard newShard() {
+    return new Shard(self, newTracker(), newCounting());
+  }
+
   private void serveShard(String address) {
-    Shard shard =
-        new Shard(self, newTracker(), own(new LocalCounting(self, config.threads(), network)));
     ListenOptions options =
         ListenOptions.peers(
             address, self.keys().tls(), Shard.MAX_REQUEST_BYTES, Set.of(self.keys().tls().pin()));
     Routes routes =
         new Routes()
-            .post(Shard.PATH, shard)
+            .post(Shard.PATH, newShard())
             .observed(new Metrics(), self.manifest().idHex(), () -> Health.READY);
     own(network.listen(options, routes));
   }

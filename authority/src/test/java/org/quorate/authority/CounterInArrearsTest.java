@@ -33,7 +33,7 @@ class CounterInArrearsTest extends CounterHarness {
     Authority self = fixture.authority(1);
     AtomicInteger putOff = new AtomicInteger();
     try (DataFolder data = DataFolder.open(data(1));
-        LocalCounting local = new LocalCounting(self, 1, network);
+        LocalCounting local = new LocalCounting(self, 1, network, false);
         var record = PublicRecord.replicas(self.definition(), network)) {
       data.claim("authority", self.manifest().idHex(), 1);
       Arrears arrears =
@@ -52,7 +52,7 @@ class CounterInArrearsTest extends CounterHarness {
               clock,
               network,
               new HeadTracker(record, self.manifest(), _ -> {}),
-              new Dispatcher(self, network, local, List.of(), _ -> 1),
+              new Dispatcher(self, network, local, List.of(), List::of, _ -> 1),
               arrears,
               new CounterFiles(self, data, null, fatal::add),
               Duration.ZERO)) {

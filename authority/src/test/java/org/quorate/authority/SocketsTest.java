@@ -235,6 +235,18 @@ class SocketsTest extends OnSockets {
   }
 
   @Test
+  void aServerCountsOnlyForItsOwnAuthority() throws IOException {
+    Network own = start(config(7, "server").withPart(new AuthorityPart.Server(0)));
+    Endpoint server = new AddressBook(fixture.definition).server(7, 0);
+    Request nonsense = Request.post(Shard.PATH, new byte[] {'{', '}'});
+    assertEquals(400, own.send(server, nonsense, TIMEOUT).join().status());
+    Network other = keep(HttpNetwork.node(fixture.election.authorityKeys(2).tls(), 1));
+    for (Network stranger : List.of(client, other)) {
+      assertEquals(403, stranger.send(server, nonsense, TIMEOUT).join().status());
+    }
+  }
+
+  @Test
   void aSecondProcessOnTheDataFolderAndAnOversizedRequestAreRefused() throws IOException {
     start(config(1, "data"));
     assertThrows(IOException.class, () -> start(config(1, "data")));

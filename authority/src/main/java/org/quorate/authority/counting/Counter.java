@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class Counter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Counter.class);
 
-  /** The pause between looks at the board. It sets the size of a batch while voting is live. */
+  /** The time between looks at the board. It sets the size of a batch while voting is live. */
   private static final Duration POLL = Duration.ofMillis(500);
 
   /** The same, between the close and the result. */
@@ -84,6 +84,15 @@ public final class Counter implements AutoCloseable {
   // The counter's thread alone uses these.
   private CountedPrefix ledger;
   private Optional<CounterFiles.Checkpoint> unchecked;
+
+  /** The log at one look at the board, and how much of it is to be counted. */
+  private record Look(CertifiedLog log, long limit) {}
+
+  /** A look that was taken during the last round, with which the next begins at once. */
+  private @Nullable Look ahead;
+
+  private long lookedAt = System.nanoTime();
+  private long limit;
   private long savedSize;
   private long leavesSize;
   private long outcomeSize;
@@ -319,7 +328,8 @@ public final class Counter implements AutoCloseable {
 
   private Duration pause() {
     Outcome known = outcome;
-    return known != null && known.state() == Outcome.State.WAITING ? EAGER_POLL : POLL;
+    Duration poll = known != null && known.state() == Outcome.State.WAITING ? EAGER_POLL : POLL;
+    return ahead != null ? Duration.ZERO : poll.minusNanos(System.nanoTime() - lookedAt);
   }
 
   private void follow() throws IOException, InterruptedException {
@@ -330,9 +340,7 @@ public final class Counter implements AutoCloseable {
     if (scrubs.isDue()) {
       counterFiles.orHalt(memory::scrub);
     }
-    CertifiedLog log = refresh();
-    haltOnFork();
-    dispatcher.count(log, ledger.size(), arrears.countTo(ledger.size(), log.size()), this::append);
+    CertifiedLog log = countRound();
     addUncountedLeaves(log);
     counterFiles.orHalt(() -> memory.raise(log.head()));
     caughtUp = true;
@@ -350,6 +358,30 @@ public final class Counter implements AutoCloseable {
     if (memory.takeDamage()) {
       mendLeaves(log, log.size());
     }
+  }
+
+  /**
+   * Counts the log of one look, and returns it. If that takes long it goes on looking, so that the
+   * shards always have work, and so that being behind is not taken for having missed the board.
+   */
+  private CertifiedLog countRound() throws IOException, InterruptedException {
+    Look first = ahead != null ? ahead : look();
+    ahead = null;
+    Look latest = first;
+    while (!dispatcher.count(
+        latest.log, ledger.size(), first.limit, latest.limit, POLL, this::append)) {
+      latest = look();
+    }
+    ahead = latest.limit > first.limit ? latest : null;
+    return first.log;
+  }
+
+  private Look look() throws IOException {
+    lookedAt = System.nanoTime();
+    CertifiedLog log = refresh();
+    haltOnFork();
+    limit = arrears.countTo(Math.max(limit, ledger.size()), log.size());
+    return new Look(log, limit);
   }
 
   /** The board's latest log. It notes each time in which this counter may have missed another. */

@@ -1,168 +1,251 @@
 package org.quorate.authority.counting;
 
-import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongToIntFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import org.quorate.authority.identity.Authority;
-import org.quorate.base.Futures;
 import org.quorate.client.reading.CertifiedLog;
+import java.util.Comparator;
+import java.util.concurrent.CompletableFuture;
+import java.util.Deque;
+import java.time.Duration;
 import org.quorate.net.Endpoint;
+import java.util.function.Function;
+import org.quorate.base.Futures;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
 import org.quorate.net.Network;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import org.quorate.base.RecentMedian;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
 /**
- * Spreads ranges of the log over shards and local cores, and hands their counts back in order. A
- * range that a shard fails is counted here. For the counter's thread alone.
+ * Spreads ranges of the log over shards, local cores and idle servers, and hands their counts back
+ * in order. Each takes a new range when it has room, so the quick take more. A range that fails or
+ * is late goes to another, and the first count of it is used. For the counter's thread alone.
  */
 public final class Dispatcher {
-  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
-
-  /** Between tries of a shard that has failed. */
-  private static final Duration SHARD_REST = Duration.ofSeconds(10);
-
   /** The sums of bands that may wait behind a slow count, at some kilobytes each. */
   private static final int MAX_WAITING_BANDS = 4096;
 
   /** However many bands there are, this many counts may wait. */
   private static final int LEAST_WAITING = 32;
 
-  /** How often the local allowance is read again while nothing finishes. */
+  /** How often it looks for room and for late ranges while nothing finishes. */
   private static final long RECHECK_MILLIS = 50;
+
+  /** A range is late after this many times the usual time, and a second at least. */
+  private static final int LATE_FACTOR = 3;
+
+  private static final long LEAST_LATE = Duration.ofSeconds(1).toNanos();
 
   /** Takes the counts in log order. */
   interface Sink {
     void accept(Count.Segment segment) throws IOException;
   }
 
-  private final Authority self;
-  private final Network network;
+  /** A range that has been handed out, and that the sink has not had. */
+  private static final class Range {
+    final long from;
+    final long to;
+    int running;
+    long lastStarted;
+
+    /** Its first count, or the failure of a local one. */
+    @Nullable CompletableFuture<Count.Segment> outcome;
+
+    Range(long from, long to) {
+      this.from = from;
+      this.to = to;
+    }
+  }
+
+  /** One count of a range: by a shard, or locally if that is null. */
+  private record Assignment(
+      Range range,
+      @Nullable ShardLink shard,
+      long started,
+      CompletableFuture<Count.Segment> count) {}
+
   private final LocalCounting local;
+  private final Function<Endpoint, ShardLink> newLink;
+  private final List<ShardLink> shards;
+  private final Supplier<List<Endpoint>> idleServers;
+  private final Map<Endpoint, ShardLink> servers = new HashMap<>();
   private final LongToIntFunction allowance;
   private final int maxWaiting;
-
-  /** Each shard appears once for every further range that it may be given. */
-  private final Queue<Endpoint> idleShards = new ConcurrentLinkedQueue<>();
-
-  /** Those that have failed, and have not counted a range since. Nothing waits for them. */
-  private final Set<Endpoint> resting = ConcurrentHashMap.newKeySet();
-
-  private final AtomicInteger runningLocally = new AtomicInteger();
+  private final Deque<Range> ranges = new ArrayDeque<>();
+  private final List<Assignment> assignments = new ArrayList<>();
+  private final RecentMedian usualNanos = new RecentMedian(15, 0);
   private final Semaphore finished = new Semaphore(0);
 
-  /** {@code allowance} maps the entries left to the ranges that may run locally at once. */
+  /**
+   * @param idleServers this authority's other servers, while no member needs them
+   * @param allowance maps the entries left to the ranges that may run locally at once
+   */
   public Dispatcher(
       Authority self,
       Network network,
       LocalCounting local,
       List<Endpoint> shards,
+      Supplier<List<Endpoint>> idleServers,
       LongToIntFunction allowance) {
-    this.self = self;
-    this.network = network;
     this.local = local;
+    this.newLink = endpoint -> new ShardLink(self, network, endpoint);
+    this.shards = shards.stream().map(newLink).toList();
+    this.idleServers = idleServers;
     this.allowance = allowance;
     maxWaiting =
         Math.max(LEAST_WAITING, MAX_WAITING_BANDS / self.parameters().sections().bands().size());
-    for (int i = 0; i < Shard.WIDTH; i++) {
-      idleShards.addAll(shards);
-    }
   }
 
-  /** Counts between two positions. On failure the sink has had a prefix of that. */
-  void count(CertifiedLog log, long from, long to, Sink sink)
+  /**
+   * Gives the sink the counts from {@code from} to {@code goal}, for about {@code time} at most,
+   * and tells whether it has had them all. Meanwhile it hands out ranges up to {@code limit}, so
+   * that no core waits for the next call. That call goes on from where the sink is, and has the
+   * same goal or one from this limit on.
+   */
+  boolean count(CertifiedLog log, long from, long goal, long limit, Duration time, Sink sink)
       throws IOException, InterruptedException {
-    Deque<CompletableFuture<Count.Segment>> started = new ArrayDeque<>();
-    long next = from;
-    while (next < to || !started.isEmpty()) {
+    long began = System.nanoTime();
+    for (long next = from; next < goal; ) {
       finished.drainPermits();
-      if (!started.isEmpty() && started.getFirst().isDone()) {
-        sink.accept(result(started.removeFirst()));
-        continue;
-      }
-      long end = Math.min(to, (next / LocalCounting.RANGE + 1) * LocalCounting.RANGE);
-      boolean more = next < end && started.size() < maxWaiting;
-      Endpoint shard = more ? takeShard() : null;
-      int allowed = Math.clamp(allowance.applyAsInt(to - next), 1, local.width());
-      if (shard != null || (more && runningLocally.get() < allowed)) {
-        var count = shard != null ? onShard(shard, log, next, end) : locally(log, next, end);
-        Futures.then(count, (_, _) -> finished.release());
-        started.add(count);
-        next = end;
-      } else {
+      assignments.removeIf(this::collect);
+      handOut(log, next, goal, limit);
+      var outcome = ranges.isEmpty() ? null : ranges.getFirst().outcome;
+      if (System.nanoTime() - began > time.toNanos()) {
+        return false;
+      } else if (outcome == null) {
         var _ = finished.tryAcquire(RECHECK_MILLIS, TimeUnit.MILLISECONDS);
+      } else {
+        Count.Segment segment = result(outcome);
+        next = ranges.removeFirst().to;
+        sink.accept(segment);
       }
+    }
+    return true;
+  }
+
+  /** Only a local failure is final: a shard's may be its own fault. */
+  private boolean collect(Assignment one) {
+    if (!one.count.isDone()) {
+      return false;
+    }
+    one.range.running--;
+    if (!one.count.isCompletedExceptionally()) {
+      usualNanos.add(System.nanoTime() - one.started);
+      one.range.outcome = one.count;
+    } else if (one.shard == null && one.range.outcome == null) {
+      one.range.outcome = one.count;
+    }
+    return true;
+  }
+
+  private Count.Segment result(CompletableFuture<Count.Segment> done) throws IOException {
+    if (!done.isCompletedExceptionally()) {
+      return done.resultNow();
+    }
+    ranges.clear();
+    Throwable cause = Futures.cause(done.exceptionNow());
+    if (cause instanceof Halt halt) {
+      throw halt;
+    }
+    throw new IOException(cause.toString(), cause);
+  }
+
+  /** Failed ranges go first, then new ones, and late ones only to those with nothing to do. */
+  private void handOut(CertifiedLog log, long counted, long goal, long limit) {
+    for (Range range : ranges) {
+      if (range.outcome == null && range.running == 0) {
+        // An invalid entry fails at every shard, and only a local count halts on it.
+        if (hasLocalRoom(limit - counted)) {
+          start(log, range, null);
+        } else if (!place(log, range, limit - counted)) {
+          return;
+        }
+      }
+    }
+    long next = ranges.isEmpty() ? counted : ranges.getLast().to;
+    while (next < limit && ranges.size() < maxWaiting) {
+      long aligned = (next / LocalCounting.RANGE + 1) * LocalCounting.RANGE;
+      Range range = new Range(next, Math.min(aligned, next < goal ? goal : limit));
+      if (!place(log, range, limit - next)) {
+        return;
+      }
+      ranges.add(range);
+      next = range.to;
+    }
+    ranges.stream()
+        .filter(range -> range.outcome == null && isLate(range.lastStarted))
+        .forEach(range -> repeat(log, range));
+  }
+
+  private boolean place(CertifiedLog log, Range range, long left) {
+    ShardLink shard = leastBusy(shards.stream());
+    if (shard == null && !hasLocalRoom(left)) {
+      shard = leastBusy(servers());
+      if (shard == null) {
+        return false;
+      }
+    }
+    start(log, range, shard);
+    return true;
+  }
+
+  private void repeat(CertifiedLog log, Range range) {
+    ShardLink shard = leastBusy(Stream.concat(shards.stream(), servers()));
+    if (load(null) == 0) {
+      start(log, range, null);
+    } else if (shard != null && load(shard) == 0) {
+      start(log, range, shard);
     }
   }
 
-  private @Nullable Endpoint takeShard() {
-    Endpoint shard =
-        idleShards.stream().filter(one -> !resting.contains(one)).findFirst().orElse(null);
-    return shard != null && idleShards.remove(shard) ? shard : null;
+  private void start(CertifiedLog log, Range range, @Nullable ShardLink shard) {
+    var count =
+        shard == null
+            ? local.count(log, range.from, range.to)
+            : shard.count(log, range.from, range.to);
+    Futures.then(count, (_, _) -> finished.release());
+    range.running++;
+    range.lastStarted = System.nanoTime();
+    assignments.add(new Assignment(range, shard, range.lastStarted, count));
   }
 
-  /** Gives it the range that it failed, again and again, until it counts that. */
-  private void tryLater(Endpoint shard, CertifiedLog log, long from, long to) {
-    network.after(
-        SHARD_REST,
-        () ->
-            Futures.then(
-                Shard.ask(self, network, shard, log, from, to),
-                (segment, _) -> {
-                  if (segment == null) {
-                    tryLater(shard, log, from, to);
-                  } else {
-                    resting.remove(shard);
-                  }
-                }));
+  /** Beside working shards it keeps as short a queue as they do, so that all end together. */
+  private boolean hasLocalRoom(long left) {
+    boolean alone = shards.stream().allMatch(shard -> shard.width() == 0);
+    int width = alone ? local.width() : local.sharedWidth();
+    return load(null) < Math.clamp(allowance.applyAsInt(left), 1, width);
   }
 
-  private CompletableFuture<Count.Segment> locally(CertifiedLog log, long from, long to) {
-    runningLocally.incrementAndGet();
-    return local.count(log, from, to).whenComplete((_, _) -> runningLocally.decrementAndGet());
+  private Stream<ShardLink> servers() {
+    return idleServers.get().stream().map(server -> servers.computeIfAbsent(server, newLink));
   }
 
-  private CompletableFuture<Count.Segment> onShard(
-      Endpoint shard, CertifiedLog log, long from, long to) {
-    return Shard.ask(self, network, shard, log, from, to)
-        .thenApply(
-            segment -> {
-              idleShards.add(shard);
-              return segment;
-            })
-        .exceptionallyCompose(
-            failure -> {
-              String cause = Futures.cause(failure).getMessage();
-              LOG.warn("counting from {} here, since shard {} failed: {}", from, shard, cause);
-              if (resting.add(shard)) {
-                tryLater(shard, log, from, to);
-              }
-              idleShards.add(shard);
-              return locally(log, from, to);
-            });
+  /** Among those that have room, and are late with nothing. */
+  private @Nullable ShardLink leastBusy(Stream<ShardLink> links) {
+    return links
+        .filter(link -> load(link) < link.width())
+        .filter(link -> assignedTo(link).noneMatch(one -> isLate(one.started)))
+        .min(Comparator.comparingLong(this::load))
+        .orElse(null);
   }
 
-  private static Count.Segment result(CompletableFuture<Count.Segment> done)
-      throws IOException, InterruptedException {
-    try {
-      return done.get();
-    } catch (ExecutionException e) {
-      if (Futures.cause(e) instanceof Halt halt) {
-        throw halt;
-      }
-      throw new IOException(Futures.cause(e).toString(), e);
-    }
+  private long load(@Nullable ShardLink shard) {
+    return assignedTo(shard).count();
+  }
+
+  private Stream<Assignment> assignedTo(@Nullable ShardLink shard) {
+    return assignments.stream().filter(one -> Objects.equals(one.shard, shard));
+  }
+
+  private boolean isLate(long started) {
+    return System.nanoTime() - started > Math.max(LEAST_LATE, LATE_FACTOR * usualNanos.value());
   }
 }

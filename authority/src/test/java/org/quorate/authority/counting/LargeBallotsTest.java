@@ -1,5 +1,6 @@
 package org.quorate.authority.counting;
 
+import java.time.Duration;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -45,11 +46,11 @@ class LargeBallotsTest {
       Authority self = Authority.of(election.folder(), election.authorityKeys(1));
       try (Network network = HttpNetwork.node(self.keys().tls(), 1);
           PublicRecord record = PublicRecord.replicas(self.definition(), network);
-          LocalCounting local = new LocalCounting(self, 8, network)) {
+          LocalCounting local = new LocalCounting(self, 8, network, false)) {
         AtomicLong ballots = new AtomicLong();
         var log = new HeadTracker(record, self.manifest(), _ -> {}).refresh();
-        new Dispatcher(self, network, local, List.of(), _ -> Integer.MAX_VALUE)
-            .count(log, 0, log.size(), segment -> ballots.addAndGet(segment.count().ballots()));
+        new Dispatcher(self, network, local, List.of(), List::of, _ -> Integer.MAX_VALUE)
+            .count(log, 0, log.size(), log.size(), Duration.ofDays(1), segment -> ballots.addAndGet(segment.count().ballots()));
         System.out.println("counted " + ballots);
       }
     }

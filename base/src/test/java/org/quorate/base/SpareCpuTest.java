@@ -1,0 +1,27 @@
+package org.quorate.base;
+
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.util.concurrent.Executors;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class SpareCpuTest {
+  private static int niceness() throws IOException {
+    String stat = Files.readString(Path.of("/proc/thread-self/stat"));
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')') + 2).split(" ", -1)[16]);
+  }
+
+  @Test
+  void onlyItsOwnThreadsGiveWay() throws Exception {
+    int before = niceness();
+    try (var pool = Executors.newSingleThreadExecutor(SpareCpu.threads(Thread::new))) {
+      assertEquals(Math.min(19, before + 10), pool.submit(SpareCpuTest::niceness).get());
+    }
+    assertEquals(before, niceness());
+  }
+}
