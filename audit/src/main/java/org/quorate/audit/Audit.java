@@ -1,5 +1,10 @@
 package org.quorate.audit;
 
+import java.util.function.Function;
+import java.util.Map;
+import java.util.OptionalLong;
+import org.quorate.base.Require;
+import org.quorate.tlog.TreeHead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -30,7 +35,7 @@ import org.quorate.tlog.Tile;
 /**
  * Checks a public record from scratch and recomputes its result. It trusts no cache and no node. It
  * streams the log on all cores, with a bit of memory for each member and a few bundles for each
- * core.
+ * core. Other processes can verify the ballots for it, each an {@link AuditPart}.
  */
 public final class Audit {
   private final PublicRecord record;
@@ -65,6 +70,61 @@ public final class Audit {
    * @throws IOException if the record cannot be reached, which says nothing about it
    */
   public AuditReport run() throws IOException {
+    return merge(List.of());
+  }
+
+  /**
+   * As {@link #run}, but it takes the word of these {@link AuditPart} files for their ballots, and
+   * shows only the entries that follow them.
+   */
+  public AuditReport merge(List<Path> parts) throws IOException {
+    return judge(
+        (manifest, log) -> {
+          List<CheckedRange> checked = AuditPart.rangesOf(parts, manifest, log);
+          return withFiles(manifest, record.localFolder(), files -> walk(files, log, checked));
+        },
+        report -> report);
+  }
+
+  /** What came of one part: either its file's content, or the report of an invalid record. */
+  public record PartOutcome(@Nullable AuditPart part, @Nullable AuditReport invalid) {}
+
+  /**
+   * Verifies the ballots and tiles of one part.
+   *
+   * @param size how many of the log's entries are cut into parts; by default, all
+   * @param election a folder with the roll, which spares a remote record's download
+   */
+  public PartOutcome part(AuditPart.Which which, OptionalLong size, Optional<Path> election)
+      throws IOException {
+    return judge(
+        (manifest, log) -> {
+          long cut = size.orElse(log.size());
+          Require.that(
+              cut >= 1 && cut <= log.size(),
+              "the size must be from 1 to the record's, which is " + log.size());
+          TreeHead head = new TreeHead(cut, log.root(cut));
+          return withFiles(
+              manifest,
+              election.or(record::localFolder),
+              files -> {
+                CheckedRange.Joiner range = new CheckedRange.Joiner(manifest, which.from(cut));
+                verify(files, log, which.from(cut), which.to(cut), range::add);
+                return new PartOutcome(new AuditPart(manifest, head, which, range.finish()), null);
+              });
+        },
+        report -> new PartOutcome(null, report));
+  }
+
+  private interface OnLog<T> {
+    T run(Manifest manifest, CertifiedLog log) throws IOException;
+  }
+
+  private interface OnFiles<T> {
+    T run(ElectionFolder files) throws IOException;
+  }
+
+  private <T> T judge(OnLog<T> work, Function<AuditReport, T> ifInvalid) throws IOException {
     Group.warmUpInBackground();
     Manifest manifest = null;
     SignedHead head = null;
@@ -72,7 +132,7 @@ public final class Audit {
       manifest = ElectionFiles.manifest(record, id);
       CertifiedLog log = certifiedLog(manifest);
       head = log.head();
-      return withFiles(manifest, log);
+      return work.run(manifest, log);
     } catch (BadRecordException e) {
       if (!e.isConfirmed()) {
         throw new IOException(
@@ -80,13 +140,13 @@ public final class Audit {
                 + e.getMessage(),
             e);
       }
-      return failure(new Problem(e.entry(), e.problem()), manifest, head);
+      return ifInvalid.apply(failure(new Problem(e.entry(), e.problem()), manifest, head));
     } catch (NoSuchFileException e) {
       if (record.localFolder().isEmpty()) {
         throw new IOException(
             "cannot read the record, since its host says that " + e.getFile() + " is missing", e);
       }
-      return failure(new Problem(null, e.getFile() + " is missing"), manifest, head);
+      return ifInvalid.apply(failure(new Problem(null, e.getFile() + " is missing"), manifest, head));
     }
   }
 
@@ -114,15 +174,14 @@ public final class Audit {
   }
 
   /** The roll and any tables are read at random, so a remote record's are copied to disk first. */
-  private AuditReport withFiles(Manifest manifest, CertifiedLog log) throws IOException {
-    Optional<Path> local = record.localFolder();
+  private <T> T withFiles(Manifest manifest, Optional<Path> local, OnFiles<T> work) throws IOException {
     if (local.isPresent()) {
-      return walk(checkFiles(local.get(), manifest), log);
+      return work.run(checkFiles(local.get(), manifest));
     }
     Path copy = Files.createTempDirectory("quorate-audit");
     try {
       ElectionFiles.download(record, manifest, copy, progress);
-      return walk(checkFiles(copy, manifest), log);
+      return work.run(checkFiles(copy, manifest));
     } finally {
       try (Stream<Path> files = Files.walk(copy)) {
         for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
@@ -138,33 +197,48 @@ public final class Audit {
       if (!files.manifest().idHex().equals(manifest.idHex())) {
         throw new BadRecordException("the manifest changed during the audit");
       }
-      files.checkRollKeys(progress);
       return files;
     } catch (IllegalArgumentException e) {
       throw new BadRecordException(String.valueOf(e.getMessage()));
     }
   }
 
-  private AuditReport walk(ElectionFolder files, CertifiedLog log) throws IOException {
-    Manifest manifest = files.manifest();
-    BallotVerifier verifier = BallotScheme.of(manifest).verifier(files);
+  private AuditReport walk(ElectionFolder files, CertifiedLog log, List<CheckedRange> checked)
+      throws IOException {
+    try {
+      files.checkRollKeys(progress);
+    } catch (IllegalArgumentException e) {
+      throw new BadRecordException(String.valueOf(e.getMessage()));
+    }
     LogWalk walk = new LogWalk(files, log);
-    try (Progress.Task task = progress.start("Verifying the log's entries", log.size())) {
+    try {
+      checked.forEach(walk::accept);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    verify(files, log, walk.size(), log.size(), walk::accept);
+    return walk.report(() -> MirroredResult.claimedIn(record, files.manifest()));
+  }
+
+  private void verify(
+      ElectionFolder files, CertifiedLog log, long from, long to, Consumer<CheckedRange> inOrder)
+      throws IOException {
+    BallotVerifier verifier = BallotScheme.of(files.manifest()).verifier(files);
+    try (Progress.Task task = progress.start("Verifying the log's entries", to - from)) {
       log.read(
-          0,
-          log.size(),
+          from,
+          to,
           Runtime.getRuntime().availableProcessors(),
           entries -> {
             checkLeafTile(log, entries);
-            return CheckedBundle.check(entries, verifier, manifest);
+            return Map.entry(entries, CheckedRange.check(entries, verifier, files.manifest()));
           },
           bundle -> {
-            walk.accept(bundle);
-            listener.accept(bundle.entries());
-            task.advance(bundle.entries().entries().size());
+            inOrder.accept(bundle.getValue());
+            listener.accept(bundle.getKey());
+            task.advance(bundle.getKey().entries().size());
           });
     }
-    return walk.report(() -> MirroredResult.claimedIn(record, manifest));
   }
 
   /** Reading the bundles checks every tile above level 0. Others build proofs from level 0 too. */

@@ -23,7 +23,7 @@ import org.quorate.protocol.tally.PublicSums;
 import org.quorate.protocol.tally.Tally;
 import org.quorate.protocol.tally.Teller;
 
-/** Checks how the entries relate to each other. It takes the bundles in order, on one thread. */
+/** Checks how the entries relate to each other. It takes the ranges in order, on one thread. */
 final class LogWalk {
   private final Manifest manifest;
   private final ElectionFolder files;
@@ -33,6 +33,7 @@ final class LogWalk {
   private final List<Tally.Logged> openings = new ArrayList<>();
 
   private Sealing sealing;
+  private long size;
 
   /** The log's size just after the close entry, or 0 before it. */
   private long closeSize;
@@ -47,14 +48,21 @@ final class LogWalk {
   }
 
   /** Throws an UncheckedIOException around a BadRecordException for the first wrong entry. */
-  void accept(CheckedBundle bundle) {
-    List<byte[]> entries = bundle.entries().entries();
-    for (int i = 0; i < entries.size(); i++) {
-      long position = bundle.entries().start() + i;
+  void accept(CheckedRange range) {
+    if (range.from() != size) {
+      throw new IllegalStateException("a walk to " + size + " cannot go on at " + range.from());
+    }
+    int ballots = 0;
+    for (long position = size; position < range.to(); position++) {
       try {
-        String fault = bundle.faults().get(position);
-        require(fault == null, String.valueOf(fault));
-        step(position, entries.get(i));
+        byte[] other = range.others().get(position);
+        if (position == 0) {
+          require(Arrays.equals(other, manifest.encode()), "the first entry is not the manifest");
+        } else if (other == null) {
+          period.ballot(range.members()[ballots++]);
+        } else {
+          step(position, other);
+        }
       } catch (IllegalArgumentException e) {
         throw new UncheckedIOException(
             new BadRecordException(position, String.valueOf(e.getMessage())));
@@ -62,20 +70,23 @@ final class LogWalk {
         throw new UncheckedIOException(e);
       }
     }
-    sums.merge(bundle.sums());
-    sealing = sealing.plus(bundle.sealing());
+    range.requireNoFault();
+    sums.merge(range.sums());
+    sealing = sealing.plus(range.sealing());
+    size = range.to();
+  }
+
+  /** How many entries it has taken. */
+  long size() {
+    return size;
   }
 
   private void step(long position, byte[] entry) throws IOException {
-    if (position == 0) {
-      require(Arrays.equals(entry, manifest.encode()), "the first entry is not the manifest");
-      return;
-    }
     switch (Entry.kind(entry)) {
       case MANIFEST -> throw new IllegalArgumentException("a second manifest");
       case AMENDMENT -> period.amendment(position, Amendment.decode(manifest, files, entry));
       case EXTENSION -> period.extension(position, Extension.decode(manifest, entry));
-      case BALLOT -> period.ballot(Entry.member(entry));
+      case BALLOT -> throw new IllegalStateException("a ballot has not been verified");
       case CLOSE -> {
         period.close(position, Close.decode(manifest, entry), log);
         closeSize = position + 1;

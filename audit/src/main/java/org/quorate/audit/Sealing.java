@@ -1,5 +1,8 @@
 package org.quorate.audit;
 
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,6 +45,15 @@ public record Sealing(
         plus(ballotsBySealer, other.ballotsBySealer),
         plus(escrowBySealer, other.escrowBySealer),
         plus(escrowByAuthority, other.escrowByAuthority));
+  }
+
+  void write(ByteWriter out) {
+    List.of(ballotsBySealer, escrowBySealer, escrowByAuthority).forEach(row -> row.forEach(out::u64));
+  }
+
+  static Sealing read(ByteReader in, int authorities) {
+    Supplier<List<Long>> row = () -> in.list(authorities, ByteReader::u64);
+    return new Sealing(row.get(), row.get(), row.get());
   }
 
   /** A table for a terminal, of a log with at least one ballot. */

@@ -1,5 +1,8 @@
 package org.quorate.audit;
 
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -59,8 +62,11 @@ class AuditTest {
   }
 
   private static void expect(String name, Audit audit) throws IOException {
+    expect(name, audit.run());
+  }
+
+  private static void expect(String name, AuditReport report) {
     SpoiledRecords.Verdict verdict = verdicts.get(name);
-    AuditReport report = audit.run();
     assertEquals(verdict.ok(), report.ok(), name + ": " + report.text());
     if (verdict.ok()) {
       assertEquals((long) verdict.ballots(), report.ballots());
@@ -90,6 +96,28 @@ class AuditTest {
           } else {
             expect(name, overHttp(name));
           }
+        });
+  }
+
+  /** Either a part finds the record invalid, or the merge gives the whole audit's very report. */
+  @TestFactory
+  Stream<DynamicTest> anAuditInPartsGivesTheSameVerdicts(@TempDir Path folder) {
+    return DynamicTest.stream(
+        verdicts.keySet().stream().filter(name -> name.matches("(?!version-).*|.*valid")),
+        name -> name,
+        name -> {
+          List<Path> parts = new ArrayList<>();
+          for (int number = 1; number <= 3; number++) {
+            var outcome =
+                inFolder(name)
+                    .part(new AuditPart.Which(number, 3), OptionalLong.empty(), Optional.empty());
+            if (outcome.part() == null) {
+              expect(name, outcome.invalid());
+              return;
+            }
+            parts.addFirst(Files.write(folder.resolve(name + number), outcome.part().encode()));
+          }
+          assertEquals(inFolder(name).run().json(), inFolder(name).merge(parts).json());
         });
   }
 

@@ -126,6 +126,7 @@ final class CounterBenchmark {
   private void play(int ballots, int rate) throws IOException, InterruptedException {
     List<byte[]> log = readLog(ballots + 5L);
     nodes.keySet().forEach(node -> eventually("a start", () -> !get(node, "/health").isEmpty()));
+    eventually("its first look at the board", () -> counted() > 0);
     Map<String, Duration> before = new HashMap<>();
     long began = System.nanoTime();
     while (board.size() <= ballots) {
@@ -136,9 +137,7 @@ final class CounterBenchmark {
         nodes.forEach((address, node) -> before.put(address, cpu(node)));
       }
     }
-    String counter = definition.authority(1).counter();
-    long behind =
-        board.size() - Json.read(get(counter, "/status").getBytes(UTF_8), AuthorityStatus.class).size();
+    long behind = board.size() - counted();
     List<Long> used =
         nodes.entrySet().stream()
             .map(node -> cpu(node.getValue()).minus(before.get(node.getKey())))
@@ -151,7 +150,7 @@ final class CounterBenchmark {
     System.out.printf("%% of a core in the second half: %s. Behind at the close: %,d.", used, behind);
     System.out.printf(" Opening after %.1f s.", (System.nanoTime() - closed) / 1e9);
     if (whole) {
-      eventually("the result", () -> get(counter, "/result").contains("\"final\""));
+      eventually("the result", () -> get(definition.authority(1).counter(), "/result").contains("\"final\""));
       System.out.printf(" Result after %.1f s.", (System.nanoTime() - closed) / 1e9);
     }
     System.out.println();
@@ -165,6 +164,11 @@ final class CounterBenchmark {
           .read(0, size, 1, Entries::entries, log::addAll);
     }
     return log;
+  }
+
+  private long counted() {
+    String status = get(definition.authority(1).counter(), "/status");
+    return Json.read(status.getBytes(UTF_8), AuthorityStatus.class).size();
   }
 
   private String get(String address, String path) {

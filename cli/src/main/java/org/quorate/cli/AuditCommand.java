@@ -1,5 +1,16 @@
 package org.quorate.cli;
 
+import picocli.CommandLine.ArgGroup;
+import java.util.ArrayList;
+import org.quorate.audit.AuditPart;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.nio.file.Path;
+import org.quorate.base.PendingFile;
+import static java.util.Objects.requireNonNull;
 import java.util.concurrent.Callable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
@@ -21,7 +32,9 @@ import picocli.CommandLine.Option;
       "Examples:",
       "  quorate audit record/ --id ID",
       "  quorate audit https://vote.example.org/record/ --json",
-      "  quorate audit election/ --replicas"
+      "  quorate audit election/ --replicas",
+      "  quorate audit record/ --id ID --part 3/8 --out part-3",
+      "  quorate audit record/ --id ID --merge part-*"
     })
 final class AuditCommand implements Callable<Integer> {
   private static final int WRONG_RESULT = 3;
@@ -31,6 +44,76 @@ final class AuditCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print the report as one line of JSON.")
   private boolean json;
 
+  @ArgGroup private @Nullable InParts inParts;
+
+  static final class InParts {
+    @ArgGroup(exclusive = false)
+    @Nullable OneOfMany one;
+
+    @Option(
+        names = "--merge",
+        arity = "1..*",
+        paramLabel = "FILE",
+        description = "Finish the audit from all its parts. Use only files that you made yourself.")
+    List<Path> files = new ArrayList<>();
+  }
+
+  static final class OneOfMany {
+    @Option(
+        names = "--part",
+        required = true,
+        paramLabel = "K/N",
+        description = "Verify only the Kth of N even ranges of the log.")
+    String which;
+
+    @Option(
+        names = "--out",
+        required = true,
+        paramLabel = "FILE",
+        description = "The new file for that part.")
+    Path out;
+
+    @Option(
+        names = "--size",
+        paramLabel = "ENTRIES",
+        description = "Cut only so many entries into parts, if the log may still grow.")
+    @Nullable Long size;
+
+    AuditPart.Which which() {
+      if (!which.matches("\\d{1,9}/\\d{1,9}")) {
+        throw new IllegalArgumentException("--part takes two numbers, such as 3/8");
+      }
+      String[] numbers = which.split("/", -1);
+      return new AuditPart.Which(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
+    }
+  }
+
+  private int writePart(Audit audit, OneOfMany one) throws IOException {
+    if (Files.exists(one.out)) {
+      throw new IllegalArgumentException(one.out + " exists already. Name a new file.");
+    }
+    OptionalLong size = one.size == null ? OptionalLong.empty() : OptionalLong.of(one.size);
+    try (PendingFile file = PendingFile.open(one.out)) {
+      Audit.PartOutcome outcome = audit.part(one.which(), size, source.folderWithRoll());
+      AuditPart part = outcome.part();
+      if (part == null) {
+        print(requireNonNull(outcome.invalid()));
+        return 1;
+      }
+      file.write(0, part.encode());
+      file.commitNew();
+      System.err.println(part.text());
+      return 0;
+    }
+  }
+
+  private void print(AuditReport report) {
+    System.out.println(json ? report.json() : report.text());
+    if (json && !report.ok()) {
+      System.err.println("quorate: " + report.problem());
+    }
+  }
+
   @Override
   public Integer call() throws Exception {
     source.requireLog("audit");
@@ -38,12 +121,12 @@ final class AuditCommand implements Callable<Integer> {
         (record, id) -> {
           Audit audit = new Audit(record).progress(Progress.to(System.err));
           id.ifPresent(audit::election);
-          AuditReport report =
-              source.readsReplicas() ? audit.run() : PaperAudit.addTo(audit.run(), record);
-          System.out.println(json ? report.json() : report.text());
-          if (json && !report.ok()) {
-            System.err.println("quorate: " + report.problem());
+          if (inParts != null && inParts.one != null) {
+            return writePart(audit, inParts.one);
           }
+          AuditReport ofLog = audit.merge(inParts == null ? List.of() : inParts.files);
+          AuditReport report = source.readsReplicas() ? ofLog : PaperAudit.addTo(ofLog, record);
+          print(report);
           if (!json && report.ok() && id.isEmpty()) {
             System.out.println("\nCompare the id with the published one, or give --id ID.");
           }

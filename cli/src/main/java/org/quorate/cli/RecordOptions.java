@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import org.quorate.election.ElectionFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +52,14 @@ final class RecordOptions {
   /** While the replicas are in use, the authorities' counters. */
   List<RecordSource> counters() {
     return counters;
+  }
+
+  /** The folder that was named, if it has the roll. */
+  Optional<Path> folderWithRoll() {
+    return place.contains("://")
+        ? Optional.empty()
+        : Optional.of(Path.of(place))
+            .filter(dir -> Files.exists(dir.resolve(ElectionFolder.columnName(0))));
   }
 
   boolean readsReplicas() {

@@ -1,0 +1,142 @@
+package org.quorate.audit;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.quorate.client.reading.BadRecordException;
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.client.reading.Entries;
+import org.quorate.protocol.encoding.Entry;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.quorate.protocol.definition.Manifest;
+import org.jspecify.annotations.Nullable;
+import org.quorate.protocol.tally.PublicSums;
+import org.quorate.base.Require;
+import org.quorate.protocol.batch.Result;
+import java.util.SortedMap;
+import org.quorate.protocol.scheme.TallyScheme;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+import org.quorate.protocol.ballot.VerifiedBallot;
+/**
+ * A range of the log after the work that needs no other range, which is nearly all the curve
+ * arithmetic. It keeps what {@link LogWalk} needs, and no ballot's bytes.
+ *
+ * @param members the member of each ballot, in order
+ * @param others every other entry, by position
+ * @param sums over the ballots
+ * @param sealing likewise
+ * @param fault why the entry at which the range ends early is invalid, if it does
+ */
+record CheckedRange(
+    long from,
+    int[] members,
+    SortedMap<Long, byte[]> others,
+    PublicSums sums,
+    Sealing sealing,
+    @Nullable String fault) {
+  static CheckedRange check(Entries entries, BallotVerifier verifier, Manifest manifest) {
+    SortedMap<Long, byte[]> others = new TreeMap<>();
+    List<byte[]> ballots = new ArrayList<>();
+    List<Long> positions = new ArrayList<>();
+    String fault = null;
+    long position = entries.start();
+    try {
+      for (byte[] entry : entries.entries()) {
+        if (Entry.kind(entry) == Entry.Kind.BALLOT) {
+          ballots.add(entry);
+          positions.add(position++);
+        } else {
+          others.put(position++, entry);
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      fault = String.valueOf(e.getMessage());
+    }
+    List<VerifiedBallot> valid = new ArrayList<>();
+    for (Result<VerifiedBallot> result : verifier.verify(ballots)) {
+      if (!result.ok()) {
+        fault = "invalid ballot: " + result.cause();
+        others.tailMap(positions.get(valid.size())).clear();
+        break;
+      }
+      valid.add(result.value());
+    }
+    PublicSums sums = TallyScheme.of(manifest).publicSums();
+    sums.add(valid);
+    return new CheckedRange(
+        entries.start(),
+        valid.stream().mapToInt(VerifiedBallot::member).toArray(),
+        others,
+        sums,
+        Sealing.of(manifest.parameters().authorities(), valid),
+        fault);
+  }
+
+  long to() {
+    return from + members.length + others.size();
+  }
+
+  /** Throws an UncheckedIOException around a BadRecordException if it ends at an invalid entry. */
+  void requireNoFault() {
+    if (fault != null) {
+      throw new UncheckedIOException(new BadRecordException(to(), fault));
+    }
+  }
+
+  /** Joins neighbouring ranges, which it is given in order. */
+  static final class Joiner {
+    private final long from;
+    private final IntStream.Builder members = IntStream.builder();
+    private final SortedMap<Long, byte[]> others = new TreeMap<>();
+    private final PublicSums sums;
+    private Sealing sealing;
+
+    Joiner(Manifest manifest, long from) {
+      this.from = from;
+      sums = TallyScheme.of(manifest).publicSums();
+      sealing = Sealing.of(manifest.parameters().authorities(), List.of());
+    }
+
+    void add(CheckedRange next) {
+      next.requireNoFault();
+      Arrays.stream(next.members).forEach(members);
+      others.putAll(next.others);
+      sums.merge(next.sums);
+      sealing = sealing.plus(next.sealing);
+    }
+
+    CheckedRange finish() {
+      return new CheckedRange(from, members.build().toArray(), others, sums, sealing, null);
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.u32(members.length);
+    Arrays.stream(members).forEach(out::u32);
+    out.u32(others.size());
+    others.forEach((position, entry) -> out.u64(position).countedBytes(entry));
+    sealing.write(out.countedBytes(sums.encode()));
+  }
+
+  /** Refuses a range that does not have exactly one entry at each of these positions. */
+  static CheckedRange read(ByteReader in, Manifest manifest, long from, long to) {
+    int ballots = in.u32();
+    Require.that(ballots <= in.remaining() / Integer.BYTES, "its list of members is cut short");
+    int[] members = IntStream.range(0, ballots).map(_ -> in.u32()).toArray();
+    SortedMap<Long, byte[]> others = new TreeMap<>();
+    for (int left = in.u32(); left > 0; left--) {
+      long position = in.u64();
+      long least = others.isEmpty() ? from : others.lastKey() + 1;
+      Require.that(position >= least && position < to, "one of its entries is out of place");
+      others.put(position, in.countedBytes(Entry.MAX_BYTES));
+    }
+    PublicSums sums = TallyScheme.of(manifest).publicSums(in.countedBytes(in.remaining()));
+    Sealing sealing = Sealing.read(in, manifest.parameters().authorities());
+    CheckedRange range = new CheckedRange(from, members, others, sums, sealing, null);
+    Require.that(range.to() == to && sums.ballots() == ballots, "it does not fill its range");
+    return range;
+  }
+}
