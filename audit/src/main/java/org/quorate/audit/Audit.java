@@ -1,10 +1,5 @@
 package org.quorate.audit;
 
-import java.util.function.Function;
-import java.util.Map;
-import java.util.OptionalLong;
-import org.quorate.base.Require;
-import org.quorate.tlog.TreeHead;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -12,10 +7,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
 import org.quorate.client.reading.BadRecordException;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Entries;
@@ -31,6 +30,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
+import org.quorate.tlog.TreeHead;
 
 /**
  * Checks a public record from scratch and recomputes its result. It trusts no cache and no node. It
@@ -146,7 +146,8 @@ public final class Audit {
         throw new IOException(
             "cannot read the record, since its host says that " + e.getFile() + " is missing", e);
       }
-      return ifInvalid.apply(failure(new Problem(null, e.getFile() + " is missing"), manifest, head));
+      return ifInvalid.apply(
+          failure(new Problem(null, e.getFile() + " is missing"), manifest, head));
     }
   }
 
@@ -174,7 +175,8 @@ public final class Audit {
   }
 
   /** The roll and any tables are read at random, so a remote record's are copied to disk first. */
-  private <T> T withFiles(Manifest manifest, Optional<Path> local, OnFiles<T> work) throws IOException {
+  private <T> T withFiles(Manifest manifest, Optional<Path> local, OnFiles<T> work)
+      throws IOException {
     if (local.isPresent()) {
       return work.run(checkFiles(local.get(), manifest));
     }

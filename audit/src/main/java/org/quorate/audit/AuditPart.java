@@ -1,23 +1,25 @@
 package org.quorate.audit;
 
-import java.util.Arrays;
-import org.quorate.base.ByteReader;
-import org.quorate.base.ByteWriter;
-import org.quorate.client.reading.CertifiedLog;
-import org.quorate.tlog.Hash;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import org.quorate.protocol.definition.Manifest;
-import java.nio.file.Path;
-import org.quorate.base.Require;
-import org.quorate.tlog.Sha256;
-import org.quorate.election.SmallFile;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Require;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.election.SmallFile;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Sha256;
 import org.quorate.tlog.Tile;
 import org.quorate.tlog.TreeHead;
-import java.util.TreeMap;
-import static java.nio.charset.StandardCharsets.US_ASCII;
+
 /**
  * One of the even ranges into which an auditor has cut a log, with its ballots verified. Its file
  * is her own note of that work, and proves nothing to anybody else.

@@ -1,25 +1,26 @@
 package org.quorate.audit;
 
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.quorate.client.reading.BadRecordException;
-import org.quorate.protocol.ballot.BallotVerifier;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
-import org.quorate.client.reading.Entries;
-import org.quorate.protocol.encoding.Entry;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.quorate.protocol.definition.Manifest;
-import org.jspecify.annotations.Nullable;
-import org.quorate.protocol.tally.PublicSums;
 import org.quorate.base.Require;
-import org.quorate.protocol.batch.Result;
-import java.util.SortedMap;
-import org.quorate.protocol.scheme.TallyScheme;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
+import org.quorate.client.reading.BadRecordException;
+import org.quorate.client.reading.Entries;
+import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.VerifiedBallot;
+import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.scheme.TallyScheme;
+import org.quorate.protocol.tally.PublicSums;
+
 /**
  * A range of the log after the work that needs no other range, which is nearly all the curve
  * arithmetic. It keeps what {@link LogWalk} needs, and no ballot's bytes.

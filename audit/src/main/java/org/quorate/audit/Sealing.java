@@ -1,13 +1,13 @@
 package org.quorate.audit;
 
-import org.quorate.base.ByteReader;
-import org.quorate.base.ByteWriter;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.ballot.VerifiedBallot;
@@ -48,7 +48,8 @@ public record Sealing(
   }
 
   void write(ByteWriter out) {
-    List.of(ballotsBySealer, escrowBySealer, escrowByAuthority).forEach(row -> row.forEach(out::u64));
+    List.of(ballotsBySealer, escrowBySealer, escrowByAuthority)
+        .forEach(row -> row.forEach(out::u64));
   }
 
   static Sealing read(ByteReader in, int authorities) {

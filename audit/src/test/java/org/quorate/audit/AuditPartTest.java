@@ -1,27 +1,29 @@
 package org.quorate.audit;
 
-import java.util.Arrays;
-import org.junit.jupiter.api.BeforeAll;
-import org.quorate.base.ByteWriter;
-import java.util.Collections;
-import java.nio.file.Files;
-import org.quorate.tlog.Hash;
-import java.io.IOException;
-import java.util.List;
-import org.quorate.base.Malformed;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import org.quorate.client.reading.PublicRecord;
-import java.util.Random;
-import org.quorate.tlog.Sha256;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Malformed;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Sha256;
+
 /** What the merge of an audit's parts takes, and what it refuses. */
 class AuditPartTest {
   @TempDir static Path folder;

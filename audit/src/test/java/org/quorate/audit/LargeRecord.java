@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.election.AuthorityAddresses;
-import org.quorate.lab.fixture.LocalElection;
 import org.quorate.election.Parallel;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.group.Group;
+import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.scheme.BallotScheme;
@@ -115,7 +115,10 @@ public final class LargeRecord {
   private List<byte[]> cast(int from, int to) {
     List<byte[]> ballots = test.ballots(Math.max(from - 1, 0), to - 1);
     List<VerifiedBallot> read =
-        BallotScheme.of(test.manifest).verifier(test.election.folder()).readVerified(ballots).stream()
+        BallotScheme.of(test.manifest)
+            .verifier(test.election.folder())
+            .readVerified(ballots)
+            .stream()
             .map(Result::value)
             .toList();
     TallyScheme scheme = TallyScheme.of(test.manifest);

@@ -1,12 +1,12 @@
 package org.quorate.authority;
 
-import java.util.Collections;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -452,7 +452,13 @@ public final class AuthorityNode implements AutoCloseable {
         config.clock(),
         network,
         heads,
-        new Dispatcher(self, network, local, shards, this::idleServers, backlog -> allowance(casting, backlog)),
+        new Dispatcher(
+            self,
+            network,
+            local,
+            shards,
+            this::idleServers,
+            backlog -> allowance(casting, backlog)),
         new Arrears(
             Arrears.limit(self.parameters(), config.threads()),
             () -> demand(casting, cpu),

@@ -1,36 +1,38 @@
 package org.quorate.authority;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.quorate.authority.Fixture.eventually;
-import org.quorate.client.addresses.AddressBook;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.quorate.client.health.AuthorityStatus;
-import java.util.concurrent.CompletableFuture;
-import org.quorate.protocol.definition.Definition;
-import java.time.Duration;
-import org.quorate.net.Endpoint;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.reading.Entries;
-import org.quorate.protocol.encoding.Entry;
-import java.nio.file.Files;
-import org.quorate.net.Handler;
 import java.util.HashMap;
-import org.quorate.client.reading.HeadTracker;
-import org.quorate.net.HttpNetwork;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import org.quorate.base.Json;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.quorate.net.ListenOptions;
-import org.quorate.lab.fixture.LocalElection;
 import java.util.Map;
-import org.quorate.net.Network;
-import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.quorate.base.Json;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.health.AuthorityStatus;
+import org.quorate.client.reading.Entries;
+import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.encoding.Entry;
+
 /**
  * Times authority 1 from the close to its opening and to the result. A mock board plays the log of
  * a {@code LargeRecord} at a steady rate, and vouches for no ballot. All replicas but the first are
@@ -147,10 +149,13 @@ final class CounterBenchmark {
     board.append(whole ? log.subList(ballots + 1, log.size()) : List.of(election.officersClose()));
     long closed = System.nanoTime();
     eventually("the opening", () -> !board.postedOpenings.isEmpty());
-    System.out.printf("%% of a core in the second half: %s. Behind at the close: %,d.", used, behind);
+    System.out.printf(
+        "%% of a core in the second half: %s. Behind at the close: %,d.", used, behind);
     System.out.printf(" Opening after %.1f s.", (System.nanoTime() - closed) / 1e9);
     if (whole) {
-      eventually("the result", () -> get(definition.authority(1).counter(), "/result").contains("\"final\""));
+      eventually(
+          "the result",
+          () -> get(definition.authority(1).counter(), "/result").contains("\"final\""));
       System.out.printf(" Result after %.1f s.", (System.nanoTime() - closed) / 1e9);
     }
     System.out.println();
@@ -173,8 +178,7 @@ final class CounterBenchmark {
 
   private String get(String address, String path) {
     Endpoint node = new Endpoint(address, Endpoints.counter(definition, 1).pin());
-    return own
-        .send(node, Request.get(path), TIMEOUT)
+    return own.send(node, Request.get(path), TIMEOUT)
         .thenApply(Response::text)
         .exceptionally(_ -> "")
         .join();

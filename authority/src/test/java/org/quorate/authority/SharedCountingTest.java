@@ -1,23 +1,24 @@
 package org.quorate.authority;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.quorate.net.Caller;
-import java.util.concurrent.CompletableFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.quorate.authority.counting.Shard;
+import org.quorate.net.Caller;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Handler;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.authority.counting.Shard;
-import org.junit.jupiter.api.Test;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.quorate.authority.Fixture.eventually;
 
 /** Authority 7's counter, alone in its process, with more to count than it can take itself. */
 class SharedCountingTest extends CounterHarness {
@@ -51,7 +52,8 @@ class SharedCountingTest extends CounterHarness {
             askedOfServer.incrementAndGet();
             return server
                 .handle(new Request("POST", Shard.PATH, request.body(), Map.of(), counter))
-                .whenComplete((reply, _) -> countedByServer.addAndGet(reply.status() == 200 ? 1 : 0));
+                .whenComplete(
+                    (reply, _) -> countedByServer.addAndGet(reply.status() == 200 ? 1 : 0));
           }
         };
     start("counter", new AuthorityPart.Counter(), List.of(), starved);

@@ -1,13 +1,16 @@
 package org.quorate.base;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.ThreadFactory;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-/** Makes threads that give way to the rest of their machine. Linux ignores a Java thread's priority. */
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.util.concurrent.ThreadFactory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes threads that give way to the rest of their machine. Linux ignores a Java thread's priority.
+ */
 public final class SpareCpu {
   private static final Logger LOG = LoggerFactory.getLogger(SpareCpu.class);
 

@@ -1,22 +1,23 @@
 package org.quorate.cli;
 
-import picocli.CommandLine.ArgGroup;
-import java.util.ArrayList;
-import org.quorate.audit.AuditPart;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.OptionalLong;
-import java.nio.file.Path;
-import org.quorate.base.PendingFile;
 import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Audit;
+import org.quorate.audit.AuditPart;
 import org.quorate.audit.AuditReport;
 import org.quorate.audit.MirroredResult;
 import org.quorate.audit.PaperAudit;
+import org.quorate.base.PendingFile;
 import org.quorate.election.Progress;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

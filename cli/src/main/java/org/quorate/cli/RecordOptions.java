@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import org.quorate.election.ElectionFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import org.quorate.audit.Monitor;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
+import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;

@@ -84,6 +84,22 @@ class RecordOnASiteTest {
   }
 
   @Test
+  void anAuditInPartsEndsWithTheWholeAuditsReport() {
+    Path first = dir.resolve("part-1");
+    Path second = dir.resolve("part-2");
+    Cli.run(0, "audit", address, "--part", "1/2", "--out", first);
+    Cli.run(0, "audit", address, "--part", "2/2", "--out", second);
+    String report = Cli.run(0, "audit", address);
+    assertHolds(
+        report.substring(report.indexOf("The record is valid")),
+        Cli.run(0, "audit", address, "--merge", second, first));
+    assertHolds("without part 2/2", Cli.run(1, "audit", address, "--merge", first));
+    assertHolds("exists already", Cli.run(1, "audit", address, "--part", "1/2", "--out", first));
+    assertHolds(
+        "K from 1 to N", Cli.run(1, "audit", address, "--part", "3/2", "--out", dir.resolve("x")));
+  }
+
+  @Test
   void aFollowingMirrorDoesNotWaitForAHostOfAnotherElection() {
     assertHolds(
         "the record is of election",

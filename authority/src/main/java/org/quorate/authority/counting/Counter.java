@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.DiskWatch;
+import org.quorate.base.Futures;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ClosingState;
 import org.quorate.client.reading.BoardQuery;
@@ -365,30 +368,50 @@ public final class Counter implements AutoCloseable {
    * shards always have work, and so that being behind is not taken for having missed the board.
    */
   private CertifiedLog countRound() throws IOException, InterruptedException {
-    Look first = ahead != null ? ahead : look();
+    Look first = ahead != null ? ahead : look(heads::refresh);
     ahead = null;
     Look latest = first;
+    CompletableFuture<CertifiedLog> looking = null;
     while (!dispatcher.count(
-        latest.log, ledger.size(), first.limit, latest.limit, POLL, this::append)) {
-      latest = look();
+        latest.log, ledger.size(), first.limit, latest.limit, EAGER_POLL, this::append)) {
+      if (looking != null && looking.isDone()) {
+        CompletableFuture<CertifiedLog> done = looking;
+        latest = look(() -> Futures.awaitIo(done, POLL));
+        looking = null;
+      } else if (looking == null && System.nanoTime() - lookedAt >= POLL.toNanos()) {
+        // It takes several round trips, in which this thread goes on handing out ranges.
+        looking = CompletableFuture.supplyAsync(this::latestLog, Thread::startVirtualThread);
+      }
     }
     ahead = latest.limit > first.limit ? latest : null;
     return first.log;
   }
 
-  private Look look() throws IOException {
+  private CertifiedLog latestLog() {
+    try {
+      return heads.refresh();
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  private interface Board {
+    CertifiedLog latest() throws IOException;
+  }
+
+  private Look look(Board board) throws IOException {
     lookedAt = System.nanoTime();
-    CertifiedLog log = refresh();
+    CertifiedLog log = refresh(board);
     haltOnFork();
     limit = arrears.countTo(Math.max(limit, ledger.size()), log.size());
     return new Look(log, limit);
   }
 
   /** The board's latest log. It notes each time in which this counter may have missed another. */
-  private CertifiedLog refresh() throws IOException {
+  private CertifiedLog refresh(Board board) throws IOException {
     try {
       restore();
-      CertifiedLog log = heads.refresh();
+      CertifiedLog log = board.latest();
       witnesses.noteBoard();
       if (knownSize == 0) {
         knownSize = Math.max(log.size(), opener.openedSize());

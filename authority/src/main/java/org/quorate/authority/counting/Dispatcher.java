@@ -1,29 +1,30 @@
 package org.quorate.authority.counting;
 
-import java.util.function.LongToIntFunction;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.quorate.authority.identity.Authority;
-import org.quorate.client.reading.CertifiedLog;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import java.util.Deque;
-import java.time.Duration;
-import org.quorate.net.Endpoint;
-import java.util.function.Function;
-import org.quorate.base.Futures;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.quorate.net.Network;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import org.quorate.base.RecentMedian;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.Futures;
+import org.quorate.base.RecentMedian;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
+
 /**
  * Spreads ranges of the log over shards, local cores and idle servers, and hands their counts back
  * in order. Each takes a new range when it has room, so the quick take more. A range that fails or
@@ -83,6 +84,9 @@ public final class Dispatcher {
   private final List<Assignment> assignments = new ArrayList<>();
   private final RecentMedian usualNanos = new RecentMedian(15, 0);
   private final Semaphore finished = new Semaphore(0);
+
+  /** A new head costs each shard several round trips, so one serves for all that it covers. */
+  private @Nullable CertifiedLog inUse;
 
   /**
    * @param idleServers this authority's other servers, while no member needs them
@@ -206,7 +210,9 @@ public final class Dispatcher {
     }
   }
 
-  private void start(CertifiedLog log, Range range, @Nullable ShardLink shard) {
+  private void start(CertifiedLog latest, Range range, @Nullable ShardLink shard) {
+    CertifiedLog log = inUse != null && inUse.size() >= range.to ? inUse : latest;
+    inUse = log;
     var count =
         shard == null
             ? local.count(log, range.from, range.to)

@@ -1,10 +1,5 @@
 package org.quorate.authority.counting;
 
-import org.quorate.net.Pin;
-import org.quorate.client.addresses.Endpoints;
-import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
-import org.quorate.tlog.TreeHead;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -12,17 +7,22 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
+import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Network;
+import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
+import org.quorate.tlog.TreeHead;
 
 /**
  * Counts ranges for this authority's counter on another machine, and keeps nothing. Every server
@@ -74,15 +74,23 @@ public final class Shard implements Handler {
 
   /** The counter's side: asks a shard to count a range under the counter's own head. */
   static CompletableFuture<Count.Segment> ask(
-      Authority self, Network network, Endpoint shard, CertifiedLog log, long from, long to, IntConsumer width) {
+      Authority self,
+      Network network,
+      Endpoint shard,
+      CertifiedLog log,
+      long from,
+      long to,
+      IntConsumer width) {
     byte[] order = Json.MAPPER.writeValueAsBytes(new Order(VERSION, log.head().note(), from, to));
     // The reply has the sums of each band in the range, and any openings.
     return network
         .send(shard, Request.post(PATH, order).allowingAnswerOf(Request.LONGEST_ANSWER), TIMEOUT)
-        .thenApplyAsync(response -> decode(self, response, from, to, width), Thread::startVirtualThread);
+        .thenApplyAsync(
+            response -> decode(self, response, from, to, width), Thread::startVirtualThread);
   }
 
-  private static Count.Segment decode(Authority self, Response response, long from, long to, IntConsumer width) {
+  private static Count.Segment decode(
+      Authority self, Response response, long from, long to, IntConsumer width) {
     if (response.status() != 200) {
       throw new IllegalArgumentException(response.status() + " " + response.text());
     }
@@ -121,7 +129,13 @@ public final class Shard implements Handler {
     return CompletableFuture.supplyAsync(() -> logFor(order), Thread::startVirtualThread)
         .thenCompose(log -> counting.count(log, order.from(), order.to()))
         .thenApply(
-            done -> Response.json(new Reply(done.count().store(), done.members(), done.leaves(), counting.sharedWidth())))
+            done ->
+                Response.json(
+                    new Reply(
+                        done.count().store(),
+                        done.members(),
+                        done.leaves(),
+                        counting.sharedWidth())))
         .exceptionally(e -> Response.text(422, "cannot count: " + Futures.cause(e).getMessage()))
         .whenComplete((_, _) -> room.release());
   }
@@ -131,9 +145,9 @@ public final class Shard implements Handler {
     try {
       var head = self.manifest().policy().verify(order.head());
       if (!head.head().equals(proven)) {
- heads.offer(head);
- proven = head.head();
- }
+        heads.offer(head);
+        proven = head.head();
+      }
       CertifiedLog log = heads.latest().orElseThrow();
       if (heads.fork().isPresent() || order.to() > head.size() || log.size() < head.size()) {
         throw new IllegalStateException("the range is not in one history with this shard's head");

@@ -1,15 +1,16 @@
 package org.quorate.authority.counting;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.quorate.authority.identity.Authority;
-import org.quorate.client.reading.CertifiedLog;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import org.quorate.net.Endpoint;
 import org.quorate.base.Futures;
+import org.quorate.client.reading.CertifiedLog;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Network;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.quorate.net.Network;
+
 /** A counter's end of one {@link Shard}. One that has failed rests until it has counted again. */
 final class ShardLink {
   private static final Logger LOG = LoggerFactory.getLogger(ShardLink.class);

@@ -1,9 +1,9 @@
 package org.quorate.authority.counting;
 
-import java.time.Duration;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,7 +50,13 @@ class LargeBallotsTest {
         AtomicLong ballots = new AtomicLong();
         var log = new HeadTracker(record, self.manifest(), _ -> {}).refresh();
         new Dispatcher(self, network, local, List.of(), List::of, _ -> Integer.MAX_VALUE)
-            .count(log, 0, log.size(), log.size(), Duration.ofDays(1), segment -> ballots.addAndGet(segment.count().ballots()));
+            .count(
+                log,
+                0,
+                log.size(),
+                log.size(),
+                Duration.ofDays(1),
+                segment -> ballots.addAndGet(segment.count().ballots()));
         System.out.println("counted " + ballots);
       }
     }
