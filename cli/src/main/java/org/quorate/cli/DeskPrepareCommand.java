@@ -9,7 +9,7 @@ import org.quorate.organiser.desk.DeskBook;
 import org.quorate.organiser.desk.DeskService;
 import org.quorate.organiser.desk.Staff;
 import org.quorate.organiser.prepare.OfficeFolder;
-import org.quorate.organiser.prepare.Preparation;
+import org.quorate.organiser.prepare.OrganiserSteps;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -52,7 +52,8 @@ final class DeskPrepareCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var settings =
-        new Preparation.Settings(address, options.site, options.server.smtp(), templates.byKind());
+        new OrganiserSteps.Settings(
+            address, options.site, options.server.smtp(), templates.byKind());
     try (DeskOptions.Shutdown shutdown = new DeskOptions.Shutdown();
         OfficeFolder folder =
             new OfficeFolder(dir, siteFolder == null ? dir.resolve("site") : siteFolder);

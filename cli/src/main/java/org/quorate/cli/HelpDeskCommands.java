@@ -67,6 +67,15 @@ final class HelpDeskCommands {
     }
   }
 
+  abstract static class MakesList extends Desk {
+    @Option(
+        names = "--out",
+        required = true,
+        paramLabel = "FILE",
+        description = "The list to make.")
+    Path out;
+  }
+
   /** What is typed about one member. */
   static final class Particulars {
     @Option(names = "--name", paramLabel = "TEXT", description = "Her name.")

@@ -25,20 +25,13 @@ final class RecoveryCommands {
         "  quorate roll export --election election --secret roll.secret --from record \\",
         "    --out amendments"
       })
-  static final class Export extends HelpDeskCommands.Desk {
+  static final class Export extends HelpDeskCommands.MakesList {
     @Option(
         names = "--from",
         required = true,
         paramLabel = "DIR_OR_URL",
         description = "The copy of the record that the board will be restored from.")
     private String from;
-
-    @Option(
-        names = "--out",
-        required = true,
-        paramLabel = "FILE",
-        description = "The list to make.")
-    private Path out;
 
     @Override
     int run(HelpDesk desk) throws IOException {

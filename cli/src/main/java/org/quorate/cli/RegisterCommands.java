@@ -43,7 +43,7 @@ final class RegisterCommands {
         names = "--codes",
         paramLabel = "FILE",
         description =
-            "A file of codes in which to correct her row too, for `quorate mail`. With no member, it only adds the checks that an older file lacks.")
+            "A file of codes in which to correct her row too, for `quorate mail`. With no member, it brings the file up to earlier corrections, and adds the checks that an older one lacks.")
     private @Nullable Path codes;
 
     @Mixin private RollCommand.ListFormat format;
@@ -86,7 +86,7 @@ final class RegisterCommands {
         "  quorate roll convert calls.xlsx --id-column 'Card no' --email-column 'New email' \\",
         "    --election election --secret roll.secret --out list.csv"
       })
-  static final class Convert extends HelpDeskCommands.Desk {
+  static final class Convert extends HelpDeskCommands.MakesList {
     @Mixin private RollCommand.ListOptions members;
 
     @Option(names = "--name-column", paramLabel = "HEADING", description = "The names' heading.")
@@ -97,13 +97,6 @@ final class RegisterCommands {
         paramLabel = "ROLL=FILE",
         description = "A heading of the roll and the file's for it, as in 'Town=New town'.")
     private Map<String, String> columns = new LinkedHashMap<>();
-
-    @Option(
-        names = "--out",
-        required = true,
-        paramLabel = "FILE",
-        description = "The list to make.")
-    private Path out;
 
     @Override
     int run(HelpDesk desk) throws IOException {

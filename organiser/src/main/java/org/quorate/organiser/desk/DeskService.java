@@ -24,7 +24,7 @@ import org.quorate.organiser.mail.SingleMails;
 import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.organiser.operators.StatusProbe;
 import org.quorate.organiser.prepare.OfficeFolder;
-import org.quorate.organiser.prepare.Preparation;
+import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.LiveDesk;
 import org.quorate.protocol.definition.Manifest;
@@ -67,9 +67,9 @@ public final class DeskService implements AutoCloseable {
   }
 
   /** Serves the organiser's pages, and the help desk's once the codes are out. */
-  public void prepare(OfficeFolder folder, Preparation.Settings given, Consumer<String> warn)
+  public void prepare(OfficeFolder folder, OrganiserSteps.Settings given, Consumer<String> warn)
       throws IOException {
-    Preparation.HelpDeskOpener opener =
+    OrganiserSteps.HelpDeskOpener opener =
         messages -> {
           Network network =
               Directory.open(ElectionFolder.readManifest(folder.election), folder.election);
@@ -78,7 +78,7 @@ public final class DeskService implements AutoCloseable {
           open(desk, given.smtp(), messages, given.site());
           return desk;
         };
-    Preparation preparation = new Preparation(folder, given, opener);
+    OrganiserSteps preparation = new OrganiserSteps(folder, given, opener);
     opened.push(preparation::close);
     pages.preparation = new PreparationPages(preparation, book, clock);
   }

@@ -12,11 +12,11 @@ import org.quorate.organiser.prepare.ElectionDraft;
 import org.quorate.organiser.prepare.ElectionForm;
 import org.quorate.organiser.prepare.FormSetting;
 import org.quorate.organiser.prepare.FormSetting.Type;
-import org.quorate.organiser.prepare.Preparation;
+import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.registrar.DeskRefusal;
 
 /** The organiser's pages that write the election file. */
-record ElectionFormPages(Preparation work, FormSeal seal) {
+record ElectionFormPages(OrganiserSteps work, FormSeal seal) {
   private static final String FORM = "/prepare/election";
 
   void showForm(PageCall call, int status) throws IOException {
@@ -121,7 +121,7 @@ record ElectionFormPages(Preparation work, FormSeal seal) {
     return FormSeal.same(seal.of("election", text), call.field("seen"));
   }
 
-  private void edit(PageCall call, Preparation.Edit edit) throws IOException {
+  private void edit(PageCall call, OrganiserSteps.Edit edit) throws IOException {
     work.edit(
         earlier -> {
           DeskRefusal.unless(isCurrent(call, earlier), DeskRefusal.Reason.CHANGED_MEANWHILE);
@@ -161,7 +161,7 @@ record ElectionFormPages(Preparation work, FormSeal seal) {
       throw new IllegalArgumentException("choose an election file first.");
     }
     work.beginFrom(upload);
-    work.awaitBriefly(Preparation.Step.CHECK_LIST);
+    work.awaitBriefly(OrganiserSteps.Step.CHECK_LIST);
     return FORM + "?news=saved";
   }
 }

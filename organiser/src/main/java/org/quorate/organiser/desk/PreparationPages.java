@@ -15,8 +15,8 @@ import org.quorate.organiser.prepare.DeskJob;
 import org.quorate.organiser.prepare.ElectionDraft;
 import org.quorate.organiser.prepare.ListChoices;
 import org.quorate.organiser.prepare.OfficeFolder;
-import org.quorate.organiser.prepare.Preparation;
-import org.quorate.organiser.prepare.Preparation.Step;
+import org.quorate.organiser.prepare.OrganiserSteps;
+import org.quorate.organiser.prepare.OrganiserSteps.Step;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Manifest;
@@ -30,14 +30,14 @@ final class PreparationPages {
       DeskBook.Allowance.daily("preparing", Long.MAX_VALUE);
 
   final OfficeFolder folder;
-  private final Preparation work;
+  private final OrganiserSteps work;
   private final DeskBook book;
   private final FormSeal seal = new FormSeal();
   private final ElectionFormPages election;
   private final PreparedFiles files;
   private final InstantSource clock;
 
-  PreparationPages(Preparation work, DeskBook book, InstantSource clock) {
+  PreparationPages(OrganiserSteps work, DeskBook book, InstantSource clock) {
     this.work = work;
     this.book = book;
     this.clock = clock;

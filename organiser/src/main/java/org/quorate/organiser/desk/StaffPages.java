@@ -51,6 +51,7 @@ final class StaffPages implements WebFront.Pages {
       try (PostedFiles _ = preparing == null ? null : call.readFiles(preparing.folder.uploads)) {
         serve(call, staff, preparing);
       } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+        fillFrame(call, staff);
         call.show(call.explain(e), "help_desk");
       }
     }
@@ -58,25 +59,13 @@ final class StaffPages implements WebFront.Pages {
 
   private void serve(PageCall call, Staff staff, @Nullable PreparationPages preparing)
       throws IOException {
-    String token = seal.of("form", call.cookie(COOKIE));
-    if (!call.route().startsWith("GET ") && !FormSeal.same(token, call.field("token"))) {
+    if (!call.route().startsWith("GET ") && !FormSeal.same(token(call), call.field("token"))) {
       askToSignIn(call);
       return;
     }
     AboutMembers open = members;
     boolean isOrganiser = staff.role() == Staff.Role.ORGANISER;
-    call.model.put("staff", staff.name());
-    call.model.put("isOfficer", staff.isOfficer());
-    call.model.put("isOrganiser", isOrganiser);
-    call.model.put("prepares", preparing != null);
-    call.model.put("isOpen", open != null);
-    call.model.put("token", token);
-    if (NEWS.contains(call.field("news"))) {
-      call.model.put("news", call.words.get(call.field("news")));
-    }
-    if (open != null) {
-      open.clerk.fillFrame(call);
-    }
+    fillFrame(call, staff);
     if (call.route().equals("POST /sign-out")) {
       signIns.signOut(staff, call.cookie(COOKIE));
       call.redirect("/");
@@ -92,6 +81,27 @@ final class StaffPages implements WebFront.Pages {
       call.redirect(PreparationPages.PATH + "members");
     } else {
       refuse(call, "not_open");
+    }
+  }
+
+  private String token(PageCall call) {
+    return seal.of("form", call.cookie(COOKIE));
+  }
+
+  private void fillFrame(PageCall call, Staff staff) {
+    AboutMembers open = members;
+    boolean isOrganiser = staff.role() == Staff.Role.ORGANISER;
+    call.model.put("staff", staff.name());
+    call.model.put("isOfficer", staff.isOfficer());
+    call.model.put("isOrganiser", isOrganiser);
+    call.model.put("prepares", isOrganiser && preparation != null);
+    call.model.put("isOpen", open != null);
+    call.model.put("token", token(call));
+    if (NEWS.contains(call.field("news"))) {
+      call.model.put("news", call.words.get(call.field("news")));
+    }
+    if (open != null) {
+      open.clerk.fillFrame(call);
     }
   }
 

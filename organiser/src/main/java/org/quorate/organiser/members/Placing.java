@@ -27,10 +27,11 @@ public record Placing(String section, int weight) {
   private static final Pattern ENDS = Pattern.compile("^ |(?<=[^ .,;:])[ .,;:]+$| $");
 
   /**
-   * Two names of sections with one key are the same: case, spacing and a final stop do not matter.
+   * Two names of sections with one key are the same: case, width, spacing and a final stop do not
+   * matter.
    */
   public static String key(String section) {
-    String composed = Normalizer.normalize(section, Normalizer.Form.NFC);
+    String composed = Normalizer.normalize(section, Normalizer.Form.NFKC);
     return ENDS.matcher(SPACES.matcher(composed).replaceAll(" "))
         .replaceAll("")
         .toLowerCase(Locale.ROOT);

@@ -165,6 +165,17 @@ public final class ElectionDraft {
     return notes;
   }
 
+  /** A line for each section, so that a misspelt one stands out. */
+  List<String> sections() {
+    return top.path("section")
+        .valueStream()
+        .map(
+            one ->
+                "Section %s: %d"
+                    .formatted(DisplayText.quoted(nameOf(one)), one.path("members").asInt(0)))
+        .toList();
+  }
+
   private static String nameOf(JsonNode section) {
     return section.path("name").asString("");
   }

@@ -44,10 +44,10 @@ import org.quorate.organiser.result.ElectionResult;
 import org.quorate.organiser.result.ResultFiles;
 import org.quorate.protocol.definition.Manifest;
 
-/** The steps of a {@link Preparation} after the set-up. Each does what its command does. */
+/** The {@link OrganiserSteps} after the set-up. Each does what its command does. */
 record SignedElection(
     OfficeFolder folder,
-    Preparation.Settings settings,
+    OrganiserSteps.Settings settings,
     Manifest manifest,
     @Nullable HelpDesk helpDesk) {
   private interface MergeWork {
@@ -94,7 +94,7 @@ record SignedElection(
       throw new IllegalStateException("there is no file of codes.");
     }
     // Otherwise a code would go to an address that the help desk has since corrected.
-    new Corrector(helpDesk, folder.codes).updateFirstCodes();
+    new Corrector(helpDesk, folder.codes).catchUp();
     try (Network network = Directory.open(manifest, folder.election);
         VotingWatch watch = VotingWatch.start(new BoardQuery(manifest, network), job::say)) {
       MailMerge merge = new MailMerge(MemberList.of(folder.codes), manifest, messages(kind), watch);

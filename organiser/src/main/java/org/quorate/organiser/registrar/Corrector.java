@@ -41,7 +41,10 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
     }
   }
 
-  /** Corrects nobody, but gives a file of codes its checks if it lacks them. */
+  /**
+   * Corrects nobody, but brings a file of codes up to the register, and gives it any checks that it
+   * lacks.
+   */
   public List<String> run() throws IOException {
     try (Register register = desk.open()) {
       return run(register, List.of());
@@ -49,22 +52,12 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
   }
 
   /**
-   * Brings the rows of {@code roll issue}'s file up to every correction since, wherever it was
-   * made.
+   * The same for a file that has its checks, which it leaves alone if nobody was ever corrected.
    */
-  public void updateFirstCodes() throws IOException {
-    int firstSpare = desk.board().manifest().definition().members();
+  public void catchUp() throws IOException {
     try (Register register = desk.open()) {
-      List<Holder> corrected =
-          register.journal().corrected().stream()
-              .flatMap(id -> register.find(id).stream())
-              .filter(member -> member.hasCode() && member.index() < firstSpare)
-              .toList();
-      if (codes != null && !corrected.isEmpty()) {
-        try (SecretDraft draft = SecretDraft.open(codes.toRealPath())) {
-          rewrite(codes, draft, corrected, register);
-          HexFields.scrub(codes.toRealPath(), draft::commit);
-        }
+      if (!register.journal().corrected().isEmpty()) {
+        var _ = run(register, List.of());
       }
     }
   }
@@ -117,6 +110,10 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       throws IOException {
     Require.that(CodesFile.isOne(file), file + " is no file of codes.");
     Map<Integer, Holder> byCode = new HashMap<>();
+    // Earlier corrections, such as the help desk's, may not have reached this file.
+    for (String id : register.journal().corrected()) {
+      register.find(id).ifPresent(member -> byCode.put(member.index(), member));
+    }
     members.forEach(member -> byCode.put(member.index(), member));
     Set<Holder> missing = new LinkedHashSet<>(members);
     MemberList list = MemberList.of(file);

@@ -8,7 +8,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.organiser.members.MailAddress;
-import org.quorate.organiser.members.TypedWords;
 
 /**
  * Matches the members who have every word of a query in their id, name, address or other cells. The
@@ -31,7 +30,7 @@ public final class MemberSearch {
   MemberSearch(String query, boolean wholeWords) {
     this.wholeWords = wholeWords;
     email = MailAddress.in(query.strip()).orElse("");
-    wanted = TypedWords.of(query);
+    wanted = SearchWords.ofQuery(query, wholeWords);
   }
 
   /** All that the index has for a member. A change to this needs a new format of the register. */
@@ -40,7 +39,7 @@ public final class MemberSearch {
     Stream.concat(Stream.of(member.email()), member.details().cells().stream())
         .filter(cell -> cell.indexOf('@') >= 0)
         .forEach(cell -> terms.add(mailTerm(cell)));
-    for (String word : wordsOf(member)) {
+    for (String word : wordsOf(member, wholeWords)) {
       if (wholeWords || endsWithDigit(word)) {
         terms.add(word + ".");
       }
@@ -64,9 +63,13 @@ public final class MemberSearch {
     return Character.isDigit(word.charAt(word.length() - 1));
   }
 
-  private static List<String> wordsOf(Holder member) {
-    String cells = String.join(" ", member.details().cells());
-    return TypedWords.of(String.join(" ", member.id(), member.name(), member.email(), cells));
+  private static List<String> wordsOf(Holder member, boolean wholeWords) {
+    List<String> words = new ArrayList<>();
+    Stream.concat(
+            Stream.of(member.id(), member.name(), member.email()),
+            member.details().cells().stream())
+        .forEach(cell -> words.addAll(SearchWords.ofCell(cell, wholeWords)));
+    return words;
   }
 
   /** Terms that every match has. */
@@ -107,7 +110,7 @@ public final class MemberSearch {
       return member.email().equalsIgnoreCase(email)
           || member.details().cells().stream().anyMatch(email::equalsIgnoreCase);
     }
-    List<String> words = wordsOf(member);
+    List<String> words = wordsOf(member, wholeWords);
     for (String part : wanted) {
       boolean whole = wholeWords || endsWithDigit(part);
       if (whole ? !words.contains(part) : words.stream().noneMatch(w -> w.startsWith(part))) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quorate.organiser.prepare.DeskJob;
-import org.quorate.organiser.prepare.Preparation;
+import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.registrar.CodeState;
 import org.quorate.organiser.registrar.DeskRefusal;
 
@@ -19,7 +19,7 @@ class DeskWordsTest {
       Stream.<Enum<?>[]>of(
               CodeState.values(),
               Staff.Role.values(),
-              Preparation.Step.values(),
+              OrganiserSteps.Step.values(),
               DeskJob.State.values(),
               DeskRefusal.Reason.values(),
               DeskBook.Act.values(),

@@ -12,6 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.organiser.Database;
 
@@ -20,7 +21,7 @@ class MemberSearchTest {
 
   private String word() {
     StringBuilder word = new StringBuilder();
-    random.ints(1 + random.nextInt(18), 0, 7).forEach(i -> word.append("abÉł1'0".charAt(i)));
+    random.ints(1 + random.nextInt(18), 0, 10).forEach(i -> word.append("abÉł1'0山田김".charAt(i)));
     return word.toString();
   }
 
@@ -58,6 +59,32 @@ class MemberSearchTest {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          Di O'Dale    | dale      | true  | true
+          Di O’Dale    | odale     | true  | true
+          Di ODale     | O'Dale    | true  | true
+          Di Tisdale   | dale      | false | false
+          山田 太郎     | 山田太郎   | true  | true
+          山田 太郎     | 太郎       | true  | true
+          山田太郎      | 太郎 山田  | true  | false
+          王小明        | 明        | true  | false
+          王小明        | 王明       | false | false
+          김민준        | 민준       | true  | false
+          김민준        | 김민준     | true  | true
+          港区芝4丁目   | 芝4丁目    | true  | false
+          สมชายใจดี     | ใจดี       | true  | false
+          """)
+  void aNameIsFoundByItsParts(String name, String query, boolean plain, boolean locked) {
+    Holder member = Holder.named("M1", name, "");
+    assertEquals(plain, new MemberSearch(query, false).matches(member));
+    assertEquals(locked, new MemberSearch(query, true).matches(member));
   }
 
   @Test

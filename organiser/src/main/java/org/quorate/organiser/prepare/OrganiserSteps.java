@@ -34,7 +34,7 @@ import org.quorate.protocol.definition.Manifest;
  * but for the parties of the set-up, and nothing is edited while one runs or once the codes are
  * out. Thread-safe.
  */
-public final class Preparation implements AutoCloseable {
+public final class OrganiserSteps implements AutoCloseable {
   /** Each is the key of its words. */
   public enum Step {
     CHECK_LIST,
@@ -81,7 +81,7 @@ public final class Preparation implements AutoCloseable {
   private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
   private volatile Map<String, Invitation> invitations = Map.of();
 
-  public Preparation(OfficeFolder folder, Settings settings, HelpDeskOpener opener)
+  public OrganiserSteps(OfficeFolder folder, Settings settings, HelpDeskOpener opener)
       throws IOException {
     Links.requireSafe(settings.site);
     Coordinator.requireAddress(settings.address);
@@ -159,7 +159,9 @@ public final class Preparation implements AutoCloseable {
               .count(Census.tables(list, columns, job.progress()))
               .forEach(note -> job.say("note: " + note));
           folder.write(draft.text());
-          job.say(checked.members() + " members");
+          job.say(
+              (String.join("\n", draft.sections()) + "\n" + checked.members() + " members")
+                  .strip());
         });
   }
 
