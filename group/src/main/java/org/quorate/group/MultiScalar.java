@@ -24,9 +24,20 @@ public final class MultiScalar {
 
   /** Terms on the same {@link FixedBase} object are merged, for one scalar addition each. */
   public MultiScalar add(Scalar scalar, FixedBase base) {
-    Scalar[] total = fixed.computeIfAbsent(base, _ -> new Scalar[] {Scalar.ZERO});
+    Scalar[] total = total(base);
     total[0] = total[0].add(scalar);
     return this;
+  }
+
+  /** Adds the product of two scalars times the base. */
+  public MultiScalar add(Scalar factor, Scalar scalar, FixedBase base) {
+    Scalar[] total = total(base);
+    total[0] = factor.multiplyAdd(scalar, total[0]);
+    return this;
+  }
+
+  private Scalar[] total(FixedBase base) {
+    return fixed.computeIfAbsent(base, _ -> new Scalar[] {Scalar.ZERO});
   }
 
   public Point evaluate() {

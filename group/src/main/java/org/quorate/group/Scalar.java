@@ -15,33 +15,28 @@ public final class Scalar {
   /** The length of an encoding. */
   public static final int BYTES = 32;
 
-  // A scalar x is held as x * 2^260 mod l (Montgomery form), fully reduced, in five 52-bit limbs.
+  // A scalar is held fully reduced, in five 52-bit limbs.
   private static final long MASK = (1L << 52) - 1;
   private static final long L0 = 0x2631a5cf5d3edL;
   private static final long L1 = 0xdea2f79cd6581L;
   private static final long L2 = 0x14def9L;
   private static final long L4 = 1L << 44;
 
-  /** -1 / l mod 2^52. */
-  private static final long MINUS_INVERSE = 0x51da312547e1bL;
+  // The limbs of 2^8 (l - 2^252), which is -2^260 modulo l.
+  private static final long W0 = 0x31a5cf5d3ed00L;
+  private static final long W1 = 0xa2f79cd658126L;
+  private static final long W2 = 0x14def9deL;
 
-  /** Both factors are shifted this far, so that their product splits at bit 52 + 12 = 64. */
-  private static final int SHIFT = 6;
+  // The factors are shifted this far, so that their product splits at bit 52 + 12 = 64.
+  private static final int LEFT = 4;
+  private static final int RIGHT = 8;
 
   private static final BigInteger ORDER =
       BigInteger.TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
   private static final BigInteger INVERSE_EXPONENT = ORDER.subtract(BigInteger.TWO);
 
-  // Multiplying by these enters Montgomery form, enters it times 2^256, and leaves it.
-  private static final Scalar ENTER = limbsOf(BigInteger.TWO.pow(520).mod(ORDER));
-  private static final Scalar ENTER_HIGH = limbsOf(BigInteger.TWO.pow(776).mod(ORDER));
-  private static final Scalar LEAVE = limbsOf(BigInteger.ONE);
-
-  /** Leaves Montgomery form, and halves. */
-  private static final Scalar LEAVE_HALVED = limbsOf(BigInteger.TWO.modInverse(ORDER));
-
   public static final Scalar ZERO = limbsOf(BigInteger.ZERO);
-  public static final Scalar ONE = LEAVE.multiply(ENTER);
+  public static final Scalar ONE = limbsOf(BigInteger.ONE);
 
   private static final Scalar TWO_TO_127 = powerOfTwo(127);
   private static final Scalar TWO_TO_64 = powerOfTwo(64);
@@ -52,15 +47,7 @@ public final class Scalar {
   private final long x3;
   private final long x4;
 
-  /** The limbs of x itself, if it was decoded. Most such scalars are encoded again for a hash. */
-  private final @Nullable Scalar decoded;
-
   private Scalar(long x0, long x1, long x2, long x3, long x4) {
-    this(x0, x1, x2, x3, x4, null);
-  }
-
-  private Scalar(long x0, long x1, long x2, long x3, long x4, @Nullable Scalar decoded) {
-    this.decoded = decoded;
     this.x0 = x0;
     this.x1 = x1;
     this.x2 = x2;
@@ -70,13 +57,13 @@ public final class Scalar {
 
   /** Returns {@code value} modulo l. It may be negative. */
   public static Scalar of(long value) {
-    Scalar unsigned = limbsOf(value, 0, 0, 0).multiply(ENTER);
+    Scalar unsigned = limbsOf(value, 0, 0, 0);
     return unsigned.subtract(select((int) (value >>> 63), ZERO, TWO_TO_64));
   }
 
   /** Returns {@code value} modulo l, in variable time. */
   public static Scalar of(BigInteger value) {
-    return limbsOf(value.mod(ORDER)).multiply(ENTER);
+    return limbsOf(value.mod(ORDER));
   }
 
   /** Returns 2^exponent, for a public exponent from 0 to 252. */
@@ -86,7 +73,7 @@ public final class Scalar {
     }
     long[] words = new long[4];
     words[exponent / 64] = 1L << (exponent % 64);
-    return limbsOf(words[0], words[1], words[2], words[3]).multiply(ENTER);
+    return limbsOf(words[0], words[1], words[2], words[3]);
   }
 
   /**
@@ -115,11 +102,7 @@ public final class Scalar {
 
   static @Nullable Scalar decodeOrNull(byte[] bytes, int offset) {
     Scalar x = limbsOf(bytes, offset);
-    if (signOf(x.x0 - L0, x.x1 - L1, x.x2 - L2, x.x3, x.x4 - L4) == 0) {
-      return null;
-    }
-    Scalar entered = x.multiply(ENTER);
-    return new Scalar(entered.x0, entered.x1, entered.x2, entered.x3, entered.x4, x);
+    return signOf(x.x0 - L0, x.x1 - L1, x.x2 - L2, x.x3, x.x4 - L4) == 0 ? null : x;
   }
 
   /** Reduces exactly 64 little-endian bytes modulo l. Uniform bytes give a uniform scalar. */
@@ -131,8 +114,20 @@ public final class Scalar {
   /** Reduces the 64 little-endian bytes at {@code offset} modulo l. */
   public static Scalar reduceWide(byte[] bytes, int offset) {
     Lengths.within("a wide scalar", bytes, offset, 2 * BYTES);
-    Scalar low = limbsOf(bytes, offset).multiply(ENTER);
-    return limbsOf(bytes, offset + BYTES).multiplyAdd(ENTER_HIGH, low);
+    Scalar low = limbsOf(bytes, offset);
+    Scalar high = limbsOf(bytes, offset + BYTES);
+    // The high half weighs 2^256, which is bit 48 of limb 4.
+    return fold(
+        low.x0,
+        low.x1,
+        low.x2,
+        low.x3,
+        low.x4 | (high.x0 << 48 & MASK),
+        high.x0 >>> 4 | (high.x1 << 48 & MASK),
+        high.x1 >>> 4 | (high.x2 << 48 & MASK),
+        high.x2 >>> 4 | (high.x3 << 48 & MASK),
+        high.x3 >>> 4 | (high.x4 << 48 & MASK),
+        high.x4 >>> 4);
   }
 
   /** Returns a uniform secret scalar. */
@@ -150,7 +145,7 @@ public final class Scalar {
   /** Returns a secret batch coefficient: one of the 2^128 integers from -2^127 to 2^127 - 1. */
   public static Scalar random128() {
     byte[] bytes = Entropy.bytes(16);
-    Scalar unsigned = limbsOf(Limbs.word(bytes, 0), Limbs.word(bytes, 8), 0, 0).multiply(ENTER);
+    Scalar unsigned = limbsOf(Limbs.word(bytes, 0), Limbs.word(bytes, 8), 0, 0);
     return unsigned.subtract(TWO_TO_127);
   }
 
@@ -178,31 +173,7 @@ public final class Scalar {
   }
 
   public Scalar multiply(Scalar b) {
-    // Montgomery's product, a limb of this at a time. With this below 2^260 and b below l, the
-    // result is below 2l. A column gathers at most 20 values below 2^52, so it cannot overflow.
-    long b0 = b.x0 << SHIFT;
-    long b1 = b.x1 << SHIFT;
-    long b2 = b.x2 << SHIFT;
-    long b3 = b.x3 << SHIFT;
-    long b4 = b.x4 << SHIFT;
-    long c0 = 0;
-    long c1 = 0;
-    long c2 = 0;
-    long c3 = 0;
-    long c4 = 0;
-    for (int i = 0; i < 5; i++) {
-      long a = limb(i) << SHIFT;
-      long lowest = c0 + lo(a, b0);
-      long unshifted = (lowest * MINUS_INVERSE) & MASK;
-      long m = unshifted << SHIFT;
-      long carry = (lowest + MASK) >>> 52; // Adding m * l rounds the lowest limb up to zero.
-      c0 = c1 + carry + hi(a, b0) + lo(a, b1) + hi(m, L0 << SHIFT) + lo(m, L1 << SHIFT);
-      c1 = c2 + hi(a, b1) + lo(a, b2) + hi(m, L1 << SHIFT) + lo(m, L2 << SHIFT);
-      c2 = c3 + hi(a, b2) + lo(a, b3) + hi(m, L2 << SHIFT);
-      c3 = c4 + hi(a, b3) + lo(a, b4) + ((unshifted << 44) & MASK);
-      c4 = hi(a, b4) + (unshifted >>> 8);
-    }
-    return reduced(c0 - L0, c1 - L1, c2 - L2, c3, c4 - L4);
+    return multiplyAdd(b, ZERO);
   }
 
   public Scalar square() {
@@ -211,7 +182,26 @@ public final class Scalar {
 
   /** Returns {@code this * b + c}. */
   public Scalar multiplyAdd(Scalar b, Scalar c) {
-    return multiply(b).add(c);
+    long a0 = x0 << LEFT;
+    long a1 = x1 << LEFT;
+    long a2 = x2 << LEFT;
+    long a3 = x3 << LEFT;
+    long a4 = x4 << LEFT;
+    long b0 = b.x0 << RIGHT;
+    long b1 = b.x1 << RIGHT;
+    long b2 = b.x2 << RIGHT;
+    long b3 = b.x3 << RIGHT;
+    long b4 = b.x4 << RIGHT;
+    return fold(c.x0 + lo(a0, b0),
+c.x1 + lo(a0, b1) + lo(a1, b0) + hi(a0, b0),
+c.x2 + lo(a0, b2) + lo(a1, b1) + lo(a2, b0) + hi(a0, b1) + hi(a1, b0),
+c.x3 + lo(a0, b3) + lo(a1, b2) + lo(a2, b1) + lo(a3, b0) + hi(a0, b2) + hi(a1, b1) + hi(a2, b0),
+c.x4 + lo(a0, b4) + lo(a1, b3) + lo(a2, b2) + lo(a3, b1) + lo(a4, b0) + hi(a0, b3) + hi(a1, b2) + hi(a2, b1) + hi(a3, b0),
+lo(a1, b4) + lo(a2, b3) + lo(a3, b2) + lo(a4, b1) + hi(a0, b4) + hi(a1, b3) + hi(a2, b2) + hi(a3, b1) + hi(a4, b0),
+lo(a2, b4) + lo(a3, b3) + lo(a4, b2) + hi(a1, b4) + hi(a2, b3) + hi(a3, b2) + hi(a4, b1),
+lo(a3, b4) + lo(a4, b3) + hi(a2, b4) + hi(a3, b3) + hi(a4, b2),
+lo(a4, b4) + hi(a3, b4) + hi(a4, b3),
+hi(a4, b4));
   }
 
   /** Returns the inverse, or zero for zero. */
@@ -239,42 +229,36 @@ public final class Scalar {
 
   /** Writes the 32 little-endian bytes at {@code offset}. */
   public void encode(byte[] out, int offset) {
-    Scalar x = decoded != null ? decoded : multiply(LEAVE);
     for (int i = 0; i < 4; i++) {
-      Limbs.putWord(out, offset + Long.BYTES * i, x.word(i));
+      Limbs.putWord(out, offset + Long.BYTES * i, word(i));
     }
   }
 
   /** Returns the value, from 0 to l - 1. */
   public BigInteger toBigInteger() {
-    Scalar x = multiply(LEAVE);
     BigInteger value = BigInteger.ZERO;
     for (int i = 4; i >= 0; i--) {
-      value = value.shiftLeft(52).add(BigInteger.valueOf(x.limb(i)));
+      value = value.shiftLeft(52).add(BigInteger.valueOf(limb(i)));
     }
     return value;
   }
 
   /** Returns the value, less l if it is 2^251 or more. */
   Digits digits() {
-    return centred(multiply(LEAVE));
+    long large = (L4 / 2 - 1 - x4) >> 63;
+    Scalar x = carried(x0 - (large & L0), x1 - (large & L1), x2 - (large & L2), x3, x4 - (large & L4));
+    return new Digits(x.word(0), x.word(1), x.word(2), x.word(3));
   }
 
   /** As {@link #digits}, for half of this. */
   Digits digitsOfHalf() {
-    return centred(multiply(LEAVE_HALVED));
-  }
-
-  private static Digits centred(Scalar x) {
-    long large = (L4 / 2 - 1 - x.x4) >> 63;
-    x =
-        carried(
-            x.x0 - (large & L0),
-            x.x1 - (large & L1),
-            x.x2 - (large & L2),
-            x.x3,
-            x.x4 - (large & L4));
-    return new Digits(x.word(0), x.word(1), x.word(2), x.word(3));
+    long odd = -(x0 & 1);
+    // An odd value less l is even, and either half is below 2^252 in size.
+    Scalar even = carried(x0 - (odd & L0), x1 - (odd & L1), x2 - (odd & L2), x3, x4 - (odd & L4));
+    long w1 = even.word(1);
+    long w2 = even.word(2);
+    long w3 = even.word(3);
+    return new Digits(even.word(0) >>> 1 | w1 << 63, w1 >>> 1 | w2 << 63, w2 >>> 1 | w3 << 63, w3 >> 1);
   }
 
   @Override
@@ -332,6 +316,37 @@ public final class Scalar {
         value.shiftRight(192).longValue());
   }
 
+  /**
+   * Reduces ten columns, each below 2^56. From the top down, each of the upper five is folded into
+   * the four that begin five places lower. None passes 2^58, so none overflows when it is shifted.
+   */
+  private static Scalar fold(
+      long c0, long c1, long c2, long c3, long c4, long c5, long c6, long c7, long c8, long c9) {
+    long w0 = W0 << RIGHT;
+    long w1 = W1 << RIGHT;
+    long w2 = W2 << RIGHT;
+    long t9 = c9 << LEFT;
+    long t8 = c8 << LEFT;
+    long t7 = (c7 - hi(t9, w2)) << LEFT;
+    long t6 = (c6 - hi(t9, w1) - lo(t9, w2) - hi(t8, w2)) << LEFT;
+    long t5 = (c5 - hi(t9, w0) - lo(t9, w1) - hi(t8, w1) - lo(t8, w2) - hi(t7, w2)) << LEFT;
+    long d4 = c4 - lo(t9, w0) - hi(t8, w0) - lo(t8, w1) - hi(t7, w1) - lo(t7, w2) - hi(t6, w2);
+    long d3 = c3 - lo(t8, w0) - hi(t7, w0) - lo(t7, w1) - hi(t6, w1) - lo(t6, w2) - hi(t5, w2);
+    long d2 = c2 - lo(t7, w0) - hi(t6, w0) - lo(t6, w1) - hi(t5, w1) - lo(t5, w2);
+    long d1 = c1 - lo(t6, w0) - hi(t5, w0) - lo(t5, w1);
+    long d0 = c0 - lo(t5, w0);
+
+    // Taking away the nearest multiple of l leaves about half of l at most, with either sign.
+    long multiple = (d4 + L4 / 2) >> 44;
+    long m = multiple << LEFT;
+    return reduced(
+        d0 - lo(m, L0 << RIGHT),
+        d1 - hi(m, L0 << RIGHT) - lo(m, L1 << RIGHT),
+        d2 - hi(m, L1 << RIGHT) - multiple * L2,
+        d3,
+        d4 - multiple * L4);
+  }
+
   /** Reduces signed limbs whose value is from -l to l - 1. */
   private static Scalar reduced(long c0, long c1, long c2, long c3, long c4) {
     long negative = signOf(c0, c1, c2, c3, c4);
@@ -352,7 +367,7 @@ public final class Scalar {
   }
 
   private static long lo(long a, long b) {
-    return (a * b) >>> (2 * SHIFT);
+    return (a * b) >>> (LEFT + RIGHT);
   }
 
   private static long hi(long a, long b) {

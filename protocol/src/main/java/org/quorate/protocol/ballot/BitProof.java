@@ -21,10 +21,10 @@ public final class BitProof {
           for (int q = 0; q < bases.k.size(); q++) {
             Scalar f = all.get(q);
             Scalar rf = r.multiply(f);
-            sum.add(rf, bases.k.get(q)).add(rf.multiply(e.subtract(f)), bases.u.get(q));
+            sum.add(rf, bases.k.get(q)).add(rf, e.subtract(f), bases.u.get(q));
           }
           Scalar minusR = r.negate();
-          sum.add(r.multiply(responses.z1()), bases.h).add(minusR.multiply(e), x).add(minusR, y);
+          sum.add(r, responses.z1(), bases.h).add(minusR.multiply(e), x).add(minusR, y);
         },
         "an answer is neither 0 nor 1, or a question has too many");
   }

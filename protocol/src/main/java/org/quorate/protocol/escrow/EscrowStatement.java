@@ -65,7 +65,7 @@ record EscrowStatement(
     sum.add(one.multiply(scalars.single()).negate(), FixedBase.BASE);
     Scalar minusTwo = two.negate();
     weights.linkSecond(
-        manifest, summed.roles(), scalars, (s, base) -> sum.add(minusTwo.multiply(s), base));
+        manifest, summed.roles(), scalars, (s, base) -> sum.add(minusTwo, s, base));
     weights.fold(sum, summed.roles(), summed.ciphertexts(), one.multiply(e), two.multiply(e));
     sum.add(one, o.get(0)).add(two, o.get(1));
   }
@@ -85,9 +85,9 @@ record EscrowStatement(
     List<Scalar> lanes = Lanes.multiplyAdd(e.negate(), posted, packed);
     Scalar r = Scalar.random128();
     for (int lane = 0; lane < lanes.size(); lane++) {
-      sum.add(r.multiply(lanes.get(lane)), bases.g.get(lane));
+      sum.add(r, lanes.get(lane), bases.g.get(lane));
     }
-    sum.add(r.multiply(e.multiplyAdd(summed.offset().blinding(), proof.responses().z2())), bases.h);
+    sum.add(r, e.multiplyAdd(summed.offset().blinding(), proof.responses().z2()), bases.h);
     Scalar re = r.multiply(e);
     for (int j : roles.fresh()) {
       sum.add(re.multiply(weights.w(j)), summed.commitment(j));
