@@ -22,6 +22,9 @@ final class Comb<E> {
   /** Each scalar times the base at the same index. */
   record Terms(List<Digits> scalars, List<FixedBase> bases) {}
 
+  /** The digits that are read together. They fit in {@link Digits#RUN} bits. */
+  private static final int RUN_DIGITS = 8;
+
   private final int window;
   private final int columnCount;
   private final int digitCount;
@@ -35,8 +38,11 @@ final class Comb<E> {
   private final Multiples<E> multiples;
   private final Extended<E> part;
   private final Extended<E> total;
-  private final E digits;
-  private final Digits[] scalars;
+
+  private final int runCount;
+
+  /** The scalars at hand: by term, then by run, then by lane. */
+  private long[] runs = {};
 
   /** The subtotal of each column, with one spread sum to a lane. */
   private final E columns;
@@ -52,8 +58,7 @@ final class Comb<E> {
     multiples = new Multiples<>(backend, edwards);
     part = new Extended<>(backend);
     total = new Extended<>(backend);
-    digits = field.allocate(field.lanes);
-    scalars = new Digits[field.lanes];
+    runCount = Math.ceilDiv(digitCount, RUN_DIGITS);
     columns = field.createTable(4 * spreadColumns);
   }
 
@@ -117,13 +122,13 @@ final class Comb<E> {
   /** Evaluates the chosen sums, which have the same bases and fill the lanes. */
   private void abreast(List<Terms> sums, List<Integer> chosen, Point[] results) {
     List<FixedBase> bases = sums.get(chosen.getFirst()).bases;
+    for (int lane = 0; lane < field.lanes; lane++) {
+      load(sums.get(chosen.get(lane)).scalars, lane, 0);
+    }
     total.setIdentity();
     for (int column = columnCount - 1; column >= 0; column--) {
       for (int term = 0; term < bases.size(); term++) {
-        for (int lane = 0; lane < field.lanes; lane++) {
-          scalars[lane] = sums.get(chosen.get(lane)).scalars.get(term);
-        }
-        addDigits(total, bases.get(term), column, columnCount, 0);
+        addDigits(total, bases.get(term), term, column, columnCount);
       }
       if (column > 0) {
         edwards.doubleRepeatedly(total, window);
@@ -153,13 +158,13 @@ final class Comb<E> {
 
   /** Leaves the subtotals of one sum in lane {@code slot} of {@link #columns}. */
   private void addColumns(Terms sum, int slot) {
+    for (int lane = 0; lane < field.lanes; lane++) {
+      load(sum.scalars, lane, lane);
+    }
     for (int column = 0; column < spreadColumns; column += field.lanes) {
       part.setIdentity();
       for (int term = 0; term < sum.bases.size(); term++) {
-        for (int lane = 0; lane < field.lanes; lane++) {
-          scalars[lane] = sum.scalars.get(term);
-        }
-        addDigits(part, sum.bases.get(term), column, spreadColumns, 1);
+        addDigits(part, sum.bases.get(term), term, column, spreadColumns);
       }
       for (int lane = 0; lane < field.lanes; lane++) {
         part.copyLaneTo(columns, column + lane, slot, lane);
@@ -167,17 +172,26 @@ final class Comb<E> {
     }
   }
 
-  /**
-   * Adds one column of each lane's {@link #scalars scalar}: every {@code step}th digit from {@code
-   * first + skew * lane} on.
-   */
-  private void addDigits(Extended<E> sum, FixedBase base, int first, int step, int skew) {
-    List<E> tables = base.tables(backend);
-    for (int digit = first; digit < digitCount; digit += step) {
-      for (int lane = 0; lane < scalars.length; lane++) {
-        field.setDigit(digits, lane, scalars[lane].at((digit + skew * lane) * window, window));
+  /** Gives a lane these scalars, without their first {@code skipped} digits. */
+  private void load(List<Digits> scalars, int lane, int skipped) {
+    if (runs.length < scalars.size() * runCount * field.lanes) {
+      runs = new long[scalars.size() * runCount * field.lanes];
+    }
+    int at = lane;
+    for (Digits scalar : scalars) {
+      for (int run = 0; run < runCount; run++, at += field.lanes) {
+        runs[at] = scalar.bitsFrom((skipped + run * RUN_DIGITS) * window);
       }
-      multiples.addShared(sum, tables.get(digit / columnCount), digits, 0);
+    }
+  }
+
+  /** Adds one column of a term: every {@code step}th digit of each lane, from {@code first} on. */
+  private void addDigits(Extended<E> sum, FixedBase base, int term, int first, int step) {
+    List<E> tables = base.tables(backend);
+    int rowStep = step / columnCount;
+    for (int digit = first, row = first / columnCount; digit < digitCount; digit += step, row += rowStep) {
+      int run = term * runCount + digit / RUN_DIGITS;
+      multiples.addShared(sum, tables.get(row), runs, run * field.lanes, digit % RUN_DIGITS * window);
     }
   }
 

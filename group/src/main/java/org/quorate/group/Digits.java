@@ -10,6 +10,9 @@ final class Digits {
   /** Windows that cover this many bits cover any scalar, sign included. */
   static final int BITS = 253;
 
+  /** The bits that can be read at once. */
+  static final int RUN = 56;
+
   /** A zero byte, the value in little-endian two's complement, and a word of its sign. */
   private final byte[] bytes = new byte[1 + Scalar.BYTES + Long.BYTES];
 
@@ -27,8 +30,17 @@ final class Digits {
    * position}. Takes the same time for every scalar.
    */
   int at(int position, int width) {
+    return lowest(bitsFrom(position), width);
+  }
+
+  /** Returns the bit below {@code position}, and then at least {@link #RUN} more. */
+  long bitsFrom(int position) {
     int below = Math.min(position, 8 * Scalar.BYTES) + Byte.SIZE - 1;
-    long bits = Limbs.word(bytes, below >>> 3) >>> (below & 7);
+    return Limbs.word(bytes, below >>> 3) >>> (below & 7);
+  }
+
+  /** Returns the first digit of bits from {@link #bitsFrom}. */
+  static int lowest(long bits, int width) {
     int window = (int) (bits << (63 - width) >> (63 - width));
     return (window + 1) >> 1;
   }

@@ -89,16 +89,14 @@ abstract class Field<E> {
    */
   abstract void lookUp(E out, E table, int first, E weights);
 
-  /** As {@link #weigh}, for {@link #lookUpShared}, which may want its weights in another form. */
-  void weighShared(E even, E odd, E digits, int offset) {
-    weigh(even, odd, digits, offset);
-  }
-
   /**
-   * As {@link #lookUp}, but every lane chooses from the same {@link #sharedChoices} values. Limb i
-   * of value e is at {@code offset + sharedChoices * i + e - 1}.
+   * Looks up a signed multiple in each lane, from one table of X, Y and T for all lanes, and gives
+   * its Y + X, Y - X and T. It reads every entry. Limb i of coordinate c of multiple e is at {@code
+   * sharedChoices * (c * limbs + i) + e - 1}.
+   *
+   * @param bits lane j's digit is the {@link Digits#lowest} of {@code bits[offset + j] >>> shift}
    */
-  abstract void lookUpShared(E out, E table, int offset, E weights);
+  abstract void lookUpShared(E plus, E minus, E t, E table, long[] bits, int offset, int shift);
 
   /** Copies one lane's limbs to slots of {@code rows} that are {@code step} apart. */
   abstract void scatter(E rows, int offset, int step, E a, int lane);

@@ -78,18 +78,13 @@ final class Multiples<E> {
     }
   }
 
-  /** Adds to each lane of {@code sum} the multiple named by its digit, from {@code offset} on. */
-  void addShared(Extended<E> sum, E table, E digits, int offset) {
-    int coordinate = field.sharedChoices * field.limbs;
-    field.weighShared(even, odd, digits, offset);
-    field.lookUpShared(edwards.minus, table, 0, odd);
-    field.lookUpShared(edwards.plus, table, coordinate, even);
-    field.lookUpShared(edwards.scaledT, table, 2 * coordinate, odd);
-    field.butterfly(edwards.plus, edwards.minus, 1, edwards.plus, edwards.minus);
+  /** Adds to each lane of {@code sum} the multiple that {@link Field#lookUpShared} finds. */
+  void addShared(Extended<E> sum, E table, long[] bits, int offset, int shift) {
+    field.lookUpShared(edwards.plus, edwards.minus, edwards.scaledT, table, bits, offset, shift);
     edwards.addAffine(sum);
   }
 
-  /** As {@link #addShared}, for a lanewise table. */
+  /** Adds to each lane of {@code sum} the multiple named by its digit, from {@code offset} on. */
   void addLanewise(Extended<E> sum, E table, E digits, int offset) {
     field.weigh(even, odd, digits, offset);
     field.lookUp(edwards.minus, table, X, odd);

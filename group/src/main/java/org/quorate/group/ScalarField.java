@@ -151,8 +151,17 @@ final class ScalarField extends Field<long[]> {
   }
 
   @Override
-  void lookUpShared(long[] out, long[] table, int offset, long[] weights) {
-    weightedSum(out, table, offset, 1, CHOICES, weights);
+  void lookUpShared(
+      long[] plus, long[] minus, long[] t, long[] table, long[] bits, int offset, int shift) {
+    long[] even = createWeights();
+    long[] odd = createWeights();
+    t[0] = Digits.lowest(bits[offset] >>> shift, sharedWindow);
+    weigh(even, odd, t, 0);
+    int coordinate = CHOICES * Limbs.COUNT;
+    weightedSum(minus, table, 0, 1, CHOICES, odd);
+    weightedSum(plus, table, coordinate, 1, CHOICES, even);
+    weightedSum(t, table, 2 * coordinate, 1, CHOICES, odd);
+    butterfly(plus, minus, 1, plus, minus);
   }
 
   private static void weightedSum(

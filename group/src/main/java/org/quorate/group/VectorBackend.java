@@ -81,6 +81,7 @@ final class VectorBackend {
     E out = field.create();
     E other = field.create();
     E table = field.createTable(field.sharedChoices);
+    long[] bits = new long[field.lanes];
     E even = field.createWeights();
     E odd = field.createWeights();
     return List.of(
@@ -92,7 +93,6 @@ final class VectorBackend {
         () -> field.zerosAndOdds(a),
         () -> field.weigh(even, odd, backend.one, 0),
         () -> field.lookUp(out, table, 0, even),
-        () -> field.weighShared(even, odd, backend.one, 0),
-        () -> field.lookUpShared(out, table, 0, even));
+        () -> field.lookUpShared(out, other, out, table, bits, 0, 1));
   }
 }

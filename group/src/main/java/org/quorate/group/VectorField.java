@@ -45,6 +45,12 @@ final class VectorField extends Field<double[]> {
   /** The entries of a shared table that one permutation chooses from: two vectors. */
   private static final int PART = 2 * LANES;
 
+  /** The slots of one coordinate in a shared table. */
+  private static final int COORDINATE = LIMBS * SHARED_CHOICES;
+
+  /** With a small whole number in its lowest bits, this double is 2^52 plus that number. */
+  private static final long WHOLE_BITS = Double.doubleToRawLongBits(0x1p52);
+
   // AVX2 permutes only 32-bit halves, and entry e has those at 2e - 2 and 2e - 1. Modulo 32, these
   // are the two halves of the double e * PLACE_STEP + PLACE_ZERO.
   private static final double PLACE_STEP = 2 + 2 * 0x1p32;
@@ -233,46 +239,58 @@ final class VectorField extends Field<double[]> {
     c5.intoArray(out, 5 * LANES);
   }
 
-  /** Writes the rows that {@link #lookUpShared} reads: the zero digits, places and factors. */
-  @Override
-  void weighShared(double[] even, double[] odd, double[] digits, int offset) {
-    DoubleVector zero = DoubleVector.zero(SPECIES);
-    DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
-    DoubleVector digit = DoubleVector.fromArray(SPECIES, digits, offset);
-    DoubleVector size = digit.abs();
-    DoubleVector sign = one.blend(one.neg(), digit.compare(VectorOperators.LT, zero));
-    zero.blend(one, size.compare(VectorOperators.EQ, zero)).intoArray(even, 0);
-    zero.intoArray(odd, 0);
-    DoubleVector places =
-        size.fma(
-            DoubleVector.broadcast(SPECIES, PLACE_STEP),
-            DoubleVector.broadcast(SPECIES, PLACE_ZERO));
-    places.intoArray(even, LANES);
-    places.intoArray(odd, LANES);
-    for (int first = 0; first < SHARED_CHOICES; first += PART) {
-      DoubleVector fromMiddle = size.sub(DoubleVector.broadcast(SPECIES, first + (PART + 1) / 2.0));
-      VectorMask<Double> within =
-          fromMiddle.abs().compare(VectorOperators.LT, DoubleVector.broadcast(SPECIES, PART / 2.0));
-      zero.blend(one, within).intoArray(even, (2 + first / PART) * LANES);
-      zero.blend(sign, within).intoArray(odd, (2 + first / PART) * LANES);
-    }
-  }
-
   /** It loads every entry, and a permutation of registers then picks each lane's. */
   @Override
-  void lookUpShared(double[] out, double[] table, int offset, double[] weights) {
-    IntVector places = DoubleVector.fromArray(SPECIES, weights, LANES).reinterpretAsInts();
-    DoubleVector sum = DoubleVector.fromArray(SPECIES, weights, 0);
+  void lookUpShared(
+      double[] plus, double[] minus, double[] t, double[] table, long[] bits, int offset, int shift) {
+    // Flipping a window's top bit adds half its range, so no shift needs to keep a sign.
+    LongVector window =
+        LongVector.fromArray(LONGS, bits, offset)
+            .lanewise(VectorOperators.LSHR, shift)
+            .and(LongVector.broadcast(LONGS, 4 * SHARED_CHOICES - 1))
+            .lanewise(VectorOperators.XOR, LongVector.broadcast(LONGS, 2 * SHARED_CHOICES));
+    DoubleVector digit =
+        window
+            .add(LongVector.broadcast(LONGS, 1))
+            .lanewise(VectorOperators.LSHR, 1)
+            .or(LongVector.broadcast(LONGS, WHOLE_BITS))
+            .reinterpretAsDoubles()
+            .sub(DoubleVector.broadcast(SPECIES, 0x1p52 + SHARED_CHOICES));
+    DoubleVector zero = DoubleVector.zero(SPECIES);
+    DoubleVector one = DoubleVector.broadcast(SPECIES, 1.0);
+    DoubleVector size = digit.abs();
+    DoubleVector sign = one.blend(one.neg(), digit.compare(VectorOperators.LT, zero));
+    DoubleVector identityY = zero.blend(one, size.compare(VectorOperators.EQ, zero));
+    IntVector places =
+        size.fma(
+                DoubleVector.broadcast(SPECIES, PLACE_STEP),
+                DoubleVector.broadcast(SPECIES, PLACE_ZERO))
+            .reinterpretAsInts();
+    DoubleVector reach = DoubleVector.broadcast(SPECIES, PART / 2.0);
+
     for (int limb = 0; limb < LIMBS; limb++) {
-      for (int first = 0; first < SHARED_CHOICES; first += PART) {
-        int at = offset + limb * SHARED_CHOICES + first;
-        IntVector low = DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts();
-        IntVector high = DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts();
-        DoubleVector factor = DoubleVector.fromArray(SPECIES, weights, (2 + first / PART) * LANES);
-        sum = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, sum);
+      DoubleVector x = zero;
+      DoubleVector y = identityY;
+      DoubleVector xy = zero;
+      for (int part = 0; part < SHARED_CHOICES; part += PART) {
+        DoubleVector middle = DoubleVector.broadcast(SPECIES, part + (PART + 1) / 2.0);
+        DoubleVector factor = zero.blend(one, size.sub(middle).abs().compare(VectorOperators.LT, reach));
+        int at = limb * SHARED_CHOICES + part;
+      IntVector low = DoubleVector.fromArray(SPECIES, table, at + 2 * COORDINATE).reinterpretAsInts();
+      IntVector high = DoubleVector.fromArray(SPECIES, table, at + 2 * COORDINATE + LANES).reinterpretAsInts();
+      xy = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, xy);
+      low = DoubleVector.fromArray(SPECIES, table, at + COORDINATE).reinterpretAsInts();
+      high = DoubleVector.fromArray(SPECIES, table, at + COORDINATE + LANES).reinterpretAsInts();
+      y = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, y);
+      low = DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts();
+      high = DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts();
+      x = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, x);
       }
-      sum.intoArray(out, limb * LANES);
-      sum = DoubleVector.zero(SPECIES);
+      x = x.mul(sign);
+      y.add(x).intoArray(plus, limb * LANES);
+      y.sub(x).intoArray(minus, limb * LANES);
+      xy.mul(sign).intoArray(t, limb * LANES);
+      identityY = zero;
     }
   }
 

@@ -98,8 +98,9 @@ class MagnitudeTest {
     }
 
     @Override
-    void lookUpShared(int[] out, int[] table, int offset, int[] weights) {
-      lookUp(out, table, offset, weights);
+    void lookUpShared(int[] plus, int[] minus, int[] t, int[] table, long[] bits, int offset, int shift) {
+      set(t, Arrays.stream(table).reduce(1, Math::max));
+      butterfly(plus, minus, 1, t, t);
     }
 
     @Override
