@@ -1,5 +1,6 @@
 package org.quorate.group;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +36,7 @@ final class Comb<E> {
   private final Field<E> field;
   private final Backend<E> backend;
   private final Edwards<E> edwards;
-  private final Multiples<E> multiples;
+  private final List<Extended<E>> subtotals;
   private final Extended<E> part;
   private final Extended<E> total;
 
@@ -55,7 +56,7 @@ final class Comb<E> {
     digitCount = digitCount(field);
     spreadColumns = Math.max(columnCount, field.lanes);
     edwards = new Edwards<>(backend);
-    multiples = new Multiples<>(backend, edwards);
+    subtotals = Stream.generate(() -> new Extended<>(backend)).limit(columnCount).toList();
     part = new Extended<>(backend);
     total = new Extended<>(backend);
     runCount = Math.ceilDiv(digitCount, RUN_DIGITS);
@@ -125,14 +126,19 @@ final class Comb<E> {
     for (int lane = 0; lane < field.lanes; lane++) {
       load(sums.get(chosen.get(lane)).scalars, lane, 0);
     }
-    total.setIdentity();
-    for (int column = columnCount - 1; column >= 0; column--) {
-      for (int term = 0; term < bases.size(); term++) {
-        addDigits(total, bases.get(term), term, column, columnCount);
+    for (int term = 0; term < bases.size(); term++) {
+      List<E> tables = bases.get(term).tables(backend);
+      // Each column has its own subtotal, so that a table serves them all while it is in the cache.
+      for (int digit = 0, row = 0; digit < digitCount; row++) {
+        for (int column = 0; column < columnCount && digit < digitCount; column++, digit++) {
+          addDigit(subtotals.get(column), tables.get(row), term, digit, term == 0 && row == 0);
+        }
       }
-      if (column > 0) {
-        edwards.doubleRepeatedly(total, window);
-      }
+    }
+    total.set(subtotals.getLast());
+    for (int column = columnCount - 2; column >= 0; column--) {
+      edwards.doubleRepeatedly(total, window);
+      edwards.add(total, subtotals.get(column));
     }
     collect(chosen, results);
   }
@@ -162,7 +168,6 @@ final class Comb<E> {
       load(sum.scalars, lane, lane);
     }
     for (int column = 0; column < spreadColumns; column += field.lanes) {
-      part.setIdentity();
       for (int term = 0; term < sum.bases.size(); term++) {
         addDigits(part, sum.bases.get(term), term, column, spreadColumns);
       }
@@ -190,8 +195,19 @@ final class Comb<E> {
     List<E> tables = base.tables(backend);
     int rowStep = step / columnCount;
     for (int digit = first, row = first / columnCount; digit < digitCount; digit += step, row += rowStep) {
-      int run = term * runCount + digit / RUN_DIGITS;
-      multiples.addShared(sum, tables.get(row), runs, run * field.lanes, digit % RUN_DIGITS * window);
+      addDigit(sum, tables.get(row), term, digit, term == 0 && digit == first);
+    }
+  }
+
+  /** Adds the multiple that each lane's digit names, or begins the sum with it. */
+  private void addDigit(Extended<E> sum, E table, int term, int digit, boolean begins) {
+    int run = (term * runCount + digit / RUN_DIGITS) * field.lanes;
+    field.lookUpShared(
+        edwards.plus, edwards.minus, edwards.scaledT, table, runs, run, digit % RUN_DIGITS * window);
+    if (begins) {
+      edwards.setAffine(sum);
+    } else {
+      edwards.addAffine(sum);
     }
   }
 

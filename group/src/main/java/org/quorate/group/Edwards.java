@@ -63,6 +63,16 @@ final class Edwards<E> {
     field.multiply(p.t, e, h);
   }
 
+  /** Sets {@code p} to the prepared addend, whose Z is 1, scaled by four. */
+  void setAffine(Extended<E> p) {
+    field.butterfly(h, e, 1, plus, minus); // 4, 4
+    field.add(f, backend.one, backend.one);
+    field.square(p.z, f);
+    field.multiply(p.x, e, f);
+    field.multiply(p.y, f, h);
+    field.multiply(p.t, e, h);
+  }
+
   /** Multiplies {@code p} by 2^times, for {@code times >= 1}. */
   void doubleRepeatedly(Extended<E> p, int times) {
     for (int i = 0; i < times; i++) {

@@ -78,12 +78,6 @@ final class Multiples<E> {
     }
   }
 
-  /** Adds to each lane of {@code sum} the multiple that {@link Field#lookUpShared} finds. */
-  void addShared(Extended<E> sum, E table, long[] bits, int offset, int shift) {
-    field.lookUpShared(edwards.plus, edwards.minus, edwards.scaledT, table, bits, offset, shift);
-    edwards.addAffine(sum);
-  }
-
   /** Adds to each lane of {@code sum} the multiple named by its digit, from {@code offset} on. */
   void addLanewise(Extended<E> sum, E table, E digits, int offset) {
     field.weigh(even, odd, digits, offset);
