@@ -39,9 +39,7 @@ final class VectorField extends Field<double[]> {
   /** The same, to a multiple of two. */
   private static final double EVEN_PIVOT = 0x1.8p53;
 
-  /** A shared table has four vectors of entries. */
-  private static final int SHARED_WINDOW = 3 + Integer.numberOfTrailingZeros(LANES);
-
+  private static final int SHARED_WINDOW = 5;
   private static final int SHARED_CHOICES = 1 << (SHARED_WINDOW - 1);
 
   /** The entries of a shared table that one permutation chooses from: two vectors. */
@@ -268,25 +266,30 @@ final class VectorField extends Field<double[]> {
                 DoubleVector.broadcast(SPECIES, PLACE_STEP),
                 DoubleVector.broadcast(SPECIES, PLACE_ZERO))
             .reinterpretAsInts();
-    // These are 1 in the lanes whose entry is in that half of the table.
-    DoubleVector high = zero.blend(one, size.compare(VectorOperators.GT, DoubleVector.broadcast(SPECIES, (double) PART)));
-    DoubleVector low = one.sub(identityY).sub(high);
-    DoubleVector signedHigh = high.mul(sign);
-    DoubleVector signedLow = low.mul(sign);
+    DoubleVector reach = DoubleVector.broadcast(SPECIES, PART / 2.0);
 
     for (int limb = 0; limb < LIMBS; limb++) {
-      int at = limb * SHARED_CHOICES;
-      DoubleVector x = places.selectFrom(DoubleVector.fromArray(SPECIES, table, at + 2 * LANES).reinterpretAsInts(), DoubleVector.fromArray(SPECIES, table, at + 3 * LANES).reinterpretAsInts()).reinterpretAsDoubles().mul(signedHigh);
-      x = places.selectFrom(DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts(), DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts()).reinterpretAsDoubles().fma(signedLow, x);
-      at += COORDINATE;
-      DoubleVector y = places.selectFrom(DoubleVector.fromArray(SPECIES, table, at + 2 * LANES).reinterpretAsInts(), DoubleVector.fromArray(SPECIES, table, at + 3 * LANES).reinterpretAsInts()).reinterpretAsDoubles().fma(high, identityY);
-      y = places.selectFrom(DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts(), DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts()).reinterpretAsDoubles().fma(low, y);
-      at += COORDINATE;
-      DoubleVector xy = places.selectFrom(DoubleVector.fromArray(SPECIES, table, at + 2 * LANES).reinterpretAsInts(), DoubleVector.fromArray(SPECIES, table, at + 3 * LANES).reinterpretAsInts()).reinterpretAsDoubles().mul(signedHigh);
-      xy = places.selectFrom(DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts(), DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts()).reinterpretAsDoubles().fma(signedLow, xy);
+      DoubleVector x = zero;
+      DoubleVector y = identityY;
+      DoubleVector xy = zero;
+      for (int part = 0; part < SHARED_CHOICES; part += PART) {
+        DoubleVector middle = DoubleVector.broadcast(SPECIES, part + (PART + 1) / 2.0);
+        DoubleVector factor = zero.blend(one, size.sub(middle).abs().compare(VectorOperators.LT, reach));
+        int at = limb * SHARED_CHOICES + part;
+      IntVector low = DoubleVector.fromArray(SPECIES, table, at + 2 * COORDINATE).reinterpretAsInts();
+      IntVector high = DoubleVector.fromArray(SPECIES, table, at + 2 * COORDINATE + LANES).reinterpretAsInts();
+      xy = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, xy);
+      low = DoubleVector.fromArray(SPECIES, table, at + COORDINATE).reinterpretAsInts();
+      high = DoubleVector.fromArray(SPECIES, table, at + COORDINATE + LANES).reinterpretAsInts();
+      y = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, y);
+      low = DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts();
+      high = DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts();
+      x = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, x);
+      }
+      x = x.mul(sign);
       y.add(x).intoArray(plus, limb * LANES);
       y.sub(x).intoArray(minus, limb * LANES);
-      xy.intoArray(t, limb * LANES);
+      xy.mul(sign).intoArray(t, limb * LANES);
       identityY = zero;
     }
   }
