@@ -1,5 +1,7 @@
 package org.quorate.protocol.ballot;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.quorate.group.VerifyingKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,20 +27,31 @@ public final class BallotVerifier {
    */
   private static final int MAX_BALLOTS_AT_ONCE = 256;
 
-  private record Decoded(Point memberKey, BallotChecks.Statement statement) {}
+  /**
+   * A run is first tried as one sum. After one that fails, so many times as many ballots are
+   * screened first, which bounds the work that bad ballots can waste.
+   */
+  private static final int SCREENED_PER_WASTED = 64;
 
-  /** The signatures are the seal, and then each fresh slot's. */
+  private record Decoded(MemberMessage.Message<Ballot> sent, Point memberKey, BallotChecks.Statement statement) {}
+
+  /** The signatures are the seal, each fresh slot's, and hers unless it has been checked. */
   private record Prepared(
       Point memberKey, BallotChecks.Statement statement, List<Schnorr.Equation> signatures) {
     void addAll(MultiScalar sum) {
       signatures.forEach(signature -> signature.addTo(sum));
       statement.addEquations(sum);
     }
+
+    VerifiedBallot verified() {
+      return statement.verified(memberKey);
+    }
   }
 
   private final Manifest manifest;
   private final PublicFiles files;
   private final BallotChecks checks;
+  private final AtomicInteger toScreen = new AtomicInteger();
 
   public BallotVerifier(Manifest manifest, PublicFiles files, BallotChecks checks) {
     this.manifest = manifest;
@@ -54,21 +67,45 @@ public final class BallotVerifier {
     List<Result<VerifiedBallot>> verdicts = new ArrayList<>(entries.size());
     for (int from = 0; from < entries.size(); from += MAX_BALLOTS_AT_ONCE) {
       int to = Math.min(entries.size(), from + MAX_BALLOTS_AT_ONCE);
-      // Her signature goes first and alone, so that a flood from outsiders costs no more than that.
-      verdicts.addAll(
-          MemberMessage.check(
-                  manifest,
-                  files,
-                  Label.BALLOT,
-                  StagedBatch.of(entries.subList(from, to)).each(this::parse),
-                  () -> Refusal.UNAUTHENTICATED.because("the member's signature is wrong"))
-              .decode(this::points, this::decoded)
-              .pooled(this::claims, MemberMessage::prepare, BallotVerifier::prepared)
-              .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)))
-              .each(b -> b.statement.verified(b.memberKey))
-              .results());
+      verdicts.addAll(verifyRun(StagedBatch.of(entries.subList(from, to)).each(this::parse)));
     }
     return verdicts;
+  }
+
+  private List<Result<VerifiedBallot>> verifyRun(StagedBatch<MemberMessage.Message<Ballot>> run) {
+    int size = run.left().size();
+    if (toScreen.getAndUpdate(left -> Math.max(0, left - size)) == 0) {
+      StagedBatch<Prepared> all = prepare(run, true);
+      if (all.left().size() == size && !fails(sum -> all.left().forEach(b -> b.addAll(sum)))) {
+        return all.each(Prepared::verified).results();
+      }
+      toScreen.addAndGet(SCREENED_PER_WASTED * size);
+    }
+    return prepare(screen(run), false)
+        .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)))
+        .each(Prepared::verified)
+        .results();
+  }
+
+  /** Checks the members' signatures alone, so that a flood from outsiders costs no more than that. */
+  private StagedBatch<MemberMessage.Message<Ballot>> screen(
+      StagedBatch<MemberMessage.Message<Ballot>> run) {
+    return MemberMessage.check(
+            manifest,
+            files,
+            Label.BALLOT,
+            run.each(sent -> new MemberMessage.Message<>(sent.member(), sent.bytes(), sent)),
+            () -> Refusal.UNAUTHENTICATED.because("the member's signature is wrong"))
+        .each(MemberMessage.Checked::item);
+  }
+
+  private StagedBatch<Prepared> prepare(
+      StagedBatch<MemberMessage.Message<Ballot>> run, boolean withHerSignature) {
+    return run.decode(this::points, this::decoded)
+        .pooled(
+            decoded -> claims(decoded, withHerSignature),
+            MemberMessage::prepare,
+            BallotVerifier::prepared);
   }
 
   /**
@@ -84,30 +121,37 @@ public final class BallotVerifier {
     return new MemberMessage.Message<>(ballot.member(), entry, ballot);
   }
 
-  /** The version's points, and then E. */
-  private List<byte[]> points(MemberMessage.Checked<Ballot> signed) {
-    List<byte[]> points = new ArrayList<>(checks.points(signed.item()));
-    points.add(signed.item().name().id());
+  /** The version's points, and then E and her key. */
+  private List<byte[]> points(MemberMessage.Message<Ballot> sent) {
+    List<byte[]> points = new ArrayList<>(checks.points(sent.content()));
+    points.add(sent.content().name().id());
+    points.add(files.rollKey(sent.member()));
     return points;
   }
 
-  private Decoded decoded(MemberMessage.Checked<Ballot> signed, List<Point> points) {
-    if (points.getLast().isIdentity()) {
+  private Decoded decoded(MemberMessage.Message<Ballot> sent, List<Point> points) {
+    int own = points.size() - 2;
+    if (points.get(own).isIdentity()) {
       throw Refusal.INVALID.because("the session id is the identity");
     }
+    if (points.getLast().isIdentity()) {
+      throw Refusal.MALFORMED.because("the member's key is the identity");
+    }
     return new Decoded(
-        signed.key().point(),
-        checks.statement(signed.item(), points.subList(0, points.size() - 1)));
+        sent, points.getLast(), checks.statement(sent.content(), points.subList(0, own)));
   }
 
-  private List<Schnorr.Claim> claims(Decoded decoded) {
+  private List<Schnorr.Claim> claims(Decoded decoded, boolean withHers) {
     Ballot ballot = decoded.statement.ballot();
-    List<Schnorr.Claim> claims = new ArrayList<>(1 + ballot.slots().size());
+    List<Schnorr.Claim> claims = new ArrayList<>(2 + ballot.slots().size());
     claims.add(decoded.statement.seal(manifest));
     for (int j = 1; j <= ballot.slots().size(); j++) {
       if (ballot.slots().get(j - 1) instanceof FreshSlot slot) {
         claims.add(slot.claim(manifest, ballot.name(), j));
       }
+    }
+    if (withHers) {
+      claims.add(decoded.sent.claim(manifest, Label.BALLOT, VerifyingKey.of(decoded.memberKey)));
     }
     return claims;
   }

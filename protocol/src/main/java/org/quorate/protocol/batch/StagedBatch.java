@@ -43,6 +43,17 @@ public final class StagedBatch<T> {
     return items.stream().map(Result::value).toList();
   }
 
+  /** The items that no stage has refused. */
+  public List<T> left() {
+    List<T> left = new ArrayList<>(items.size());
+    for (Result<T> item : items) {
+      if (item.ok()) {
+        left.add(item.value());
+      }
+    }
+    return left;
+  }
+
   /** Applies a stage to each item that is left. */
   public <U> StagedBatch<U> each(Function<T, U> stage) {
     List<Result<U>> next = new ArrayList<>(items.size());
@@ -56,12 +67,7 @@ public final class StagedBatch<T> {
   /** Computes one value per item that is left in a single call, and hands each item its own. */
   public <V, U> StagedBatch<U> together(
       Function<List<T>, List<V>> compute, BiFunction<T, V, U> then) {
-    List<T> left = new ArrayList<>(items.size());
-    for (Result<T> item : items) {
-      if (item.ok()) {
-        left.add(item.value());
-      }
-    }
+    List<T> left = left();
     Iterator<V> computed = (left.isEmpty() ? List.<V>of() : compute.apply(left)).iterator();
     return each(item -> then.apply(item, computed.next()));
   }

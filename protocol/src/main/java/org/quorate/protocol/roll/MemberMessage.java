@@ -20,7 +20,17 @@ public final class MemberMessage {
   public record Draft(MemberKey key, byte[] bytes) {}
 
   /** A message from a member of the roll, and what it decoded to. */
-  public record Message<T>(int member, byte[] bytes, T content) {}
+  public record Message<T>(int member, byte[] bytes, T content) {
+    /** That the holder of this key signed it. */
+    public Schnorr.Claim claim(Manifest manifest, Label label, VerifyingKey key) {
+      int length = bytes.length - Sizes.SIGNATURE;
+      return new Schnorr.Claim(
+          key,
+          label.text(),
+          manifest.statement(bytes, length),
+          Arrays.copyOfRange(bytes, length, bytes.length));
+    }
+  }
 
   /** Something of a member's, with her key. */
   public record Checked<T>(T item, VerifyingKey key) {}
@@ -69,15 +79,7 @@ public final class MemberMessage {
             message -> List.of(files.rollKey(message.member)),
             (message, key) -> new Checked<>(message, VerifyingKey.of(key.getFirst())))
         .verify(
-            checked -> {
-              byte[] bytes = checked.item.bytes;
-              int length = bytes.length - Sizes.SIGNATURE;
-              return new Schnorr.Claim(
-                  checked.key,
-                  label.text(),
-                  manifest.statement(bytes, length),
-                  Arrays.copyOfRange(bytes, length, bytes.length));
-            },
+            checked -> checked.item.claim(manifest, label, checked.key),
             refusal)
         .each(checked -> new Checked<>(checked.item.content, checked.key));
   }
