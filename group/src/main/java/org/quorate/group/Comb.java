@@ -212,12 +212,12 @@ final class Comb<E> {
   }
 
   private Point combineLoneSum() {
-    List<long[]> subtotals = new ArrayList<>(spreadColumns);
+    List<long[]> sums = new ArrayList<>(spreadColumns);
     for (int column = 0; column < spreadColumns; column++) {
       part.load(columns, column);
-      subtotals.add(part.get(0));
+      sums.add(part.get(0));
     }
-    return Point.horner(subtotals, window);
+    return Point.horner(sums, _ -> window);
   }
 
   private void combineColumns() {

@@ -15,6 +15,7 @@ public final class FixedBase {
 
   private final Point point;
   private volatile @Nullable Tables cached;
+  private volatile @Nullable Point affine;
 
   private FixedBase(Point point) {
     this.point = point;
@@ -33,6 +34,16 @@ public final class FixedBase {
     Sums sums = new Sums();
     sums.next().add(scalar, this);
     return sums.evaluate()[0];
+  }
+
+  /** Returns the point with Z = 1. */
+  Point affine() {
+    Point known = affine;
+    if (known == null) {
+      known = new Point(Point.affineCoordinates(new Point[] {point})[0], true, null);
+      affine = known;
+    }
+    return known;
   }
 
   /** Returns the {@link Comb} tables. Threads that race here build equal ones. */

@@ -50,10 +50,15 @@ public final class MultiScalar {
   }
 
   Point evaluate(Backend<?> backend) {
-    List<Point> parts = new ArrayList<>();
     if (variable.size() > maxStrausTerms(backend)) {
-      parts.add(Pippenger.evaluate(backend, variable));
-    } else if (!variable.isEmpty()) {
+      // In a large sum a fixed base takes fewer additions without its tables, and reads no memory.
+      List<ScaledPoint> all = new ArrayList<>(variable.size() + fixed.size());
+      all.addAll(variable);
+      fixed.forEach((base, total) -> all.add(new ScaledPoint(total[0].digits(), base.affine())));
+      return Pippenger.evaluate(backend, all);
+    }
+    List<Point> parts = new ArrayList<>();
+    if (!variable.isEmpty()) {
       parts.add(Straus.evaluate(backend, List.of(variable), false)[0]);
     }
     if (!fixed.isEmpty()) {

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One large sum over public points and scalars, by a bucket method that has no buckets to update.
+ * One large sum over public points and scalars, by a bucket method that has no buckets to update. Scratch space for one thread.
  *
  * <p>Each lane takes one window of every scalar, and adds the points to a running sum in order of
  * falling digit. The running sum just after the last point with digit b or more is a snapshot, and
@@ -32,12 +32,9 @@ final class Pippenger<E> {
   private final Extended<E> running;
   private final Extended<E> snapshot;
 
-  /** The terms, with the {@link #longCount} long ones first. */
-  private final ScaledPoint[] terms;
+  /** The terms that the arrays have room for. */
+  final int capacity;
 
-  private final int longCount;
-  private final int width;
-  private final int maxDigit;
   private final E rows;
   private final E snapshots;
 
@@ -50,79 +47,97 @@ final class Pippenger<E> {
   /** Per lane, each term's digit. */
   private final short[][] digits;
 
-  private Pippenger(Backend<E> backend, List<ScaledPoint> unsorted) {
+  /** The width of the windows at hand, and their largest digit. */
+  private int width;
+
+  private int maxDigit;
+
+  Pippenger(Backend<E> backend, int capacity) {
+    this.capacity = capacity;
     field = backend.field;
     edwards = new Edwards<>(backend);
     running = new Extended<>(backend);
     snapshot = new Extended<>(backend);
-    terms = new ScaledPoint[unsorted.size()];
-    int front = 0;
-    int back = terms.length;
-    for (ScaledPoint term : unsorted) {
-      terms[term.scalar().publicLength() > SHORT_BITS ? front++ : --back] = term;
-    }
-    longCount = front;
-    width = cheapestWidth();
-    maxDigit = 1 << (width - 1);
-    rows = field.allocate(terms.length * ROW * field.limbs);
-    snapshots = field.createTable(4 * maxDigit);
-    order = new int[field.lanes][terms.length];
-    atLeast = new int[field.lanes][maxDigit + 2];
-    digits = new short[field.lanes][terms.length];
+    int mostSnapshots = 1 << (widths(capacity)[0] - 1);
+    rows = field.allocate(capacity * ROW * field.limbs);
+    snapshots = field.createTable(4 * mostSnapshots);
+    order = new int[field.lanes][capacity];
+    atLeast = new int[field.lanes][mostSnapshots + 1];
+    digits = new short[field.lanes][capacity];
   }
 
   static <E> Point evaluate(Backend<E> backend, List<ScaledPoint> terms) {
     int chunks = Math.ceilDiv(terms.size(), MAX_TERMS);
-    Point total = Point.IDENTITY;
+    List<Point> parts = new ArrayList<>(chunks);
     for (long chunk = 0; chunk < chunks; chunk++) {
       int from = (int) (chunk * terms.size() / chunks);
       int to = (int) ((chunk + 1) * terms.size() / chunks);
-      total = total.add(new Pippenger<>(backend, terms.subList(from, to)).sum());
+      parts.add(backend.scratch().pippenger(to - from).sum(terms.subList(from, to)));
     }
-    return total;
+    return Point.sum(parts);
   }
 
-  /** Returns how many terms can have a digit at or past this bit. */
-  private int termsFrom(int position) {
-    return position < SHORT_BITS ? terms.length : position < Digits.BITS ? longCount : 0;
-  }
-
-  private int cheapestWidth() {
-    int best = 1;
+  /** The cheapest widths for the passes over half of the bits, with the widest first. */
+  private int[] widths(int terms) {
+    int bits = Math.ceilDiv(SHORT_BITS, field.lanes);
+    int[] best = {};
     long bestCost = Long.MAX_VALUE;
-    for (int bits = 2; bits <= MAX_WIDTH; bits++) {
+    for (int passes = Math.ceilDiv(bits, MAX_WIDTH); passes <= bits / 2; passes++) {
+      int[] widths = new int[passes];
       long cost = 0;
-      for (int position = 0; termsFrom(position) > 0; position += bits * field.lanes) {
-        cost += termsFrom(position) + (SNAPSHOT_COST << (bits - 1));
+      for (int pass = 0; pass < passes; pass++) {
+        widths[pass] = Math.ceilDiv(bits - pass, passes);
+        cost += terms + (SNAPSHOT_COST << (widths[pass] - 1));
       }
-      if (cost < bestCost) {
-        best = bits;
-        bestCost = cost;
+      if (cost >= bestCost) {
+        break;
       }
+      best = widths;
+      bestCost = cost;
     }
     return best;
   }
 
-  private Point sum() {
-    fillRows();
+  private Point sum(List<ScaledPoint> unsorted) {
+    // The long terms come first, and only they have an upper half.
+    ScaledPoint[] terms = new ScaledPoint[unsorted.size()];
+    int longCount = 0;
+    int back = terms.length;
+    for (ScaledPoint term : unsorted) {
+      terms[term.scalar().publicLength() > SHORT_BITS ? longCount++ : --back] = term;
+    }
+    fillRows(terms);
+
     List<long[]> windows = new ArrayList<>();
-    for (int position = 0; termsFrom(position) > 0; position += width * field.lanes) {
-      readDigits(position);
-      int steps = 0;
-      for (int lane = 0; lane < field.lanes; lane++) {
-        sort(lane, termsFrom(position));
-        steps = Math.max(steps, atLeast[lane][1]);
-      }
-      takeSnapshots(steps);
-      addSnapshots();
-      for (int lane = 0; lane < field.lanes && termsFrom(position + lane * width) > 0; lane++) {
-        windows.add(running.get(lane));
+    List<Integer> windowWidths = new ArrayList<>();
+    int position = 0;
+    for (int count : longCount == 0 ? List.of(terms.length) : List.of(terms.length, longCount)) {
+      for (int passWidth : widths(count)) {
+        width = passWidth;
+        maxDigit = 1 << (width - 1);
+        addWindows(terms, count, position);
+        for (int lane = 0; lane < field.lanes; lane++, position += width) {
+          windows.add(running.get(lane));
+          windowWidths.add(width);
+        }
       }
     }
-    return Point.horner(windows, width);
+    return Point.horner(windows, windowWidths::get);
   }
 
-  private void fillRows() {
+  /** Leaves a window's total in each lane of {@link #running}, from bit {@code position} on. */
+  private void addWindows(ScaledPoint[] terms, int count, int position) {
+    readDigits(terms, count, position);
+    int steps = 0;
+    for (int lane = 0; lane < field.lanes; lane++) {
+      sort(lane, count);
+      steps = Math.max(steps, atLeast[lane][1]);
+    }
+    takeSnapshots(steps);
+    addSnapshots();
+  }
+
+  private void fillRows(ScaledPoint[] terms) {
     Point[] points = new Point[terms.length];
     Arrays.setAll(points, i -> terms[i].point());
     long[][] affine = Point.affineCoordinates(points);
@@ -147,8 +162,8 @@ final class Pippenger<E> {
   }
 
   /** The lanes take the windows from {@code position} on. Each scalar is visited once. */
-  private void readDigits(int position) {
-    for (int i = termsFrom(position) - 1; i >= 0; i--) {
+  private void readDigits(ScaledPoint[] terms, int count, int position) {
+    for (int i = count - 1; i >= 0; i--) {
       Digits scalar = terms[i].scalar();
       for (int lane = 0; lane < digits.length; lane++) {
         digits[lane][i] = (short) scalar.at(position + lane * width, width);
@@ -160,7 +175,7 @@ final class Pippenger<E> {
   private void sort(int lane, int count) {
     short[] own = digits[lane];
     int[] next = atLeast[lane];
-    Arrays.fill(next, 0);
+    Arrays.fill(next, 0, maxDigit + 1, 0);
     for (int i = 0; i < count; i++) {
       next[Math.abs(own[i])]++;
     }

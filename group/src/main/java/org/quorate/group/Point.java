@@ -1,5 +1,6 @@
 package org.quorate.group;
 
+import java.util.function.IntUnaryOperator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -184,12 +185,12 @@ public final class Point {
     return IntStream.range(0, lanes).mapToObj(lane -> new Point(scratch.p.get(lane))).toList();
   }
 
-  /** Returns the sum of 2^(i * width) times point i. One lane does that sooner than a vector. */
-  static Point horner(List<long[]> coordinates, int width) {
+  /** Adds up points, of which number i + 1 weighs 2^width(i) times as much as number i. One lane does that sooner than a vector. */
+  static Point horner(List<long[]> coordinates, IntUnaryOperator width) {
     Scratch<long[]> scratch = Backend.SCALAR.scratch();
     scratch.p.put(0, coordinates.getLast());
     for (int i = coordinates.size() - 2; i >= 0; i--) {
-      scratch.edwards.doubleRepeatedly(scratch.p, width);
+      scratch.edwards.doubleRepeatedly(scratch.p, width.applyAsInt(i));
       scratch.q.put(0, coordinates.get(i));
       scratch.edwards.add(scratch.p, scratch.q);
     }

@@ -1,5 +1,6 @@
 package org.quorate.group;
 
+import org.jspecify.annotations.Nullable;
 /**
  * One thread's working space on one back end. Allocating it for each call was half of all the
  * memory that casting a ballot touched. Like the rest of the heap it is not erased: it holds
@@ -17,7 +18,11 @@ final class Scratch<E> {
 
   final Extended<E> q;
 
+  private final Backend<E> backend;
+  private @Nullable Pippenger<E> pippenger;
+
   Scratch(Backend<E> backend) {
+    this.backend = backend;
     edwards = new Edwards<>(backend);
     codec = new Codec<>(backend);
     doubles = new Doubles<>(backend);
@@ -25,5 +30,13 @@ final class Scratch<E> {
     straus = new Straus<>(backend);
     p = new Extended<>(backend);
     q = new Extended<>(backend);
+  }
+
+  /** Its arrays reach a megabyte, so they grow with the thread's largest sum. */
+  Pippenger<E> pippenger(int terms) {
+    if (pippenger == null || pippenger.capacity < terms) {
+      pippenger = new Pippenger<>(backend, Math.min(Pippenger.MAX_TERMS, 2 * terms));
+    }
+    return pippenger;
   }
 }
