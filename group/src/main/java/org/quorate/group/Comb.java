@@ -1,10 +1,10 @@
 package org.quorate.group;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Sums over fixed bases, in constant time. Scratch space for one thread.
@@ -194,7 +194,9 @@ final class Comb<E> {
   private void addDigits(Extended<E> sum, FixedBase base, int term, int first, int step) {
     List<E> tables = base.tables(backend);
     int rowStep = step / columnCount;
-    for (int digit = first, row = first / columnCount; digit < digitCount; digit += step, row += rowStep) {
+    for (int digit = first, row = first / columnCount;
+        digit < digitCount;
+        digit += step, row += rowStep) {
       addDigit(sum, tables.get(row), term, digit, term == 0 && digit == first);
     }
   }
@@ -203,7 +205,13 @@ final class Comb<E> {
   private void addDigit(Extended<E> sum, E table, int term, int digit, boolean begins) {
     int run = (term * runCount + digit / RUN_DIGITS) * field.lanes;
     field.lookUpShared(
-        edwards.plus, edwards.minus, edwards.scaledT, table, runs, run, digit % RUN_DIGITS * window);
+        edwards.plus,
+        edwards.minus,
+        edwards.scaledT,
+        table,
+        runs,
+        run,
+        digit % RUN_DIGITS * window);
     if (begins) {
       edwards.setAffine(sum);
     } else {

@@ -5,7 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * One large sum over public points and scalars, by a bucket method that has no buckets to update. Scratch space for one thread.
+ * One large sum over public points and scalars, by a bucket method that has no buckets to update.
+ * Scratch space for one thread.
  *
  * <p>Each lane takes one window of every scalar, and adds the points to a running sum in order of
  * falling digit. The running sum just after the last point with digit b or more is a snapshot, and

@@ -1,10 +1,10 @@
 package org.quorate.group;
 
-import java.util.function.IntUnaryOperator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Malformed;
@@ -185,7 +185,10 @@ public final class Point {
     return IntStream.range(0, lanes).mapToObj(lane -> new Point(scratch.p.get(lane))).toList();
   }
 
-  /** Adds up points, of which number i + 1 weighs 2^width(i) times as much as number i. One lane does that sooner than a vector. */
+  /**
+   * Adds up points, of which number i + 1 weighs 2^width(i) times as much as number i. One lane
+   * does that sooner than a vector.
+   */
   static Point horner(List<long[]> coordinates, IntUnaryOperator width) {
     Scratch<long[]> scratch = Backend.SCALAR.scratch();
     scratch.p.put(0, coordinates.getLast());

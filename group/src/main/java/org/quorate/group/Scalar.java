@@ -192,16 +192,41 @@ public final class Scalar {
     long b2 = b.x2 << RIGHT;
     long b3 = b.x3 << RIGHT;
     long b4 = b.x4 << RIGHT;
-    return fold(c.x0 + lo(a0, b0),
-c.x1 + lo(a0, b1) + lo(a1, b0) + hi(a0, b0),
-c.x2 + lo(a0, b2) + lo(a1, b1) + lo(a2, b0) + hi(a0, b1) + hi(a1, b0),
-c.x3 + lo(a0, b3) + lo(a1, b2) + lo(a2, b1) + lo(a3, b0) + hi(a0, b2) + hi(a1, b1) + hi(a2, b0),
-c.x4 + lo(a0, b4) + lo(a1, b3) + lo(a2, b2) + lo(a3, b1) + lo(a4, b0) + hi(a0, b3) + hi(a1, b2) + hi(a2, b1) + hi(a3, b0),
-lo(a1, b4) + lo(a2, b3) + lo(a3, b2) + lo(a4, b1) + hi(a0, b4) + hi(a1, b3) + hi(a2, b2) + hi(a3, b1) + hi(a4, b0),
-lo(a2, b4) + lo(a3, b3) + lo(a4, b2) + hi(a1, b4) + hi(a2, b3) + hi(a3, b2) + hi(a4, b1),
-lo(a3, b4) + lo(a4, b3) + hi(a2, b4) + hi(a3, b3) + hi(a4, b2),
-lo(a4, b4) + hi(a3, b4) + hi(a4, b3),
-hi(a4, b4));
+    return fold(
+        c.x0 + lo(a0, b0),
+        c.x1 + lo(a0, b1) + lo(a1, b0) + hi(a0, b0),
+        c.x2 + lo(a0, b2) + lo(a1, b1) + lo(a2, b0) + hi(a0, b1) + hi(a1, b0),
+        c.x3
+            + lo(a0, b3)
+            + lo(a1, b2)
+            + lo(a2, b1)
+            + lo(a3, b0)
+            + hi(a0, b2)
+            + hi(a1, b1)
+            + hi(a2, b0),
+        c.x4
+            + lo(a0, b4)
+            + lo(a1, b3)
+            + lo(a2, b2)
+            + lo(a3, b1)
+            + lo(a4, b0)
+            + hi(a0, b3)
+            + hi(a1, b2)
+            + hi(a2, b1)
+            + hi(a3, b0),
+        lo(a1, b4)
+            + lo(a2, b3)
+            + lo(a3, b2)
+            + lo(a4, b1)
+            + hi(a0, b4)
+            + hi(a1, b3)
+            + hi(a2, b2)
+            + hi(a3, b1)
+            + hi(a4, b0),
+        lo(a2, b4) + lo(a3, b3) + lo(a4, b2) + hi(a1, b4) + hi(a2, b3) + hi(a3, b2) + hi(a4, b1),
+        lo(a3, b4) + lo(a4, b3) + hi(a2, b4) + hi(a3, b3) + hi(a4, b2),
+        lo(a4, b4) + hi(a3, b4) + hi(a4, b3),
+        hi(a4, b4));
   }
 
   /** Returns the inverse, or zero for zero. */
@@ -246,7 +271,8 @@ hi(a4, b4));
   /** Returns the value, less l if it is 2^251 or more. */
   Digits digits() {
     long large = (L4 / 2 - 1 - x4) >> 63;
-    Scalar x = carried(x0 - (large & L0), x1 - (large & L1), x2 - (large & L2), x3, x4 - (large & L4));
+    Scalar x =
+        carried(x0 - (large & L0), x1 - (large & L1), x2 - (large & L2), x3, x4 - (large & L4));
     return new Digits(x.word(0), x.word(1), x.word(2), x.word(3));
   }
 
@@ -258,7 +284,8 @@ hi(a4, b4));
     long w1 = even.word(1);
     long w2 = even.word(2);
     long w3 = even.word(3);
-    return new Digits(even.word(0) >>> 1 | w1 << 63, w1 >>> 1 | w2 << 63, w2 >>> 1 | w3 << 63, w3 >> 1);
+    return new Digits(
+        even.word(0) >>> 1 | w1 << 63, w1 >>> 1 | w2 << 63, w2 >>> 1 | w3 << 63, w3 >> 1);
   }
 
   @Override

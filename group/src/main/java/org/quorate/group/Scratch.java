@@ -1,6 +1,7 @@
 package org.quorate.group;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One thread's working space on one back end. Allocating it for each call was half of all the
  * memory that casting a ballot touched. Like the rest of the heap it is not erased: it holds

@@ -242,7 +242,13 @@ final class VectorField extends Field<double[]> {
   /** It loads every entry, and a permutation of registers then picks each lane's. */
   @Override
   void lookUpShared(
-      double[] plus, double[] minus, double[] t, double[] table, long[] bits, int offset, int shift) {
+      double[] plus,
+      double[] minus,
+      double[] t,
+      double[] table,
+      long[] bits,
+      int offset,
+      int shift) {
     // Flipping a window's top bit adds half its range, so no shift needs to keep a sign.
     LongVector window =
         LongVector.fromArray(LONGS, bits, offset)
@@ -274,17 +280,20 @@ final class VectorField extends Field<double[]> {
       DoubleVector xy = zero;
       for (int part = 0; part < SHARED_CHOICES; part += PART) {
         DoubleVector middle = DoubleVector.broadcast(SPECIES, part + (PART + 1) / 2.0);
-        DoubleVector factor = zero.blend(one, size.sub(middle).abs().compare(VectorOperators.LT, reach));
+        DoubleVector factor =
+            zero.blend(one, size.sub(middle).abs().compare(VectorOperators.LT, reach));
         int at = limb * SHARED_CHOICES + part;
-      IntVector low = DoubleVector.fromArray(SPECIES, table, at + 2 * COORDINATE).reinterpretAsInts();
-      IntVector high = DoubleVector.fromArray(SPECIES, table, at + 2 * COORDINATE + LANES).reinterpretAsInts();
-      xy = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, xy);
-      low = DoubleVector.fromArray(SPECIES, table, at + COORDINATE).reinterpretAsInts();
-      high = DoubleVector.fromArray(SPECIES, table, at + COORDINATE + LANES).reinterpretAsInts();
-      y = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, y);
-      low = DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts();
-      high = DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts();
-      x = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, x);
+        IntVector low =
+            DoubleVector.fromArray(SPECIES, table, at + 2 * COORDINATE).reinterpretAsInts();
+        IntVector high =
+            DoubleVector.fromArray(SPECIES, table, at + 2 * COORDINATE + LANES).reinterpretAsInts();
+        xy = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, xy);
+        low = DoubleVector.fromArray(SPECIES, table, at + COORDINATE).reinterpretAsInts();
+        high = DoubleVector.fromArray(SPECIES, table, at + COORDINATE + LANES).reinterpretAsInts();
+        y = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, y);
+        low = DoubleVector.fromArray(SPECIES, table, at).reinterpretAsInts();
+        high = DoubleVector.fromArray(SPECIES, table, at + LANES).reinterpretAsInts();
+        x = places.selectFrom(low, high).reinterpretAsDoubles().fma(factor, x);
       }
       x = x.mul(sign);
       y.add(x).intoArray(plus, limb * LANES);

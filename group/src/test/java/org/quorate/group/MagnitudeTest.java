@@ -98,7 +98,8 @@ class MagnitudeTest {
     }
 
     @Override
-    void lookUpShared(int[] plus, int[] minus, int[] t, int[] table, long[] bits, int offset, int shift) {
+    void lookUpShared(
+        int[] plus, int[] minus, int[] t, int[] table, long[] bits, int offset, int shift) {
       set(t, Arrays.stream(table).reduce(1, Math::max));
       butterfly(plus, minus, 1, t, t);
     }

@@ -17,11 +17,16 @@ import org.junit.jupiter.api.Test;
 class ScalarTest {
   private final Random random = new Random(1);
 
-  /** Edge values, values whose Montgomery form is at an edge, and random ones. */
+  /** Edge values, values whose limbs are each empty or full, and random ones. */
   private List<BigInteger> values() {
     List<BigInteger> values = new ArrayList<>(Oracle.edgeScalars());
-    BigInteger fromMontgomery = BigInteger.TWO.pow(260).modInverse(L);
-    Oracle.edgeScalars().forEach(edge -> values.add(edge.multiply(fromMontgomery).mod(L)));
+    for (int full = 0; full < 32; full++) {
+      BigInteger value = BigInteger.ZERO;
+      for (int bit = 0; bit < 252; bit++) {
+        value = (full >> (bit / 52) & 1) == 1 ? value.setBit(bit) : value;
+      }
+      values.add(value);
+    }
     for (int i = 0; i < 50; i++) {
       values.add(new BigInteger(300, random).mod(L));
     }
@@ -42,6 +47,7 @@ class ScalarTest {
         assertEquals(a.add(b).mod(L), x.add(y).toBigInteger());
         assertEquals(a.subtract(b).mod(L), x.subtract(y).toBigInteger());
         assertEquals(a.multiply(b).mod(L), x.multiply(y).toBigInteger());
+        assertEquals(a.multiply(b).add(a).mod(L), x.multiplyAdd(y, x).toBigInteger());
         assertEquals(a.equals(b), x.equals(y));
       }
     }

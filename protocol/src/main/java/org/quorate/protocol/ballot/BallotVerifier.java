@@ -1,13 +1,13 @@
 package org.quorate.protocol.ballot;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.quorate.group.VerifyingKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Schnorr;
+import org.quorate.group.VerifyingKey;
 import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.batch.StagedBatch;
@@ -33,7 +33,8 @@ public final class BallotVerifier {
    */
   private static final int SCREENED_PER_WASTED = 64;
 
-  private record Decoded(MemberMessage.Message<Ballot> sent, Point memberKey, BallotChecks.Statement statement) {}
+  private record Decoded(
+      MemberMessage.Message<Ballot> sent, Point memberKey, BallotChecks.Statement statement) {}
 
   /** The signatures are the seal, each fresh slot's, and hers unless it has been checked. */
   private record Prepared(
@@ -87,7 +88,9 @@ public final class BallotVerifier {
         .results();
   }
 
-  /** Checks the members' signatures alone, so that a flood from outsiders costs no more than that. */
+  /**
+   * Checks the members' signatures alone, so that a flood from outsiders costs no more than that.
+   */
   private StagedBatch<MemberMessage.Message<Ballot>> screen(
       StagedBatch<MemberMessage.Message<Ballot>> run) {
     return MemberMessage.check(

@@ -64,8 +64,7 @@ record EscrowStatement(
     Scalar two = Scalar.random128();
     sum.add(one.multiply(scalars.single()).negate(), FixedBase.BASE);
     Scalar minusTwo = two.negate();
-    weights.linkSecond(
-        manifest, summed.roles(), scalars, (s, base) -> sum.add(minusTwo, s, base));
+    weights.linkSecond(manifest, summed.roles(), scalars, (s, base) -> sum.add(minusTwo, s, base));
     weights.fold(sum, summed.roles(), summed.ciphertexts(), one.multiply(e), two.multiply(e));
     sum.add(one, o.get(0)).add(two, o.get(1));
   }

@@ -78,9 +78,7 @@ public final class MemberMessage {
         .decode(
             message -> List.of(files.rollKey(message.member)),
             (message, key) -> new Checked<>(message, VerifyingKey.of(key.getFirst())))
-        .verify(
-            checked -> checked.item.claim(manifest, label, checked.key),
-            refusal)
+        .verify(checked -> checked.item.claim(manifest, label, checked.key), refusal)
         .each(checked -> new Checked<>(checked.item.content, checked.key));
   }
 
