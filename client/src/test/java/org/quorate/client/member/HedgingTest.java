@@ -142,6 +142,32 @@ final class HedgingTest {
     assertAsked("Hello", "Open", "Hello", "Hello", "Hello");
   }
 
+  @Test
+  void pressingCastInALineRenewsHerOpenThereOnce() {
+    reviewInLine(3_000);
+    maker.cast(YES);
+    assertAsked("Open");
+    assertEquals(world.asks.get(1).to, world.asks.get(2).to);
+    assertEquals(new Ask.Open(2, Set.of(), TICKET, false), world.asks.get(2).question);
+    world.pass(0, maker);
+    maker.beat(world.asks.get(2), new Beat(Beat.Cause.CROWD, 3_000));
+    assertAsked();
+  }
+
+  @Test
+  void pressingCastNearHerTurnKeepsHerOpen() {
+    reviewInLine(100);
+    maker.cast(YES);
+    assertAsked();
+  }
+
+  private void reviewInLine(int quote) {
+    maker.review(YES);
+    world.answer(maker, GREETED);
+    maker.beat(world.asks.getLast(), new Beat(Beat.Cause.CROWD, quote));
+    assertAsked("Hello", "Open");
+  }
+
   private void holdPost(Set<Integer> vouching, int time) {
     posting.wake();
     world.pass(0, posting);

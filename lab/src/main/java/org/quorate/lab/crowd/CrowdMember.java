@@ -172,9 +172,20 @@ final class CrowdMember implements World {
     asks.remove(ask);
     for (Connection connection : List.copyOf(connections)) {
       if (connection.awaited != null && connection.awaited.ask.equals(ask)) {
-        hangUp(connection);
+        if (connection.up && ask.question instanceof Ask.Open open && open.ahead()) {
+          reset(connection.awaited);
+        } else {
+          hangUp(connection);
+        }
       }
     }
+  }
+
+  /** She may be about to renew her open, which takes no new connection. */
+  private void reset(HeldCall call) {
+    call.connection.awaited = null;
+    call.unwanted = true;
+    crowd.time.after(crowd.setting.voterDelay, () -> call.connection.port.reset(call));
   }
 
   @Override

@@ -27,6 +27,7 @@ final class FarScenarios {
     Map<String, Consumer<Setting>> all = new LinkedHashMap<>();
     all.put("far-healthy", FarScenarios::evening);
     all.put("far-spread", s -> spread(evening(s)));
+    all.put("far-rolling-restarts", s -> restartInTurn(evening(s)));
     for (List<Integer> sites : List.of(ONE, THREE)) {
       String far = sites.equals(ONE) ? "far-one-" : "far-three-";
       faults().forEach((name, fault) -> all.put(far + name, s -> lasting(s, sites, fault, LASTS)));
@@ -74,6 +75,13 @@ final class FarScenarios {
       var _ = strike(s, sites, PAUSE, second, second + 1);
     }
     return s;
+  }
+
+  private static void restartInTurn(Setting s) {
+    for (int site = 1; site <= Crowd.SIZES.authorities(); site++) {
+      int from = BEGINS + 4 * (site - 1);
+      var _ = strike(s, List.of(site), KILL, from, from + 2);
+    }
   }
 
   private static Map<String, Fault> faults() {

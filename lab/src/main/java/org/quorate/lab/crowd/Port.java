@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Held;
 import org.quorate.lab.crowd.Counts.Count;
@@ -140,6 +141,11 @@ final class Port {
         });
   }
 
+  /** She has left a request, and keeps its connection. */
+  void reset(HeldCall call) {
+    loops.run(0, () -> lose(call));
+  }
+
   /** She has closed her end. */
   void hangUp(Connection connection) {
     if (connection.accepted) {
@@ -257,8 +263,11 @@ final class Port {
     idle.remove(connection);
     knocking.remove(connection);
     loops.run(Costs.CLOSE, () -> {});
-    HeldCall call = connection.serving;
-    if (call != null && !call.answered && !machine.dead) {
+    lose(connection.serving);
+  }
+
+  private void lose(@Nullable HeldCall call) {
+    if (call != null && !call.isOver() && !machine.dead) {
       call.left = true;
       call.onLeave.run();
     }
