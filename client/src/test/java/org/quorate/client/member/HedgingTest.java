@@ -161,6 +161,23 @@ final class HedgingTest {
     assertAsked();
   }
 
+  @Test
+  void aReaderWaitsForASlowHandshakeUntilSheReviews() {
+    maker.wake();
+    world.pass(1_900, maker);
+    assertAsked("Hello");
+    maker.review(YES);
+    assertAsked("Hello");
+  }
+
+  @Test
+  void aReaderWhoComesJustBeforeTheDeadlineTriesFourSealersInTime() {
+    world.votingEnds = 1_000;
+    maker.wake();
+    world.pass(999, maker);
+    assertAsked("Hello", "Hello", "Hello", "Hello");
+  }
+
   private void reviewInLine(int quote) {
     maker.review(YES);
     world.answer(maker, GREETED);
