@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import org.quorate.client.addresses.AddressBook;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -110,13 +111,15 @@ public final class BoardBenchmark {
       Network wire = HttpNetwork.node(board.election.authorityKeys(site).tls(), 1);
       posters.add(new BallotPoster(board.election.folder().manifest(), board.at(site, wire)));
     }
-    ThreadTimes times = new ThreadTimes();
+    AddressBook book = new AddressBook(board.election.folder().definition());
+ BoardSteps steps = new BoardSteps(HttpNetwork.node(board.election.authorityKeys(1).tls(), 1), IntStream.rangeClosed(1, REPLICAS).filter(replica -> !FAULTY.contains(replica)).mapToObj(replica -> book.publicPort(replica, 0)).toList());
+ThreadTimes times = new ThreadTimes();
     for (int i = 0; i < phases.size(); i++) {
       board.setFaults(phases.get(i));
       System.out.print(phases.get(i) + ": ");
       play(posters, ballots.subList(i * each, (i + 1) * each), rate);
       System.out.println(board.traffic.take(each));
-      System.out.println(times.take(each));
+      System.out.println(steps.take()); System.out.println(times.take(each));
     }
     Runtime.getRuntime().exit(0);
   }
