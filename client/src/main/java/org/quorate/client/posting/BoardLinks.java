@@ -50,6 +50,12 @@ final class BoardLinks {
 
   private static final int MAX_DOUBLINGS = 5;
 
+  /**
+   * A link that has moved on tries its usual worker again after this many receipts, and twice as many
+   * after each further move. Until then it makes batches of its own.
+   */
+  private static final long FIRST_STAY = 2 * FIRST_BENCH;
+
   /** Longer than the longest time on the bench, so a link that is still bad is not forgiven. */
   private static final long FORGIVEN_AFTER = 2 * (FIRST_BENCH << MAX_DOUBLINGS);
 
@@ -61,10 +67,11 @@ final class BoardLinks {
     private long restUntil = Long.MIN_VALUE;
     private boolean benched;
 
-    /** These three count in the sealer's receipts. */
+    /** These four count in the sealer's receipts. */
     private final Backoff bench = new Backoff(FIRST_BENCH, MAX_DOUBLINGS, 1);
 
-    private long lastServed;
+    private final Backoff stay = new Backoff(FIRST_STAY, MAX_DOUBLINGS - 1, 1);
+ private long lastServed;
 
     private long forgivenAt;
 
@@ -262,13 +269,12 @@ final class BoardLinks {
   }
 
   private void forgiveIfDue(Link link) {
-    if (link.moves > 0 && receipts >= Math.max(link.forgivenAt, nextForgivenAt)) {
+    if (link.moves > 0 && link.stay.isOver(receipts) && receipts >= nextForgivenAt) {
       // Its usual worker is tried again with one post, and the other links wait their turn.
       nextForgivenAt = receipts + FIRST_BENCH;
       link.window = link.moves % workers.apply(link.replica).size() == 0 ? link.window : 1;
       link.moves = 0;
-      link.bench.forgive();
-    }
+      } if (receipts >= link.forgivenAt) { link.bench.forgive(); link.stay.forgive(); }
   }
 
   private boolean hasRoom(Link link, long now) {
@@ -354,7 +360,7 @@ final class BoardLinks {
     }
     link.moves++;
     leadTo(link, link.place + 1);
-    link.movedAt = now;
+    link.movedAt = now; link.stay.failed(receipts);
     link.forgivenAt = receipts + FORGIVEN_AFTER;
     return true;
   }

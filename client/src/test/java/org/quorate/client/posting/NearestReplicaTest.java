@@ -74,8 +74,21 @@ class NearestReplicaTest {
     assertNearlyAllGoNear(board);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"HOLDS", "SLOW"})
+  /** Sealers that stayed wherever a hiccup sent them would make many small batches. */
+  @Test
+  void aSealerSoonReturnsToAWorkerThatWasLateOnce() {
+    SimulatedBoard board = farBoard(4);
+    int usual = BoardLinks.place(0, NEAR, 10, 4) % 4;
+    board.conduct = (r, w) -> r == NEAR && w == usual ? Conduct.HOLDS : Conduct.HONEST;
+    var _ = board.post();
+    board.run(20);
+    board.conduct = (_, _) -> Conduct.HONEST;
+    board.play(RATE, 3);
+    board.conduct = (r, w) -> r == NEAR && w != usual ? Conduct.DEAD : Conduct.HONEST;
+    assertNearlyAllGoNear(board);
+  }
+
+@ParameterizedTest @EnumSource(names = {"HOLDS", "SLOW"})
   void aNearLiarThatAnswersPingsIsFoundOut(Conduct lie) {
     SimulatedBoard board = farBoard(1);
     board.slowMs = 250;
