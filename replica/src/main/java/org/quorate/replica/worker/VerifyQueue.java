@@ -1,5 +1,9 @@
 package org.quorate.replica.worker;
 
+import java.util.function.ObjLongConsumer;
+import java.util.function.Function;
+import java.util.TreeSet;
+import java.util.NavigableSet;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,18 +23,21 @@ import org.quorate.replica.worker.Admission.Verdict;
  * A worker's one queue for verifying, so that voters' ballots and peers' batches share threads and
  * vector lanes. A run starts when there is enough to fill the lanes, or when something is due:
  * voters' ballots at the next {@link BatchPace}, and a peer's batch after a moment's wait for
- * others. Voters and peers take turns, and so do the peers among themselves. Callers bound what
+ * others. It waits a little longer while another run is under way. Voters and peers take turns, and so do the peers among themselves. Callers bound what
  * they submit. Futures complete on the queue's threads.
  */
 final class VerifyQueue implements AutoCloseable {
   /** Beyond this many ballots a run is hardly cheaper for each, so none waits for more. */
-  private static final int FULL = 24;
+  private static final int FULL = 48;
 
   /** A run stops growing here, and leaves the rest to another thread. */
-  private static final int MOST = 64;
+  private static final int MOST = 96;
 
   /** The batches of one beat arrive within about this time. */
   private static final long LINGER_NANOS = 1_000_000;
+
+  /** The same while a run is under way: about the time that it takes. */
+  private static final long BUSY_LINGER_NANOS = 4_000_000;
 
   /** The origin of this worker's own entries. Replicas count from 1. */
   private static final int VOTERS = 0;
@@ -38,11 +45,12 @@ final class VerifyQueue implements AutoCloseable {
   private record Job(
       List<Candidate> candidates, CompletableFuture<Verdict> verdict, long cameNanos) {}
 
-  private record Run(List<Job> jobs, boolean own) {}
+  /** Runs are numbered as they start. */
+ private record Run(long number, List<Job> jobs, boolean own) {}
 
-  private final Admission admission;
+  private final Function<List<Candidate>, List<Verdict>> judge;
   private final BatchPace beat;
-  private final BatchSender sender;
+  private final ObjLongConsumer<Candidate> admit; private final Runnable send;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final ArrayDeque<Job> own = new ArrayDeque<>();
@@ -52,17 +60,20 @@ final class VerifyQueue implements AutoCloseable {
 
   private boolean lastRunWasOwn;
   private int peerEntries;
-  private long peersDueAt;
+  private long peersSince;
 
   /** Whether voters' entries wait for the beat at {@link #beatAt}, here or in the sender. */
   private boolean beatWanted;
 
   private long beatAt;
 
-  /** Whether the beat has come, and the batch goes as soon as the runs for it have ended. */
+  /** Whether a beat has come, whose batch goes once no run up to {@link #beatsRun} is left. */
   private boolean sending;
 
-  private int ownRuns;
+  private long beatsRun;
+  private final NavigableSet<Long> ownRuns = new TreeSet<>();
+  private long runsStarted;
+  private int running;
 
   /** Whether a thread will wake by itself at {@link #watchedUntil}, so that the others need not. */
   private boolean watched;
@@ -70,10 +81,14 @@ final class VerifyQueue implements AutoCloseable {
   private long watchedUntil;
   private boolean closed;
 
-  VerifyQueue(int threads, Admission admission, BatchPace beat, BatchSender sender) {
-    this.admission = admission;
-    this.beat = beat;
-    this.sender = sender;
+  /**
+   * Starts the threads.
+   *
+   * @param admit takes a voter's entry for the next batch, with the time when it came
+   * @param send sends that batch
+   */
+  VerifyQueue(int threads, Function<List<Candidate>, List<Verdict>> judge, BatchPace beat, ObjLongConsumer<Candidate> admit, Runnable send) {
+ this.judge = judge; this.beat = beat; this.admit = admit; this.send = send;
     for (int i = 0; i < threads; i++) {
       Thread.ofPlatform().daemon().name("verify-" + i).start(this::work);
     }
@@ -112,7 +127,7 @@ final class VerifyQueue implements AutoCloseable {
         beatAt = beatWanted ? beatAt : now + beat.nanosToNext(Instant.now());
         beatWanted = true;
       } else {
-        peersDueAt = peers.isEmpty() ? now + (beat.periodMs() > 0 ? LINGER_NANOS : 0) : peersDueAt;
+        peersSince = peers.isEmpty() ? now : peersSince;
         peers.computeIfAbsent(origin, _ -> new ArrayDeque<>()).add(job);
         peerEntries += candidates.size();
       }
@@ -136,20 +151,19 @@ final class VerifyQueue implements AutoCloseable {
   }
 
   private long nanosUntilOwnDue(long now) {
-    return sending || !beatWanted ? Long.MAX_VALUE : own.size() >= FULL ? 0 : beatAt - now;
+    return own.size() >= FULL ? 0 : sending || !beatWanted ? Long.MAX_VALUE : beatAt - now;
   }
 
   private long nanosUntilPeersDue(long now) {
-    return peers.isEmpty() ? Long.MAX_VALUE : peerEntries >= FULL ? 0 : peersDueAt - now;
+    long linger = beat.periodMs() == 0 ? 0 : running > 0 ? BUSY_LINGER_NANOS : LINGER_NANOS;
+ return peers.isEmpty() ? Long.MAX_VALUE : peerEntries >= FULL ? 0 : peersSince + linger - now;
   }
 
   private void work() {
     try {
       while (true) {
         Run run = take();
-        judge(run);
-        if (run.own() && endOwnRun()) {
-          sender.send();
+        if (!run.jobs().isEmpty()) { judge(run); } if (end(run)) { send.run();
         }
       }
     } catch (InterruptedException stopped) {
@@ -169,17 +183,19 @@ final class VerifyQueue implements AutoCloseable {
         jobs.add(isOwn ? own.remove() : takeFromNextPeer());
         entries += jobs.getLast().candidates().size();
       }
-      if (isOwn) {
-        ownRuns++;
-        sending = now - beatAt >= 0;
-        if (sending) {
-          beatWanted = !own.isEmpty();
-        }
-      } else {
-        peerEntries -= entries;
+      running++;
+ long number = ++runsStarted;
+ if (isOwn) { ownRuns.add(number);
+   if (!sending && now - beatAt >= 0) {
+     sending = true;
+     beatsRun = number;
+     beatWanted = !own.isEmpty();
+     beatAt = now + beat.nanosToNext(Instant.now());
+   }
+ } else { peerEntries -= entries;
       }
       signalIfNeeded(now);
-      return new Run(jobs, isOwn);
+      return new Run(number, jobs, isOwn);
     } finally {
       lock.unlock();
     }
@@ -215,15 +231,14 @@ final class VerifyQueue implements AutoCloseable {
   }
 
   /** Tells whether this was the last run that the beat's batch waited for. */
-  private boolean endOwnRun() {
+  private boolean end(Run run) {
     lock.lock();
     try {
-      boolean last = --ownRuns == 0 && sending;
-      if (last) {
-        sending = false;
-        signalIfNeeded(System.nanoTime());
-      }
-      return last;
+      running--;
+ ownRuns.remove(run.number());
+ boolean last = sending && ownRuns.floor(beatsRun) == null;
+ sending &= !last;
+ return last;
     } finally {
       lock.unlock();
     }
@@ -232,7 +247,7 @@ final class VerifyQueue implements AutoCloseable {
   private void judge(Run run) {
     try {
       List<Verdict> verdicts =
-          admission.judge(run.jobs().stream().flatMap(job -> job.candidates().stream()).toList());
+          judge.apply(run.jobs().stream().flatMap(job -> job.candidates().stream()).toList());
       int at = 0;
       for (Job job : run.jobs()) {
         int end = at + job.candidates().size();
@@ -241,7 +256,7 @@ final class VerifyQueue implements AutoCloseable {
                 .max(Comparator.comparing(Verdict::kind))
                 .orElseThrow();
         if (run.own() && worst.admitted()) {
-          sender.add(job.candidates().getFirst(), job.cameNanos());
+          admit.accept(job.candidates().getFirst(), job.cameNanos());
         }
         job.verdict().complete(worst);
         at = end;
