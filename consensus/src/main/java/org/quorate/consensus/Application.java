@@ -28,6 +28,9 @@ public interface Application {
   /** Tells whether to vote for a block. For progress, a quorum must give the same answer. */
   boolean accepts(Block block);
 
+  /** Shows the next round's proposal once, so that it can be checked while the votes travel. */
+  default void foresee(Block block) {}
+
   /** Takes the next committed blocks, with the finalization of the last. */
   void commit(History history);
 

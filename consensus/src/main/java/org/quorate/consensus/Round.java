@@ -29,7 +29,10 @@ final class Round {
   /** A block that a certificate or a certified child vouches for. */
   @Nullable Block fetched;
 
-  /** Whether the application refused the chosen proposal. */
+  /** Whether the application has been shown a proposal before the round began. */
+ boolean foreseen;
+
+ /** Whether the application refused the chosen proposal. */
   boolean refused;
 
   private final Membership members;

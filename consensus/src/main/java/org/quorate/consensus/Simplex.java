@@ -203,8 +203,7 @@ public final class Simplex {
       }
     } while (round != current);
     if (!abstains()) {
-      proposeEarly(tree.at(current), tree.at(current + 1), now);
-    }
+      proposeEarly(tree.at(current), tree.at(current + 1), now); foresee(tree.at(current + 1)); }
 
     Footing footing = footing(tree.at(current));
     BlockId absent = firstAbsent(footing);
@@ -431,6 +430,16 @@ public final class Simplex {
     Block block = parent == null ? null : build(next, parent, now);
     if (block != null && block.payload().length > 0) {
       send(next, block, now);
+    }
+  }
+
+  /** A vote that is about to leave does not wait for this. */
+  private void foresee(Round next) {
+    for (Proposal proposal : next.proposals) {
+      if (!next.foreseen && !effects.mustSync() && proposal.from() != self && next.isLedBy(proposal.from())) {
+        next.foreseen = true;
+        application.foresee(proposal.block());
+      }
     }
   }
 

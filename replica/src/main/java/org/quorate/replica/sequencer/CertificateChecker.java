@@ -77,7 +77,10 @@ final class CertificateChecker {
   /** How many certificates each of the latest bursts had, the newest last. */
   private final Deque<Integer> bursts = new ArrayDeque<>(Collections.nCopies(BURSTS_REMEMBERED, 0));
 
-  private int inBurst;
+  /** The last proposal that was found valid. It is checked when it comes, and again for the vote. */
+ private List<Certificate> lastProposed = List.of();
+
+ private int inBurst;
   private boolean burstIsWhole;
   private long checkedAt = -Timing.NEVER;
   private long blockExpectedUntil = -Timing.NEVER;
@@ -183,12 +186,13 @@ final class CertificateChecker {
         .allMatch(one -> members.contains(one.header().origin()) && one.isLive(clock))) {
       return false;
     }
-    List<Certificate> unknown =
+    if (!proposed.isEmpty() && proposed.equals(lastProposed)) { return true; }
+ List<Certificate> unknown =
         proposed.stream().filter(one -> !pool.holds(one) && !ownChecked.contains(one)).toList();
     if (!check(unknown, now)) {
       return false;
     }
-    proposed.forEach(certificate -> keep(certificate, now));
+    proposed.forEach(certificate -> keep(certificate, now)); lastProposed = proposed;
     return true;
   }
 
@@ -239,7 +243,7 @@ final class CertificateChecker {
 
   /** Forgets every verdict, for a replica that has just learned of a restore. */
   void forget() {
-    pool.retain(_ -> false);
+    pool.retain(_ -> false); lastProposed = List.of();
     ownChecked.clear();
     unspread.clear();
     Arrays.fill(distrustedUntil, -Timing.NEVER);
@@ -264,10 +268,12 @@ final class CertificateChecker {
         pool.add(certificate, now);
       }
     }
-    for (int peer : others) {
-      unspread.forEach(certificate -> mail.add(peer, certificate));
+    if (now >= blockExpectedUntil || Arrays.stream(others).allMatch(mail::hasMailFor)) {
+      for (int peer : others) {
+        unspread.forEach(certificate -> mail.add(peer, certificate));
+      }
+      unspread.clear();
     }
-    unspread.clear();
-    return Math.min(checkAt(), pool.isEmpty() ? Timing.NEVER : resendAt);
-  }
+    long dueAt = unspread.isEmpty() ? checkAt() : blockExpectedUntil;
+    return Math.min(dueAt, pool.isEmpty() ? Timing.NEVER : resendAt); }
 }

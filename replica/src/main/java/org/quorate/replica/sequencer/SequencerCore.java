@@ -525,6 +525,21 @@ final class SequencerCore implements AutoCloseable {
       if (!Payload.isCurrent(block.payload())) {
         return false;
       }
+      boolean valid = hasValidCertificates(block);
+ if (valid && !payloads.of(block).isEmpty()) {
+        sizeAtFirstVote = Math.min(sizeAtFirstVote, ledger.size());
+      }
+      return valid;
+    }
+
+    @Override
+    public void foresee(Block block) {
+      if (far) {
+        var _ = hasValidCertificates(block);
+      }
+    }
+
+    private boolean hasValidCertificates(Block block) {
       List<Certificate> certificates;
       try {
         certificates = payloads.of(block);
@@ -535,14 +550,10 @@ final class SequencerCore implements AutoCloseable {
       if (far && valid) {
         gossip.expectBlock(now);
       }
-      if (valid && !certificates.isEmpty()) {
-        sizeAtFirstVote = Math.min(sizeAtFirstVote, ledger.size());
-      }
       return valid;
     }
 
-    @Override
-    public @Nullable Block mended(BlockId absent) {
+@Override public @Nullable Block mended(BlockId absent) {
       return chain.mender().uncommitted(absent);
     }
 
