@@ -32,7 +32,13 @@ final class StretchSealer {
   /** Bounds a message, at 2 MiB of digests. */
   private static final int MAX_DIGESTS = 1 << 16;
 
-  private final int self;
+  /** Each seal costs 18 messages on a board of ten, so it asks in one step of so many at most. */
+  private static final int STEPS_BETWEEN_SEALS = 5;
+
+  /** Or after so many more stretches, whose blocks {@link RecentCommits} still holds. */
+  private static final int STRETCHES_BETWEEN_SEALS = 4;
+
+private final int self;
   private final int[] others;
   private final Membership members;
   private final Signatures signatures;
@@ -42,7 +48,7 @@ final class StretchSealer {
   private final Map<Kind, Map<Integer, StretchMessage>> heard = new EnumMap<>(Kind.class);
   private final SealStatements statements = new SealStatements();
   private volatile @Nullable StretchSeal seal;
-  private int signedCount;
+  private int stepsUntilAsking; private int heldWhenAsked; private int signedCount;
   private byte[] latestSignature = new byte[0];
 
   /** The digests that a peer's seal has proved, from the first stretch on. */
@@ -87,7 +93,9 @@ final class StretchSealer {
         .filter(count -> count <= held)
         .distinct()
         .forEach(count -> trySeal(count, signed));
-    if (sealed() < held && members.faults() > 0) {
+    stepsUntilAsking = Math.max(0, stepsUntilAsking - 1);
+ boolean due = stepsUntilAsking == 0 || held - heldWhenAsked >= STRETCHES_BETWEEN_SEALS;
+ if (due && sealed() < held && members.faults() > 0) { stepsUntilAsking = STEPS_BETWEEN_SEALS; heldWhenAsked = held;
       askAll(Kind.ASK_SIGNATURE, held, outbox);
     }
     if (stuck) {
