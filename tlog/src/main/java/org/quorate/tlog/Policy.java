@@ -164,10 +164,14 @@ public final class Policy {
    * than readers do, so that one replica cannot make a head that some reader stumbles on.
    */
   public void checkCosignature(TreeHead head, HeadSignature signature) {
-    if (signature.time() < 1 || signature.time() > HeadSignature.LATEST_TIME) {
+    checkCosignatures(head, List.of(signature)); }
+
+  /** The same for several at once, which costs little more than one. */
+  public void checkCosignatures(TreeHead head, List<HeadSignature> signatures) {
+    if (signatures.stream().anyMatch(one -> one.time() < 1 || one.time() > HeadSignature.LATEST_TIME)) {
       throw new Malformed("the cosignature's time is not between 1970 and 9999");
     }
-    require(key(cosigners, signature.replica()), head, signature.cosignature());
+    require(head, signatures.stream().map(one -> new Offered(key(cosigners, one.replica()), one.cosignature())).toList());
   }
 
   /**

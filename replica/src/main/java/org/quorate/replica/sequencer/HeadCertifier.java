@@ -1,5 +1,8 @@
 package org.quorate.replica.sequencer;
 
+import java.util.Objects;
+import java.util.Set;
+import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,10 +39,10 @@ final class HeadCertifier {
 
   private record Own(TreeHead head, byte[] signature) {}
 
-  /** A peer's signature, checked at most once and only when it could complete a quorum. */
+  /** A peer's signature, checked only when it could complete a quorum. */
   private static final class Offer {
     final byte[] signature;
-    boolean checked;
+    
     boolean forged;
 
     Offer(byte[] signature) {
@@ -166,36 +169,38 @@ final class HeadCertifier {
 
   private boolean certify(Own own) {
     long size = own.head().size();
-    int candidates = 1;
+    Map<Integer, byte[]> chosen = new TreeMap<>();
     for (int peer : others) {
       Offer offer = offers.get(peer).get(size);
-      candidates += offer != null && !offer.forged ? 1 : 0;
-    }
-    if (candidates < members.quorum()) {
-      return false;
-    }
-    List<byte[]> signatures = new ArrayList<>(List.of(own.signature()));
-    for (int peer : others) {
-      Offer offer = offers.get(peer).get(size);
-      if (offer != null && signatures.size() < members.quorum()) {
-        if (!offer.checked) {
-          offer.checked = true;
-          offer.forged = !heads.verifies(peer, own.head(), offer.signature);
-        }
-        if (!offer.forged) {
-          signatures.add(offer.signature);
-        }
+      if (offer != null && !offer.forged && chosen.size() + 1 < members.quorum()) {
+        chosen.put(peer, offer.signature);
       }
     }
-    if (signatures.size() < members.quorum()) {
+    if (chosen.size() + 1 < members.quorum()) {
       return false;
     }
+    if (!heads.verifies(own.head(), chosen)) {
+      return markForged(own.head(), chosen.keySet()) && certify(own);
+    }
+    List<byte[]> signatures = new ArrayList<>(List.of(own.signature()));
+    signatures.addAll(chosen.values());
     certifiedSize = size;
     certifiedNote = heads.assemble(own.head(), signatures);
     return true;
   }
 
-  private static void trim(NavigableMap<Long, ?> bySize) {
+  /** Checks these peers' signatures one by one, and tells whether any is forged. */
+  private boolean markForged(TreeHead head, Set<Integer> peers) {
+    boolean any = false;
+    for (int peer : peers) {
+      Offer offer = Objects.requireNonNull(offers.get(peer).get(head.size()));
+      offer.forged = !heads.verifies(head, Map.of(peer, offer.signature));
+      any |= offer.forged;
+    }
+    return any;
+  }
+
+private static void trim(NavigableMap<Long, ?> bySize) {
     if (bySize.size() > MAX_SIZES) {
       bySize.pollFirstEntry();
     }

@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.util.Map;
 import java.util.List;
 import org.quorate.tlog.TreeHead;
 
@@ -7,8 +8,8 @@ import org.quorate.tlog.TreeHead;
 public interface Heads {
   byte[] sign(TreeHead head);
 
-  /** Tells whether untrusted bytes are that replica's signature on the head. */
-  boolean verifies(int replica, TreeHead head, byte[] signature);
+  /** Tells whether these untrusted bytes are each that replica's signature on the head. */
+ boolean verifies(TreeHead head, Map<Integer, byte[]> byReplica);
 
   /** Returns the checkpoint note for checked signatures, of which this replica's is the first. */
   byte[] assemble(TreeHead head, List<byte[]> signatures);

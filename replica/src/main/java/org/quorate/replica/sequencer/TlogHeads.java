@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.util.Map;
 import java.time.Clock;
 import java.util.List;
 import org.quorate.tlog.Ed25519SecretKey;
@@ -28,11 +29,11 @@ public final class TlogHeads implements Heads {
   }
 
   @Override
-  public boolean verifies(int replica, TreeHead head, byte[] signature) {
-    try {
-      HeadSignature decoded = HeadSignature.decode(signature);
-      policy.checkCosignature(head, decoded);
-      return decoded.replica() == replica;
+  public boolean verifies(TreeHead head, Map<Integer, byte[]> byReplica) {
+ try {
+ List<HeadSignature> decoded = byReplica.values().stream().map(HeadSignature::decode).toList();
+ policy.checkCosignatures(head, decoded);
+ return decoded.stream().map(HeadSignature::replica).toList().equals(List.copyOf(byReplica.keySet()));
     } catch (IllegalArgumentException e) {
       return false;
     }

@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.util.Map;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -78,9 +79,7 @@ record FakeKeys(int self) implements Signatures, Heads {
   }
 
   @Override
-  public boolean verifies(int replica, TreeHead head, byte[] signature) {
-    return holds(replica, statement(head), signature);
-  }
+  public boolean verifies(TreeHead head, Map<Integer, byte[]> byReplica) { return byReplica.entrySet().stream().allMatch(one -> holds(one.getKey(), statement(head), one.getValue())); }
 
   @Override
   public byte[] assemble(TreeHead head, List<byte[]> signatures) {

@@ -47,7 +47,7 @@ enum PlantedBug {
       "if (!Payload.isCurrent(block.payload()))",
       "if (false)"),
   COUNTS_FORGED_HEADS(
-      "replica/sequencer", "HeadCertifier", "offer.forged = !heads", "boolean _ = !heads"),
+      "replica/sequencer", "HeadCertifier", "if (!heads.verifies(own.head(), chosen))", "if (false)"),
   TOO_FEW_VERIFIERS(
       "replica/sequencer",
       "Certificate",

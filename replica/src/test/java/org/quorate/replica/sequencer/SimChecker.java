@@ -169,7 +169,7 @@ final class SimChecker {
   }
 
   void signedHead(int replica, long size, byte[] signature) {
-    check(new FakeKeys(replica).verifies(replica, head(size), signature), "a head is wrong");
+    check(new FakeKeys(replica).verifies(head(size), Map.of(replica, signature)), "a head is wrong");
   }
 
   /** Notes a message from anyone. */
