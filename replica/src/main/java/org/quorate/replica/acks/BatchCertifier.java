@@ -117,8 +117,7 @@ public final class BatchCertifier<B> {
   private final Membership members;
   private final AckChecker checker;
 
-  /** The other replicas. Whichever was asked to verify longest ago comes first. */
-  private final SequencedSet<Integer> inTurn = new LinkedHashSet<>();
+  private final VerifierTurns turns;
 
   private final List<List<WorkerRecord>> records = new ArrayList<>();
   private final Set<Flight<B>> flights = new LinkedHashSet<>();
@@ -134,9 +133,7 @@ public final class BatchCertifier<B> {
     this.self = self;
     this.checker = checker;
     members = new Membership(workerCounts.size());
-    for (int replica : members.others(self)) {
-      inTurn.add(replica);
-    }
+    turns = new VerifierTurns(members.others(self));
     workerCounts.forEach(_ -> records.add(new ArrayList<>()));
     resize(workerCounts);
   }
@@ -171,7 +168,7 @@ public final class BatchCertifier<B> {
   /** Starts on a batch whose entries this worker has verified. */
   public Actions<B> start(B batch, BatchHeader header, long now) {
     List<Integer> replicas = new ArrayList<>(List.of(self));
-    replicas.addAll(inTurn);
+    replicas.addAll(turns.next());
     Flight<B> flight = new Flight<>(batch, header, replicas, now);
     flights.add(flight);
     ask(flight, now);
@@ -190,7 +187,9 @@ public final class BatchCertifier<B> {
   public Actions<B> answered(Ask<B> ask, byte @Nullable [] signature, long now) {
     Flight<B> flight = ask.flight;
     boolean signed = signature != null && signature.length == Signatures.BYTES;
-    if (!signed || now - ask.sentAt > patience.lateMs()) {
+    if (signed && ask.verify && flight.ballots) {
+ record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt - (long) patience.roundTripMs()); }
+if (!signed || now - ask.sentAt > patience.lateMs()) {
       blame(ask, now);
     } else if (ask.verify && now - ask.sentAt > patience.slowMs()) {
       record(ask.replica, ask.worker).verifiedSlowly(ask.sentAt, now);
@@ -348,7 +347,7 @@ public final class BatchCertifier<B> {
     flight.asks.add(ask);
     asks.add(ask);
     if (verify && replica != self) {
-      inTurn.addLast(replica);
+      turns.asked(replica, record(replica, worker).turnLength());
     }
   }
 

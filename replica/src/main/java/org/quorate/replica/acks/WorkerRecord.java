@@ -1,5 +1,6 @@
 package org.quorate.replica.acks;
 
+import org.quorate.base.RunningMedian;
 import org.quorate.base.Backoff;
 
 /**
@@ -17,13 +18,29 @@ final class WorkerRecord {
   /** This many prompt verifications in a row cancel one strike. */
   private static final int ANSWERS_PER_STRIKE = 32;
 
-  private final Backoff rest = new Backoff(FIRST_REST_MS, MAX_DOUBLINGS, 1);
-  private int trialsLeft;
+  /** Workers that verify within this are equally good. */
+  private static final double LEAST_VERIFY_MS = 8;
+
+  private static final double MOST_VERIFY_MS = 200;
+
+private final Backoff rest = new Backoff(FIRST_REST_MS, MAX_DOUBLINGS, 1);
+  private final RunningMedian verifyMs = new RunningMedian(1, 1.125, MOST_VERIFY_MS);
+ private int trialsLeft;
   private int prompt;
   private boolean wasSlow;
   private long struckAt = Long.MIN_VALUE;
 
-  boolean isQuick() {
+  /** Takes how much longer than the best certificate a verified ack took. */
+  void verifiedIn(long extraMs) {
+    verifyMs.add(extraMs);
+  }
+
+  /** How long its turn as a verifier lasts, so that a busy or far worker gets fewer. */
+  double turnLength() {
+    return Math.max(LEAST_VERIFY_MS, verifyMs.value());
+  }
+
+boolean isQuick() {
     return trialsLeft == 0;
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.util.Comparator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -114,8 +115,27 @@ class BatchCertifierTest {
     assertFalse(certifier.lacksAcks(5300));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3})
+  /** Replica 1 takes 12 ms more to verify, which is too little to be found slow. */
+  @Test
+  void aBusyReplicaIsAskedToVerifyLess() {
+    var certifier =
+        new BatchCertifier<BatchHeader>(10, Collections.nCopies(10, 1), FakeKeys::checkAcks);
+    int[] verified = new int[11];
+    for (int batch = 0; batch < BATCHES; batch++) {
+      BatchHeader header = new BatchHeader(10, 0, LocalBoard.ballots(batch, batch + 1));
+      List<Ask<BatchHeader>> asks = new ArrayList<>(certifier.start(header, header, 100L * batch).asks());
+      asks.sort(Comparator.comparing(ask -> ask.replica() == 1));
+      for (Ask<BatchHeader> ask : asks) {
+        verified[ask.replica()] += ask.verify() ? 1 : 0;
+        certifier.answered(ask, FakeKeys.ack(ask.replica(), header.digest(), ask.verify()).signature(),
+            100L * batch + (ask.replica() == 1 ? 72 : 60));
+      }
+      certifier.drop(_ -> true);
+    }
+    assertEquals(0.55, (double) verified[1] / verified[2], 0.15);
+  }
+
+@ParameterizedTest @ValueSource(ints = {0, 3})
   void theReplicasThatAreUpShareTheVerifyingEvenly(int down) {
     var certifier =
         new BatchCertifier<BatchHeader>(10, Collections.nCopies(10, 1), FakeKeys::checkAcks);
