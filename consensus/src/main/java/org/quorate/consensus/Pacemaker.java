@@ -87,7 +87,9 @@ final class Pacemaker {
     return ring;
   }
 
-  /** Tells whether messages take longer than the pace, so that they set the length of a round. */
+  long delayMs() { return voteWait.value(); }
+
+/** Tells whether messages take longer than the pace, so that they set the length of a round. */
   boolean isFar() {
     return voteWait.value() > timing.paceMs();
   }

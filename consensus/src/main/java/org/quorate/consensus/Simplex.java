@@ -102,7 +102,10 @@ public final class Simplex {
     return pacemaker.isFar();
   }
 
-  /** Tells whether this replica has begun to vote since it started. It then goes on. */
+  /** The usual time that votes take to arrive. */
+ public long delayMs() { return pacemaker.delayMs(); }
+
+/** Tells whether this replica has begun to vote since it started. It then goes on. */
   public boolean votes() {
     return recovery.votes();
   }

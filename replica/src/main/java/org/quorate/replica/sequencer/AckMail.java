@@ -17,7 +17,12 @@ final class AckMail {
   /** After this long the origin's own certificate is on its way. */
   private static final long KEPT_MS = 200;
 
-  private record Pending(BatchAck ack, long at) {}
+  /** A certificate also needs verified acks, which take this much longer than stored ones. */
+  private static final long STORED_SLACK_MS = 3;
+
+  
+
+ private record Pending(BatchAck ack, long at, long dueAt) {}
 
   private final Map<Integer, ArrayDeque<Pending>> pending = new TreeMap<>();
   private long nextOwnMailAt = -Timing.NEVER;
@@ -28,14 +33,16 @@ final class AckMail {
     }
   }
 
-  void add(BatchAck ack, long now) {
-    Pending one = new Pending(ack, now);
+  
+/** Takes an ack that is this far ahead of the other replicas' acks for its batch. */
+void add(BatchAck ack, long aheadMs, long now) { long slack = ack.ack().verified() ? 0 : STORED_SLACK_MS;
+ Pending one = new Pending(ack, now, now + aheadMs + slack);
     pending.values().forEach(queue -> queue.addLast(one));
   }
 
   /** Returns when to run again at the latest. */
   long run(IntPredicate proposesSoon, long now, EnvelopeBuilder mail) {
-    boolean mayWrite = now >= nextOwnMailAt;
+    long mayWriteAt = nextOwnMailAt;
     long wakeAt = Timing.NEVER;
     for (var entry : pending.entrySet()) {
       int peer = entry.getKey();
@@ -47,8 +54,8 @@ final class AckMail {
       if (queue.isEmpty() || (alone && !proposesSoon.test(peer))) {
         continue;
       }
-      if (alone && !mayWrite) {
-        wakeAt = nextOwnMailAt;
+      long dueAt = alone ? Math.max(mayWriteAt, queue.stream().mapToLong(Pending::dueAt).min().orElseThrow()) : now;
+if (now < dueAt) { wakeAt = Math.min(wakeAt, dueAt);
         continue;
       }
       nextOwnMailAt = alone ? now + GAP_MS : nextOwnMailAt;

@@ -192,7 +192,7 @@ final class SequencerCore implements AutoCloseable {
         && header.items().stream().allMatch(item -> item.kind() == Item.Kind.BALLOT)) {
       BatchAck own = new BatchAck(header.digest(), ack);
       acks.add(self, own, header, time);
-      ackMail.add(own, time);
+      ackMail.add(own, header.origin() == self ? simplex.delayMs() : 0, time);
     }
   }
 
