@@ -166,9 +166,13 @@ public final class BatchCertifier<B> {
   }
 
   /** Starts on a batch whose entries this worker has verified. */
-  public Actions<B> start(B batch, BatchHeader header, long now) {
-    List<Integer> replicas = new ArrayList<>(List.of(self));
-    replicas.addAll(turns.next());
+  public Actions<B> start(B batch, BatchHeader header, long now) { return start(batch, header, OptionalLong.empty(), now); }
+
+/** The same. Origins that give one common turn ask the same replicas to verify. */
+public Actions<B> start(B batch, BatchHeader header, OptionalLong commonTurn, long now) {
+ List<Integer> replicas = new ArrayList<>(turns.next());
+ commonTurn.ifPresent(turn -> replicas.sort(Comparator.comparingInt(peer -> Math.floorMod(peer - turn, members.size()))));
+ replicas.addFirst(self);
     Flight<B> flight = new Flight<>(batch, header, replicas, now);
     flights.add(flight);
     ask(flight, now);

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import java.util.OptionalLong;
 import java.time.Instant;
 
 /**
@@ -46,10 +47,13 @@ final class BatchPace {
   /** Each update moves the rate this far, so that it settles in about half a second. */
   private static final double SMOOTHING = 0.3;
 
-  private long lastSize;
+  /** A beat with no more ballots than this on the whole board is one short run for a verifier. */
+  private static final int LIGHT_BEAT = 48;
+
+private long lastSize;
   private long lastNanos;
   private double rate;
-  private volatile int periodMs;
+  private volatile int periodMs; private volatile boolean light;
 
   /**
    * Call it about ten times a second, from one thread.
@@ -63,8 +67,7 @@ final class BatchPace {
     lastSize = logSize;
     lastNanos = nanos;
     rate += SMOOTHING * (entriesPerSecond - rate);
-    periodMs = rate < QUIET_RATE ? 0 : period(certifyMs - bestMs, bestMs);
-  }
+    periodMs = rate < QUIET_RATE ? 0 : period(certifyMs - bestMs, bestMs); light = periodMs > 0 && rate * periodMs / 1000 <= LIGHT_BEAT; }
 
   private int period(double queueingMs, double bestMs) {
     if (queueingMs > QUEUEING_MS) {
@@ -82,7 +85,15 @@ final class BatchPace {
     return periodMs;
   }
 
-  long nanosToNext(Instant now) {
+  /**
+   * A number that all workers find alike at this beat, if its batches are so small that they had better
+   * go to the same verifiers.
+   */
+  OptionalLong commonTurn(Instant now) {
+    return light ? OptionalLong.of(now.toEpochMilli() / CROWDED_MS) : OptionalLong.empty();
+  }
+
+long nanosToNext(Instant now) {
     long period = periodMs * 1_000_000L;
     long sinceEpoch = now.getEpochSecond() * 1_000_000_000L + now.getNano();
     return period == 0 ? 0 : period - Math.floorMod(sinceEpoch, period);

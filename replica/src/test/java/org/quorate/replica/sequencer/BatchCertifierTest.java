@@ -1,5 +1,6 @@
 package org.quorate.replica.sequencer;
 
+import java.util.OptionalLong;
 import java.util.Comparator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -115,7 +116,16 @@ class BatchCertifierTest {
     assertFalse(certifier.lacksAcks(5300));
   }
 
-  /** Replica 1 takes 12 ms more to verify, which is too little to be found slow. */
+  @Test
+  void originsWithACommonTurnAskTheSameVerifiers() {
+    for (int origin : List.of(2, 5, 8)) {
+      BatchHeader header = new BatchHeader(origin, 0, LocalBoard.ballots(0, 1));
+      List<Ask<BatchHeader>> asks = new BatchCertifier<BatchHeader>(origin, Collections.nCopies(10, 1), FakeKeys::checkAcks).start(header, header, OptionalLong.of(9), 0).asks();
+      assertEquals(List.of(origin, 9, 10, 1), asks.stream().filter(Ask::verify).map(Ask::replica).toList());
+    }
+  }
+
+/** Replica 1 takes 12 ms more to verify, which is too little to be found slow. */
   @Test
   void aBusyReplicaIsAskedToVerifyLess() {
     var certifier =
