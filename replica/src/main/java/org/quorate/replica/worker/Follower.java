@@ -17,7 +17,10 @@ final class Follower {
   /** How far a busy board's worker falls behind while no request waits on it. */
   private static final Duration IDLE_LAG = Duration.ofMillis(250);
 
-  private final Policy policy;
+  /** A busy board's feeds follow each other within this. */
+  private static final Duration ROUND = Duration.ofMillis(40);
+
+private final Policy policy;
   private final Ordering ordering;
   private final LogIndex log;
   private final WorkerStore store;
@@ -26,7 +29,7 @@ final class Follower {
   private @Nullable SignedHead newest;
   private volatile boolean ready;
   private volatile int quorumSyncMs;
-  private boolean level;
+  private volatile long fedAt = System.nanoTime(); private boolean level;
 
   Follower(
       Policy policy,
@@ -48,7 +51,12 @@ final class Follower {
     return ready;
   }
 
-  /** How long a sync takes at the slowest disk that a ballot of this worker's needs, or 0. */
+  /** Whether a feed has come as lately as this worker takes them on a busy board. */
+  boolean isFed() {
+    return ready && System.nanoTime() - fedAt < (waiters.count() > 0 ? ROUND : IDLE_LAG).toNanos();
+  }
+
+/** How long a sync takes at the slowest disk that a ballot of this worker's needs, or 0. */
   long syncMs() {
     return Math.max(quorumSyncMs, store.disk().syncMs());
   }
@@ -62,7 +70,7 @@ final class Follower {
       ready = false;
       Thread.sleep(RETRY);
     }
-    if (feed != null) {
+    if (feed != null) { fedAt = System.nanoTime();
       try (var _ = store.disk().begin()) {
         apply(feed);
       }
