@@ -1,5 +1,8 @@
 package org.quorate.replica.worker;
 
+import java.nio.channels.FileChannel;
+import java.nio.channels.Channels;
+import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,7 +66,22 @@ public final class BundleFiles {
     return read(path(bundle), EntryBundle.MAX_BYTES);
   }
 
-  private static byte[] read(Path file, int maxBytes) {
+  /** One entry, unchecked, found by the lengths before it. No bytes if it cannot be read. */
+  byte[] readEntry(long position) {
+    try (FileChannel file = FileChannel.open(path(position / Tile.WIDTH))) {
+      DataInputStream in = new DataInputStream(Channels.newInputStream(file));
+      long offset = 0;
+      for (long before = position % Tile.WIDTH; before > 0; before--) {
+        offset += Short.BYTES + (long) in.readUnsignedShort();
+        file.position(offset);
+      }
+      return in.readNBytes(in.readUnsignedShort());
+    } catch (IOException absentOrDamaged) {
+      return new byte[0];
+    }
+  }
+
+private static byte[] read(Path file, int maxBytes) {
     try {
       return Files.size(file) <= maxBytes ? FolderDisk.readWhatIsLeft(file) : new byte[0];
     } catch (IOException absent) {

@@ -75,7 +75,10 @@ final class EntryFinder {
     BundleAssembly found = new BundleAssembly(log, from, to);
     byte[] file;
     try (var _ = disk.begin()) {
-      file = isFull(found.bundle()) ? files.read(found.bundle()) : new byte[0];
+      if (to - from == 1 && isFull(found.bundle())) {
+ found.offer(from, files.readEntry(from));
+ if (found.isComplete()) { return found; } }
+ file = isFull(found.bundle()) ? files.read(found.bundle()) : new byte[0];
     }
     if (file.length > 0 && files.isKnownGood(found.bundle(), file)) {
       found.takeFrom(file);
