@@ -87,9 +87,11 @@ final class Pacemaker {
     return ring;
   }
 
-  long delayMs() { return voteWait.value(); }
+  long delayMs() {
+    return voteWait.value();
+  }
 
-/** Tells whether messages take longer than the pace, so that they set the length of a round. */
+  /** Tells whether messages take longer than the pace, so that they set the length of a round. */
   boolean isFar() {
     return voteWait.value() > timing.paceMs();
   }

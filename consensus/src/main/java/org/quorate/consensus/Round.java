@@ -30,9 +30,9 @@ final class Round {
   @Nullable Block fetched;
 
   /** Whether the application has been shown a proposal before the round began. */
- boolean foreseen;
+  boolean foreseen;
 
- /** Whether the application refused the chosen proposal. */
+  /** Whether the application refused the chosen proposal. */
   boolean refused;
 
   private final Membership members;

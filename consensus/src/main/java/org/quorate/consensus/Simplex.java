@@ -103,9 +103,11 @@ public final class Simplex {
   }
 
   /** The usual time that votes take to arrive. */
- public long delayMs() { return pacemaker.delayMs(); }
+  public long delayMs() {
+    return pacemaker.delayMs();
+  }
 
-/** Tells whether this replica has begun to vote since it started. It then goes on. */
+  /** Tells whether this replica has begun to vote since it started. It then goes on. */
   public boolean votes() {
     return recovery.votes();
   }
@@ -206,7 +208,9 @@ public final class Simplex {
       }
     } while (round != current);
     if (!abstains()) {
-      proposeEarly(tree.at(current), tree.at(current + 1), now); foresee(tree.at(current + 1)); }
+      proposeEarly(tree.at(current), tree.at(current + 1), now);
+      foresee(tree.at(current + 1));
+    }
 
     Footing footing = footing(tree.at(current));
     BlockId absent = firstAbsent(footing);
@@ -439,7 +443,10 @@ public final class Simplex {
   /** A vote that is about to leave does not wait for this. */
   private void foresee(Round next) {
     for (Proposal proposal : next.proposals) {
-      if (!next.foreseen && !effects.mustSync() && proposal.from() != self && next.isLedBy(proposal.from())) {
+      if (!next.foreseen
+          && !effects.mustSync()
+          && proposal.from() != self
+          && next.isLedBy(proposal.from())) {
         next.foreseen = true;
         application.foresee(proposal.block());
       }

@@ -164,14 +164,20 @@ public final class Policy {
    * than readers do, so that one replica cannot make a head that some reader stumbles on.
    */
   public void checkCosignature(TreeHead head, HeadSignature signature) {
-    checkCosignatures(head, List.of(signature)); }
+    checkCosignatures(head, List.of(signature));
+  }
 
   /** The same for several at once, which costs little more than one. */
   public void checkCosignatures(TreeHead head, List<HeadSignature> signatures) {
-    if (signatures.stream().anyMatch(one -> one.time() < 1 || one.time() > HeadSignature.LATEST_TIME)) {
+    if (signatures.stream()
+        .anyMatch(one -> one.time() < 1 || one.time() > HeadSignature.LATEST_TIME)) {
       throw new Malformed("the cosignature's time is not between 1970 and 9999");
     }
-    require(head, signatures.stream().map(one -> new Offered(key(cosigners, one.replica()), one.cosignature())).toList());
+    require(
+        head,
+        signatures.stream()
+            .map(one -> new Offered(key(cosigners, one.replica()), one.cosignature()))
+            .toList());
   }
 
   /**

@@ -51,8 +51,8 @@ final class BoardLinks {
   private static final int MAX_DOUBLINGS = 5;
 
   /**
-   * A link that has moved on tries its usual worker again after this many receipts, and twice as many
-   * after each further move. Until then it makes batches of its own.
+   * A link that has moved on tries its usual worker again after this many receipts, and twice as
+   * many after each further move. Until then it makes batches of its own.
    */
   private static final long FIRST_STAY = 2 * FIRST_BENCH;
 
@@ -71,7 +71,7 @@ final class BoardLinks {
     private final Backoff bench = new Backoff(FIRST_BENCH, MAX_DOUBLINGS, 1);
 
     private final Backoff stay = new Backoff(FIRST_STAY, MAX_DOUBLINGS - 1, 1);
- private long lastServed;
+    private long lastServed;
 
     private long forgivenAt;
 
@@ -274,7 +274,11 @@ final class BoardLinks {
       nextForgivenAt = receipts + FIRST_BENCH;
       link.window = link.moves % workers.apply(link.replica).size() == 0 ? link.window : 1;
       link.moves = 0;
-      } if (receipts >= link.forgivenAt) { link.bench.forgive(); link.stay.forgive(); }
+    }
+    if (receipts >= link.forgivenAt) {
+      link.bench.forgive();
+      link.stay.forgive();
+    }
   }
 
   private boolean hasRoom(Link link, long now) {
@@ -360,7 +364,8 @@ final class BoardLinks {
     }
     link.moves++;
     leadTo(link, link.place + 1);
-    link.movedAt = now; link.stay.failed(receipts);
+    link.movedAt = now;
+    link.stay.failed(receipts);
     link.forgivenAt = receipts + FORGIVEN_AFTER;
     return true;
   }

@@ -88,7 +88,8 @@ class NearestReplicaTest {
     assertNearlyAllGoNear(board);
   }
 
-@ParameterizedTest @EnumSource(names = {"HOLDS", "SLOW"})
+  @ParameterizedTest
+  @EnumSource(names = {"HOLDS", "SLOW"})
   void aNearLiarThatAnswersPingsIsFoundOut(Conduct lie) {
     SimulatedBoard board = farBoard(1);
     board.slowMs = 250;

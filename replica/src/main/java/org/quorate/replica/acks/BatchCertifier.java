@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -166,13 +165,18 @@ public final class BatchCertifier<B> {
   }
 
   /** Starts on a batch whose entries this worker has verified. */
-  public Actions<B> start(B batch, BatchHeader header, long now) { return start(batch, header, OptionalLong.empty(), now); }
+  public Actions<B> start(B batch, BatchHeader header, long now) {
+    return start(batch, header, OptionalLong.empty(), now);
+  }
 
-/** The same. Origins that give one common turn ask the same replicas to verify. */
-public Actions<B> start(B batch, BatchHeader header, OptionalLong commonTurn, long now) {
- List<Integer> replicas = new ArrayList<>(turns.next());
- commonTurn.ifPresent(turn -> replicas.sort(Comparator.comparingInt(peer -> Math.floorMod(peer - turn, members.size()))));
- replicas.addFirst(self);
+  /** The same. Origins that give one common turn ask the same replicas to verify. */
+  public Actions<B> start(B batch, BatchHeader header, OptionalLong commonTurn, long now) {
+    List<Integer> replicas = new ArrayList<>(turns.next());
+    commonTurn.ifPresent(
+        turn ->
+            replicas.sort(
+                Comparator.comparingInt(peer -> Math.floorMod(peer - turn, members.size()))));
+    replicas.addFirst(self);
     Flight<B> flight = new Flight<>(batch, header, replicas, now);
     flights.add(flight);
     ask(flight, now);
@@ -192,8 +196,9 @@ public Actions<B> start(B batch, BatchHeader header, OptionalLong commonTurn, lo
     Flight<B> flight = ask.flight;
     boolean signed = signature != null && signature.length == Signatures.BYTES;
     if (signed && ask.verify && flight.ballots) {
- record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt - (long) patience.roundTripMs()); }
-if (!signed || now - ask.sentAt > patience.lateMs()) {
+      record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt - (long) patience.roundTripMs());
+    }
+    if (!signed || now - ask.sentAt > patience.lateMs()) {
       blame(ask, now);
     } else if (ask.verify && now - ask.sentAt > patience.slowMs()) {
       record(ask.replica, ask.worker).verifiedSlowly(ask.sentAt, now);

@@ -1,7 +1,7 @@
 package org.quorate.replica.acks;
 
-import org.quorate.base.RunningMedian;
 import org.quorate.base.Backoff;
+import org.quorate.base.RunningMedian;
 
 /**
  * How promptly one worker of another replica has acknowledged batches. After a late answer, or
@@ -23,9 +23,9 @@ final class WorkerRecord {
 
   private static final double MOST_VERIFY_MS = 200;
 
-private final Backoff rest = new Backoff(FIRST_REST_MS, MAX_DOUBLINGS, 1);
+  private final Backoff rest = new Backoff(FIRST_REST_MS, MAX_DOUBLINGS, 1);
   private final RunningMedian verifyMs = new RunningMedian(1, 1.125, MOST_VERIFY_MS);
- private int trialsLeft;
+  private int trialsLeft;
   private int prompt;
   private boolean wasSlow;
   private long struckAt = Long.MIN_VALUE;
@@ -40,7 +40,7 @@ private final Backoff rest = new Backoff(FIRST_REST_MS, MAX_DOUBLINGS, 1);
     return Math.max(LEAST_VERIFY_MS, verifyMs.value());
   }
 
-boolean isQuick() {
+  boolean isQuick() {
     return trialsLeft == 0;
   }
 

@@ -55,9 +55,9 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private static final Duration STRETCH_TIMEOUT = Duration.ofSeconds(30);
 
   /** A message about stretches up to this size travels as votes do, and gets no answer. */
- private static final int SMALL_BYTES = 1024;
+  private static final int SMALL_BYTES = 1024;
 
-/** The round of the sender's latest restore follows it. */
+  /** The round of the sender's latest restore follows it. */
   private static final String STRETCHES = PeerProtocol.STRETCHES + "/";
 
   /** A feed is answered within a second, unless reading it hangs. */
@@ -124,7 +124,12 @@ final class LocalSequencer implements Ordering, AutoCloseable {
 
   private void sendStretches(int to, byte[] message, long restoredRound) {
     Request request = Request.post(paths.of(STRETCHES + restoredRound), message);
-    if (message.length <= SMALL_BYTES) { peers.tell(others.get(to - 1), request); } else { stretchesUnderWay.sendUnlessRepeated(to, message, () -> peers.send(others.get(to - 1), request, STRETCH_TIMEOUT)); }
+    if (message.length <= SMALL_BYTES) {
+      peers.tell(others.get(to - 1), request);
+    } else {
+      stretchesUnderWay.sendUnlessRepeated(
+          to, message, () -> peers.send(others.get(to - 1), request, STRETCH_TIMEOUT));
+    }
   }
 
   private CompletableFuture<Long> pollSizes(int quorum) {

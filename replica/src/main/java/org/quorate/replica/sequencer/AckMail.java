@@ -20,9 +20,7 @@ final class AckMail {
   /** A certificate also needs verified acks, which take this much longer than stored ones. */
   private static final long STORED_SLACK_MS = 3;
 
-  
-
- private record Pending(BatchAck ack, long at, long dueAt) {}
+  private record Pending(BatchAck ack, long at, long dueAt) {}
 
   private final Map<Integer, ArrayDeque<Pending>> pending = new TreeMap<>();
   private long nextOwnMailAt = -Timing.NEVER;
@@ -33,10 +31,10 @@ final class AckMail {
     }
   }
 
-  
-/** Takes an ack that is this far ahead of the other replicas' acks for its batch. */
-void add(BatchAck ack, long aheadMs, long now) { long slack = ack.ack().verified() ? 0 : STORED_SLACK_MS;
- Pending one = new Pending(ack, now, now + aheadMs + slack);
+  /** Takes an ack that is this far ahead of the other replicas' acks for its batch. */
+  void add(BatchAck ack, long aheadMs, long now) {
+    long slack = ack.ack().verified() ? 0 : STORED_SLACK_MS;
+    Pending one = new Pending(ack, now, now + aheadMs + slack);
     pending.values().forEach(queue -> queue.addLast(one));
   }
 
@@ -54,8 +52,12 @@ void add(BatchAck ack, long aheadMs, long now) { long slack = ack.ack().verified
       if (queue.isEmpty() || (alone && !proposesSoon.test(peer))) {
         continue;
       }
-      long dueAt = alone ? Math.max(mayWriteAt, queue.stream().mapToLong(Pending::dueAt).min().orElseThrow()) : now;
-if (now < dueAt) { wakeAt = Math.min(wakeAt, dueAt);
+      long dueAt =
+          alone
+              ? Math.max(mayWriteAt, queue.stream().mapToLong(Pending::dueAt).min().orElseThrow())
+              : now;
+      if (now < dueAt) {
+        wakeAt = Math.min(wakeAt, dueAt);
         continue;
       }
       nextOwnMailAt = alone ? now + GAP_MS : nextOwnMailAt;

@@ -77,10 +77,12 @@ final class CertificateChecker {
   /** How many certificates each of the latest bursts had, the newest last. */
   private final Deque<Integer> bursts = new ArrayDeque<>(Collections.nCopies(BURSTS_REMEMBERED, 0));
 
-  /** The last proposal that was found valid. It is checked when it comes, and again for the vote. */
- private List<Certificate> lastProposed = List.of();
+  /**
+   * The last proposal that was found valid. It is checked when it comes, and again for the vote.
+   */
+  private List<Certificate> lastProposed = List.of();
 
- private int inBurst;
+  private int inBurst;
   private boolean burstIsWhole;
   private long checkedAt = -Timing.NEVER;
   private long blockExpectedUntil = -Timing.NEVER;
@@ -186,13 +188,16 @@ final class CertificateChecker {
         .allMatch(one -> members.contains(one.header().origin()) && one.isLive(clock))) {
       return false;
     }
-    if (!proposed.isEmpty() && proposed.equals(lastProposed)) { return true; }
- List<Certificate> unknown =
+    if (!proposed.isEmpty() && proposed.equals(lastProposed)) {
+      return true;
+    }
+    List<Certificate> unknown =
         proposed.stream().filter(one -> !pool.holds(one) && !ownChecked.contains(one)).toList();
     if (!check(unknown, now)) {
       return false;
     }
-    proposed.forEach(certificate -> keep(certificate, now)); lastProposed = proposed;
+    proposed.forEach(certificate -> keep(certificate, now));
+    lastProposed = proposed;
     return true;
   }
 
@@ -243,7 +248,8 @@ final class CertificateChecker {
 
   /** Forgets every verdict, for a replica that has just learned of a restore. */
   void forget() {
-    pool.retain(_ -> false); lastProposed = List.of();
+    pool.retain(_ -> false);
+    lastProposed = List.of();
     ownChecked.clear();
     unspread.clear();
     Arrays.fill(distrustedUntil, -Timing.NEVER);
@@ -275,5 +281,6 @@ final class CertificateChecker {
       unspread.clear();
     }
     long dueAt = unspread.isEmpty() ? checkAt() : blockExpectedUntil;
-    return Math.min(dueAt, pool.isEmpty() ? Timing.NEVER : resendAt); }
+    return Math.min(dueAt, pool.isEmpty() ? Timing.NEVER : resendAt);
+  }
 }

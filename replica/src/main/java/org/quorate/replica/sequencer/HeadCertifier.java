@@ -1,13 +1,13 @@
 package org.quorate.replica.sequencer;
 
-import java.util.Objects;
-import java.util.Set;
-import java.util.Map;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Membership;
@@ -42,7 +42,7 @@ final class HeadCertifier {
   /** A peer's signature, checked only when it could complete a quorum. */
   private static final class Offer {
     final byte[] signature;
-    
+
     boolean forged;
 
     Offer(byte[] signature) {
@@ -200,7 +200,7 @@ final class HeadCertifier {
     return any;
   }
 
-private static void trim(NavigableMap<Long, ?> bySize) {
+  private static void trim(NavigableMap<Long, ?> bySize) {
     if (bySize.size() > MAX_SIZES) {
       bySize.pollFirstEntry();
     }

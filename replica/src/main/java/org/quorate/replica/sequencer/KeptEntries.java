@@ -91,8 +91,12 @@ final class KeptEntries {
 
   /** The head that the log had at a size up to its own, or null if a stretch is damaged. */
   @Nullable TreeHead headAt(long at, Hash manifestLeaf) {
-    int whole; Stretch last; synchronized (this) {
-      whole = (int) ends.stream().filter(end -> end <= at).count(); last = whole == ends.size() ? latest : null; }
+    int whole;
+    Stretch last;
+    synchronized (this) {
+      whole = (int) ends.stream().filter(end -> end <= at).count();
+      last = whole == ends.size() ? latest : null;
+    }
     Frontier tree = new Frontier();
     tree.append(manifestLeaf);
     if (whole > 0) {

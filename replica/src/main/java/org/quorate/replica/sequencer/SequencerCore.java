@@ -526,7 +526,7 @@ final class SequencerCore implements AutoCloseable {
         return false;
       }
       boolean valid = hasValidCertificates(block);
- if (valid && !payloads.of(block).isEmpty()) {
+      if (valid && !payloads.of(block).isEmpty()) {
         sizeAtFirstVote = Math.min(sizeAtFirstVote, ledger.size());
       }
       return valid;
@@ -553,7 +553,8 @@ final class SequencerCore implements AutoCloseable {
       return valid;
     }
 
-@Override public @Nullable Block mended(BlockId absent) {
+    @Override
+    public @Nullable Block mended(BlockId absent) {
       return chain.mender().uncommitted(absent);
     }
 

@@ -38,7 +38,7 @@ final class StretchSealer {
   /** Or after so many more stretches, whose blocks {@link RecentCommits} still holds. */
   private static final int STRETCHES_BETWEEN_SEALS = 4;
 
-private final int self;
+  private final int self;
   private final int[] others;
   private final Membership members;
   private final Signatures signatures;
@@ -48,7 +48,9 @@ private final int self;
   private final Map<Kind, Map<Integer, StretchMessage>> heard = new EnumMap<>(Kind.class);
   private final SealStatements statements = new SealStatements();
   private volatile @Nullable StretchSeal seal;
-  private int stepsUntilAsking; private int heldWhenAsked; private int signedCount;
+  private int stepsUntilAsking;
+  private int heldWhenAsked;
+  private int signedCount;
   private byte[] latestSignature = new byte[0];
 
   /** The digests that a peer's seal has proved, from the first stretch on. */
@@ -94,8 +96,10 @@ private final int self;
         .distinct()
         .forEach(count -> trySeal(count, signed));
     stepsUntilAsking = Math.max(0, stepsUntilAsking - 1);
- boolean due = stepsUntilAsking == 0 || held - heldWhenAsked >= STRETCHES_BETWEEN_SEALS;
- if (due && sealed() < held && members.faults() > 0) { stepsUntilAsking = STEPS_BETWEEN_SEALS; heldWhenAsked = held;
+    boolean due = stepsUntilAsking == 0 || held - heldWhenAsked >= STRETCHES_BETWEEN_SEALS;
+    if (due && sealed() < held && members.faults() > 0) {
+      stepsUntilAsking = STEPS_BETWEEN_SEALS;
+      heldWhenAsked = held;
       askAll(Kind.ASK_SIGNATURE, held, outbox);
     }
     if (stuck) {

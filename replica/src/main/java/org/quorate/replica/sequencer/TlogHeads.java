@@ -1,8 +1,8 @@
 package org.quorate.replica.sequencer;
 
-import java.util.Map;
 import java.time.Clock;
 import java.util.List;
+import java.util.Map;
 import org.quorate.tlog.Ed25519SecretKey;
 import org.quorate.tlog.HeadSignature;
 import org.quorate.tlog.HeadSigner;
@@ -30,10 +30,13 @@ public final class TlogHeads implements Heads {
 
   @Override
   public boolean verifies(TreeHead head, Map<Integer, byte[]> byReplica) {
- try {
- List<HeadSignature> decoded = byReplica.values().stream().map(HeadSignature::decode).toList();
- policy.checkCosignatures(head, decoded);
- return decoded.stream().map(HeadSignature::replica).toList().equals(List.copyOf(byReplica.keySet()));
+    try {
+      List<HeadSignature> decoded = byReplica.values().stream().map(HeadSignature::decode).toList();
+      policy.checkCosignatures(head, decoded);
+      return decoded.stream()
+          .map(HeadSignature::replica)
+          .toList()
+          .equals(List.copyOf(byReplica.keySet()));
     } catch (IllegalArgumentException e) {
       return false;
     }

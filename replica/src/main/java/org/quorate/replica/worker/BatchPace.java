@@ -1,7 +1,7 @@
 package org.quorate.replica.worker;
 
-import java.util.OptionalLong;
 import java.time.Instant;
+import java.util.OptionalLong;
 
 /**
  * When a worker sends its next batch. Under load all workers of the board do so at the same
@@ -50,10 +50,11 @@ final class BatchPace {
   /** A beat with no more ballots than this on the whole board is one short run for a verifier. */
   private static final int LIGHT_BEAT = 48;
 
-private long lastSize;
+  private long lastSize;
   private long lastNanos;
   private double rate;
-  private volatile int periodMs; private volatile boolean light;
+  private volatile int periodMs;
+  private volatile boolean light;
 
   /**
    * Call it about ten times a second, from one thread.
@@ -67,7 +68,9 @@ private long lastSize;
     lastSize = logSize;
     lastNanos = nanos;
     rate += SMOOTHING * (entriesPerSecond - rate);
-    periodMs = rate < QUIET_RATE ? 0 : period(certifyMs - bestMs, bestMs); light = periodMs > 0 && rate * periodMs / 1000 <= LIGHT_BEAT; }
+    periodMs = rate < QUIET_RATE ? 0 : period(certifyMs - bestMs, bestMs);
+    light = periodMs > 0 && rate * periodMs / 1000 <= LIGHT_BEAT;
+  }
 
   private int period(double queueingMs, double bestMs) {
     if (queueingMs > QUEUEING_MS) {
@@ -86,14 +89,14 @@ private long lastSize;
   }
 
   /**
-   * A number that all workers find alike at this beat, if its batches are so small that they had better
-   * go to the same verifiers.
+   * A number that all workers find alike at this beat, if its batches are so small that they had
+   * better go to the same verifiers.
    */
   OptionalLong commonTurn(Instant now) {
     return light ? OptionalLong.of(now.toEpochMilli() / CROWDED_MS) : OptionalLong.empty();
   }
 
-long nanosToNext(Instant now) {
+  long nanosToNext(Instant now) {
     long period = periodMs * 1_000_000L;
     long sinceEpoch = now.getEpochSecond() * 1_000_000_000L + now.getNano();
     return period == 0 ? 0 : period - Math.floorMod(sinceEpoch, period);

@@ -1,10 +1,10 @@
 package org.quorate.replica.worker;
 
-import java.nio.channels.FileChannel;
-import java.nio.channels.Channels;
 import java.io.DataInputStream;
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -81,7 +81,7 @@ public final class BundleFiles {
     }
   }
 
-private static byte[] read(Path file, int maxBytes) {
+  private static byte[] read(Path file, int maxBytes) {
     try {
       return Files.size(file) <= maxBytes ? FolderDisk.readWhatIsLeft(file) : new byte[0];
     } catch (IOException absent) {

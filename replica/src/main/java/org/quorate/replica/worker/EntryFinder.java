@@ -76,9 +76,12 @@ final class EntryFinder {
     byte[] file;
     try (var _ = disk.begin()) {
       if (to - from == 1 && isFull(found.bundle())) {
- found.offer(from, files.readEntry(from));
- if (found.isComplete()) { return found; } }
- file = isFull(found.bundle()) ? files.read(found.bundle()) : new byte[0];
+        found.offer(from, files.readEntry(from));
+        if (found.isComplete()) {
+          return found;
+        }
+      }
+      file = isFull(found.bundle()) ? files.read(found.bundle()) : new byte[0];
     }
     if (file.length > 0 && files.isKnownGood(found.bundle(), file)) {
       found.takeFrom(file);

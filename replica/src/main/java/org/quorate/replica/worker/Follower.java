@@ -20,7 +20,7 @@ final class Follower {
   /** A busy board's feeds follow each other within this. */
   private static final Duration ROUND = Duration.ofMillis(40);
 
-private final Policy policy;
+  private final Policy policy;
   private final Ordering ordering;
   private final LogIndex log;
   private final WorkerStore store;
@@ -29,7 +29,8 @@ private final Policy policy;
   private @Nullable SignedHead newest;
   private volatile boolean ready;
   private volatile int quorumSyncMs;
-  private volatile long fedAt = System.nanoTime(); private boolean level;
+  private volatile long fedAt = System.nanoTime();
+  private boolean level;
 
   Follower(
       Policy policy,
@@ -56,7 +57,7 @@ private final Policy policy;
     return ready && System.nanoTime() - fedAt < (waiters.count() > 0 ? ROUND : IDLE_LAG).toNanos();
   }
 
-/** How long a sync takes at the slowest disk that a ballot of this worker's needs, or 0. */
+  /** How long a sync takes at the slowest disk that a ballot of this worker's needs, or 0. */
   long syncMs() {
     return Math.max(quorumSyncMs, store.disk().syncMs());
   }
@@ -70,7 +71,8 @@ private final Policy policy;
       ready = false;
       Thread.sleep(RETRY);
     }
-    if (feed != null) { fedAt = System.nanoTime();
+    if (feed != null) {
+      fedAt = System.nanoTime();
       try (var _ = store.disk().begin()) {
         apply(feed);
       }

@@ -1,9 +1,5 @@
 package org.quorate.replica.worker;
 
-import java.util.function.ObjLongConsumer;
-import java.util.function.Function;
-import java.util.TreeSet;
-import java.util.NavigableSet;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,10 +7,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.quorate.base.Overloaded;
 import org.quorate.replica.worker.Admission.Candidate;
 import org.quorate.replica.worker.Admission.Verdict;
@@ -23,8 +23,9 @@ import org.quorate.replica.worker.Admission.Verdict;
  * A worker's one queue for verifying, so that voters' ballots and peers' batches share threads and
  * vector lanes. A run starts when there is enough to fill the lanes, or when something is due:
  * voters' ballots at the next {@link BatchPace}, and a peer's batch after a moment's wait for
- * others. It waits a little longer while another run is under way. Voters and peers take turns, and so do the peers among themselves. Callers bound what
- * they submit. Futures complete on the queue's threads.
+ * others. It waits a little longer while another run is under way. Voters and peers take turns, and
+ * so do the peers among themselves. Callers bound what they submit. Futures complete on the queue's
+ * threads.
  */
 final class VerifyQueue implements AutoCloseable {
   /** Beyond this many ballots a run is hardly cheaper for each, so none waits for more. */
@@ -46,11 +47,12 @@ final class VerifyQueue implements AutoCloseable {
       List<Candidate> candidates, CompletableFuture<Verdict> verdict, long cameNanos) {}
 
   /** Runs are numbered as they start. */
- private record Run(long number, List<Job> jobs, boolean own) {}
+  private record Run(long number, List<Job> jobs, boolean own) {}
 
   private final Function<List<Candidate>, List<Verdict>> judge;
   private final BatchPace beat;
-  private final ObjLongConsumer<Candidate> admit; private final Runnable send;
+  private final ObjLongConsumer<Candidate> admit;
+  private final Runnable send;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
   private final ArrayDeque<Job> own = new ArrayDeque<>();
@@ -87,8 +89,16 @@ final class VerifyQueue implements AutoCloseable {
    * @param admit takes a voter's entry for the next batch, with the time when it came
    * @param send sends that batch
    */
-  VerifyQueue(int threads, Function<List<Candidate>, List<Verdict>> judge, BatchPace beat, ObjLongConsumer<Candidate> admit, Runnable send) {
- this.judge = judge; this.beat = beat; this.admit = admit; this.send = send;
+  VerifyQueue(
+      int threads,
+      Function<List<Candidate>, List<Verdict>> judge,
+      BatchPace beat,
+      ObjLongConsumer<Candidate> admit,
+      Runnable send) {
+    this.judge = judge;
+    this.beat = beat;
+    this.admit = admit;
+    this.send = send;
     for (int i = 0; i < threads; i++) {
       Thread.ofPlatform().daemon().name("verify-" + i).start(this::work);
     }
@@ -156,14 +166,18 @@ final class VerifyQueue implements AutoCloseable {
 
   private long nanosUntilPeersDue(long now) {
     long linger = beat.periodMs() == 0 ? 0 : running > 0 ? BUSY_LINGER_NANOS : LINGER_NANOS;
- return peers.isEmpty() ? Long.MAX_VALUE : peerEntries >= FULL ? 0 : peersSince + linger - now;
+    return peers.isEmpty() ? Long.MAX_VALUE : peerEntries >= FULL ? 0 : peersSince + linger - now;
   }
 
   private void work() {
     try {
       while (true) {
         Run run = take();
-        if (!run.jobs().isEmpty()) { judge(run); } if (end(run)) { send.run();
+        if (!run.jobs().isEmpty()) {
+          judge(run);
+        }
+        if (end(run)) {
+          send.run();
         }
       }
     } catch (InterruptedException stopped) {
@@ -184,15 +198,17 @@ final class VerifyQueue implements AutoCloseable {
         entries += jobs.getLast().candidates().size();
       }
       running++;
- long number = ++runsStarted;
- if (isOwn) { ownRuns.add(number);
-   if (!sending && now - beatAt >= 0) {
-     sending = true;
-     beatsRun = number;
-     beatWanted = !own.isEmpty();
-     beatAt = now + beat.nanosToNext(Instant.now());
-   }
- } else { peerEntries -= entries;
+      long number = ++runsStarted;
+      if (isOwn) {
+        ownRuns.add(number);
+        if (!sending && now - beatAt >= 0) {
+          sending = true;
+          beatsRun = number;
+          beatWanted = !own.isEmpty();
+          beatAt = now + beat.nanosToNext(Instant.now());
+        }
+      } else {
+        peerEntries -= entries;
       }
       signalIfNeeded(now);
       return new Run(number, jobs, isOwn);
@@ -235,10 +251,10 @@ final class VerifyQueue implements AutoCloseable {
     lock.lock();
     try {
       running--;
- ownRuns.remove(run.number());
- boolean last = sending && ownRuns.floor(beatsRun) == null;
- sending &= !last;
- return last;
+      ownRuns.remove(run.number());
+      boolean last = sending && ownRuns.floor(beatsRun) == null;
+      sending &= !last;
+      return last;
     } finally {
       lock.unlock();
     }

@@ -92,6 +92,10 @@ final class Waiters {
         count.decrementAndGet();
       }
     }
+    if (count.get() == 0) {
+      // The worker may now rest, which is no wait for a head.
+      uncoveredSince.clear();
+    }
   }
 
   /** Returns as soon as any request waits, or after this time. For one thread. */

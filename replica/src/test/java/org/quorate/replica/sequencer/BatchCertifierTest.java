@@ -1,7 +1,5 @@
 package org.quorate.replica.sequencer;
 
-import java.util.OptionalLong;
-import java.util.Comparator;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -9,9 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,12 +120,16 @@ class BatchCertifierTest {
   void originsWithACommonTurnAskTheSameVerifiers() {
     for (int origin : List.of(2, 5, 8)) {
       BatchHeader header = new BatchHeader(origin, 0, LocalBoard.ballots(0, 1));
-      List<Ask<BatchHeader>> asks = new BatchCertifier<BatchHeader>(origin, Collections.nCopies(10, 1), FakeKeys::checkAcks).start(header, header, OptionalLong.of(9), 0).asks();
-      assertEquals(List.of(origin, 9, 10, 1), asks.stream().filter(Ask::verify).map(Ask::replica).toList());
+      List<Ask<BatchHeader>> asks =
+          new BatchCertifier<BatchHeader>(origin, Collections.nCopies(10, 1), FakeKeys::checkAcks)
+              .start(header, header, OptionalLong.of(9), 0)
+              .asks();
+      assertEquals(
+          List.of(origin, 9, 10, 1), asks.stream().filter(Ask::verify).map(Ask::replica).toList());
     }
   }
 
-/** Replica 1 takes 12 ms more to verify, which is too little to be found slow. */
+  /** Replica 1 takes 12 ms more to verify, which is too little to be found slow. */
   @Test
   void aBusyReplicaIsAskedToVerifyLess() {
     var certifier =
@@ -133,11 +137,14 @@ class BatchCertifierTest {
     int[] verified = new int[11];
     for (int batch = 0; batch < BATCHES; batch++) {
       BatchHeader header = new BatchHeader(10, 0, LocalBoard.ballots(batch, batch + 1));
-      List<Ask<BatchHeader>> asks = new ArrayList<>(certifier.start(header, header, 100L * batch).asks());
+      List<Ask<BatchHeader>> asks =
+          new ArrayList<>(certifier.start(header, header, 100L * batch).asks());
       asks.sort(Comparator.comparing(ask -> ask.replica() == 1));
       for (Ask<BatchHeader> ask : asks) {
         verified[ask.replica()] += ask.verify() ? 1 : 0;
-        certifier.answered(ask, FakeKeys.ack(ask.replica(), header.digest(), ask.verify()).signature(),
+        certifier.answered(
+            ask,
+            FakeKeys.ack(ask.replica(), header.digest(), ask.verify()).signature(),
             100L * batch + (ask.replica() == 1 ? 72 : 60));
       }
       certifier.drop(_ -> true);
@@ -145,7 +152,8 @@ class BatchCertifierTest {
     assertEquals(0.55, (double) verified[1] / verified[2], 0.15);
   }
 
-@ParameterizedTest @ValueSource(ints = {0, 3})
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
   void theReplicasThatAreUpShareTheVerifyingEvenly(int down) {
     var certifier =
         new BatchCertifier<BatchHeader>(10, Collections.nCopies(10, 1), FakeKeys::checkAcks);

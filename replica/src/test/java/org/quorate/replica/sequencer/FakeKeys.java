@@ -1,9 +1,9 @@
 package org.quorate.replica.sequencer;
 
-import java.util.Map;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.quorate.base.ByteWriter;
 import org.quorate.consensus.Digest;
@@ -79,7 +79,10 @@ record FakeKeys(int self) implements Signatures, Heads {
   }
 
   @Override
-  public boolean verifies(TreeHead head, Map<Integer, byte[]> byReplica) { return byReplica.entrySet().stream().allMatch(one -> holds(one.getKey(), statement(head), one.getValue())); }
+  public boolean verifies(TreeHead head, Map<Integer, byte[]> byReplica) {
+    return byReplica.entrySet().stream()
+        .allMatch(one -> holds(one.getKey(), statement(head), one.getValue()));
+  }
 
   @Override
   public byte[] assemble(TreeHead head, List<byte[]> signatures) {

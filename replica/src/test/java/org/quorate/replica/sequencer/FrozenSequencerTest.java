@@ -201,7 +201,10 @@ class FrozenSequencerTest {
       while (chain.stretches().digest(0) == null) {
         BlockId parent = chain.committed();
         chain.append(
-            new History(List.of(new Block(parent.round() + 1, parent, new byte[0])), null)); chain.sync(); } assertFrozen("stretches");
+            new History(List.of(new Block(parent.round() + 1, parent, new byte[0])), null));
+        chain.sync();
+      }
+      assertFrozen("stretches");
       for (int member = 2; chain.stretches().digest(1) == null; member++) {
         BatchHeader one = new BatchHeader(1, 0, LocalBoard.ballots(2 * member, 2 * member + 2));
         BlockId parent = chain.committed();

@@ -47,7 +47,10 @@ enum PlantedBug {
       "if (!Payload.isCurrent(block.payload()))",
       "if (false)"),
   COUNTS_FORGED_HEADS(
-      "replica/sequencer", "HeadCertifier", "if (!heads.verifies(own.head(), chosen))", "if (false)"),
+      "replica/sequencer",
+      "HeadCertifier",
+      "if (!heads.verifies(own.head(), chosen))",
+      "if (false)"),
   TOO_FEW_VERIFIERS(
       "replica/sequencer",
       "Certificate",

@@ -169,7 +169,8 @@ final class SimChecker {
   }
 
   void signedHead(int replica, long size, byte[] signature) {
-    check(new FakeKeys(replica).verifies(head(size), Map.of(replica, signature)), "a head is wrong");
+    check(
+        new FakeKeys(replica).verifies(head(size), Map.of(replica, signature)), "a head is wrong");
   }
 
   /** Notes a message from anyone. */

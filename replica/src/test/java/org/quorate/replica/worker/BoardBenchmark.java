@@ -1,6 +1,5 @@
 package org.quorate.replica.worker;
 
-import org.quorate.client.addresses.AddressBook;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -18,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.Fatal;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ElectionFolder;
@@ -112,14 +112,21 @@ public final class BoardBenchmark {
       posters.add(new BallotPoster(board.election.folder().manifest(), board.at(site, wire)));
     }
     AddressBook book = new AddressBook(board.election.folder().definition());
- BoardSteps steps = new BoardSteps(HttpNetwork.node(board.election.authorityKeys(1).tls(), 1), IntStream.rangeClosed(1, REPLICAS).filter(replica -> !FAULTY.contains(replica)).mapToObj(replica -> book.publicPort(replica, 0)).toList());
-ThreadTimes times = new ThreadTimes();
+    BoardSteps steps =
+        new BoardSteps(
+            HttpNetwork.node(board.election.authorityKeys(1).tls(), 1),
+            IntStream.rangeClosed(1, REPLICAS)
+                .filter(replica -> !FAULTY.contains(replica))
+                .mapToObj(replica -> book.publicPort(replica, 0))
+                .toList());
+    ThreadTimes times = new ThreadTimes();
     for (int i = 0; i < phases.size(); i++) {
       board.setFaults(phases.get(i));
       System.out.print(phases.get(i) + ": ");
       play(posters, ballots.subList(i * each, (i + 1) * each), rate);
       System.out.println(board.traffic.take(each));
-      System.out.println(steps.take()); System.out.println(times.take(each));
+      System.out.println(steps.take());
+      System.out.println(times.take(each));
     }
     Runtime.getRuntime().exit(0);
   }

@@ -26,7 +26,12 @@ class VerifyQueueTest {
 
   @AutoClose
   private final VerifyQueue queue =
-      new VerifyQueue(2, this::judge, new BatchPace(), (_, _) -> admitted.incrementAndGet(), () -> batches.add(admitted.getAndSet(0)));
+      new VerifyQueue(
+          2,
+          this::judge,
+          new BatchPace(),
+          (_, _) -> admitted.incrementAndGet(),
+          () -> batches.add(admitted.getAndSet(0)));
 
   private List<Verdict> judge(List<Candidate> entries) {
     Started run = new Started(entries.size(), new CompletableFuture<>());
@@ -37,7 +42,9 @@ class VerifyQueueTest {
 
   private void post(int ballots) {
     for (int member = 0; member < ballots; member++) {
-      var _ = queue.submitOwn(new Candidate(new byte[0], new Item(Item.Kind.BALLOT, member, new byte[32])));
+      var _ =
+          queue.submitOwn(
+              new Candidate(new byte[0], new Item(Item.Kind.BALLOT, member, new byte[32])));
     }
   }
 
