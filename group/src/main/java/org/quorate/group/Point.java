@@ -170,6 +170,33 @@ public final class Point {
     return total == null ? IDENTITY : total;
   }
 
+  /** Returns the sum of each list. Those of two points go one to a lane. */
+  static <E> Point[] sumEach(Backend<E> backend, List<List<Point>> lists) {
+    Point[] sums = new Point[lists.size()];
+    int[] pairs = new int[sums.length];
+    int pairCount = 0;
+    for (int i = 0; i < sums.length; i++) {
+      if (lists.get(i).size() == 2) {
+        pairs[pairCount++] = i;
+      } else {
+        sums[i] = sum(lists.get(i));
+      }
+    }
+    Scratch<E> scratch = backend.scratch();
+    for (int first = 0; first < pairCount; first += backend.field.lanes) {
+      int used = Math.min(backend.field.lanes, pairCount - first);
+      for (int lane = 0; lane < used; lane++) {
+        scratch.p.put(lane, lists.get(pairs[first + lane]).getFirst().coordinates);
+        scratch.q.put(lane, lists.get(pairs[first + lane]).getLast().coordinates);
+      }
+      scratch.edwards.add(scratch.p, scratch.q);
+      for (int lane = 0; lane < used; lane++) {
+        sums[pairs[first + lane]] = new Point(scratch.p.get(lane));
+      }
+    }
+    return sums;
+  }
+
   /** Deals the points to the lanes, and returns each lane's sum. */
   static <E> List<Point> laneSums(Backend<E> backend, List<Point> points) {
     Scratch<E> scratch = backend.scratch();

@@ -123,20 +123,20 @@ public final class Sums {
     Point[] fixedParts = fixed.isEmpty() ? new Point[0] : backend.scratch().comb.evaluate(fixed);
     Point[] variableParts =
         variable.isEmpty() ? new Point[0] : Straus.evaluate(backend, variable, true);
-    Point[] results = new Point[sums.size()];
+    List<List<Point>> allParts = new ArrayList<>(sums.size());
     int nextFixed = 0;
     int nextVariable = 0;
-    for (int i = 0; i < results.length; i++) {
-      Sum sum = sums.get(i);
-      List<Point> parts = new ArrayList<>(sum.plain);
+    for (Sum sum : sums) {
+      List<Point> parts = new ArrayList<>(sum.plain.size() + 2);
+      parts.addAll(sum.plain);
       if (!sum.fixed.isEmpty()) {
         parts.add(fixedParts[nextFixed++]);
       }
       if (!sum.variable.isEmpty()) {
         parts.add(variableParts[nextVariable++]);
       }
-      results[i] = Point.sum(parts);
+      allParts.add(parts);
     }
-    return results;
+    return Point.sumEach(backend, allParts);
   }
 }
