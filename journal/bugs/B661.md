@@ -1,6 +1,6 @@
 # B661: A server resumed from a snapshot can reuse a session if no peer remembers
 
-State: fixed, but for one limit of any design and one that we chose
+State: fixed, but for one limit of any design, and [B690](B690.md)
 
 - **Found by:** a model, in the design of [prepared sessions](../prepared-sessions.md)
 - **How it showed:** Only in tests with two copies of the guard. No real snapshot was resumed.
@@ -23,9 +23,3 @@ Take two runs that are the same until T, when server S holds a session. From the
 
 S and peers 4 to 6 have the same memory and messages in both, so they do the same. In A three sites have failed, and S must go on. In B it uses the session again.
 Peers that lie, or were put back with it, give the same two runs. A server with no stock would lose only the sessions that were open, and one that dropped them all whenever a peer fell silent could be stopped by one liar.
-
-## What we chose to leave
-
-A step that asks no peer is a function of the server's memory and the request. So from one snapshot, one commit gets a seal and another gets `k`. Only a message to a peer, sent after the request came, can prevent that.
-On her own connection we do not send one: two more round trips would add 120 ms or more, at 60 ms apart, for each member who presses Cast before her ballot is ready.
-To use the gap, someone needs her connection's keys and its state at the snapshot, and must get there before the first peer's answer. Whoever has those keys and a recording can already check her story ([B132](B132.md)).

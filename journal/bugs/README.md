@@ -368,6 +368,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B653](B653.md) | A locked register's index shows which words begin alike | fixed |
 | [B660](B660.md) | `result.csv` gives a section's question the whole election's turnout | fixed |
 | [B661](B661.md) | A server resumed from a snapshot can reuse a session if no peer remembers | a limit remains |
+| [B690](B690.md) | After a snapshot, a member can repeat a step on her own connection | open |
 | [B662](B662.md) | A stretch that only a damaged replica has can stop the board | fixed |
 | [B750](B750.md) | A late member whose house number has a column of its own is not seen to be on the roll | fixed |
 | [B740](B740.md) | A move between sections can leave a member with no code | fixed |

@@ -1,5 +1,7 @@
 package org.quorate.authority.voters;
 
+import java.util.concurrent.TimeUnit;
+import org.quorate.base.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -164,6 +166,18 @@ class SessionTest extends ClusterFixture {
     }
     assertEquals(404, status("/commit", firstCommit));
     second.finishFrom(opened);
+  }
+
+  /** From a snapshot, it would give k of a session that its lost run had sealed. */
+  @Test
+  @KnownBug(id = "B690", failsWith = "no peer has answered")
+  void aStepOnHerOwnConnectionWaitsForThePeersToo() {
+    Attempt voter = attempt(3);
+    byte[] forK = voter.commitRequest(spoilOne(voter.takeOpen(open(voter))));
+    cluster.conduct = (_, _) -> Cluster.silent();
+    var answered = cluster.handle(1, Request.post("/commit", forK)).thenApply(_ -> true);
+    assertFalse(
+        answered.completeOnTimeout(false, 1, TimeUnit.MINUTES).join(), "no peer has answered");
   }
 
   @Test
