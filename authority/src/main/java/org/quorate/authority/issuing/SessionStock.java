@@ -1,5 +1,6 @@
 package org.quorate.authority.issuing;
 
+import org.quorate.base.MachineUse;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.quorate.authority.identity.Authority;
@@ -32,7 +33,7 @@ final class SessionStock implements AutoCloseable {
         BallotScheme.of(self.manifest()).sealer(self.number(), self.election(), self.secrets());
     int servers = self.listing().servers().size();
     long heap = Runtime.getRuntime().maxMemory();
-    rule = new StockRule(StockRule.deepest(self.parameters(), servers, heap));
+    rule = StockRule.of(self.parameters(), servers, heap);
     metrics.gauge("quorate.booth.prepared", "Sessions prepared and unused", sealer::prepared);
     thread = Thread.ofPlatform().daemon().name("cast-stock").start(this::refill);
   }
@@ -61,13 +62,15 @@ final class SessionStock implements AutoCloseable {
 
   private void refill() {
     CpuUse cpu = new CpuUse();
+    MachineUse machine = new MachineUse();
     long start = System.nanoTime();
     long made = 0;
     while (!Thread.currentThread().isInterrupted()) {
       long now = System.nanoTime();
       int prepared = sealer.prepared();
       long millis = TimeUnit.NANOSECONDS.toMillis(now - start);
-      StockRule.Duty duty = rule.next(prepared, made - prepared, cpu.share(), millis);
+      double busy = Math.max(cpu.share(), machine.share());
+      StockRule.Duty duty = rule.next(prepared, made - prepared, busy, millis);
       if (duty == StockRule.Duty.REST || hours.closed() != null) {
         LockSupport.parkNanos(this, PERIOD);
         continue;

@@ -4,8 +4,9 @@ import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.masking.Sealer;
 
 /**
- * When a server prepares sessions. An idle server deepens its stock, one with spare CPU replaces
- * what is taken, and a busy one lives on it. It has no clock or thread. Times are in milliseconds.
+ * When a server prepares sessions. An idle server stocks its share of the members who have yet to
+ * vote, and a reserve for other servers' failures. One with spare CPU replaces what is taken from
+ * the reserve, and a busy one lives on it. It has no clock or thread. Times are in milliseconds.
  */
 final class StockRule {
   /** Sessions prepared together: a few milliseconds of work. */
@@ -20,13 +21,13 @@ final class StockRule {
   /** A server that opens fewer sessions than this in a period is idle. */
   private static final int IDLE_OPENS = 8;
 
-  /** Above this share of its cores, a server could not take over from failed ones. */
-  private static final double BUSY = 0.5;
+  /** Above this share of the cores in use, members begin to wait for CPU. */
+  private static final double BUSY = 0.8;
 
   /** The stock may fill one part in this many of the heap. */
   private static final int HEAP_PARTS = 8;
 
-  /** The fewest authorities that can carry an election stock for one member in this many. */
+  /** The fewest authorities that can carry an election keep a reserve for one member in this many. */
   private static final int ROLL_PARTS = 4;
 
   /** What the stock's thread does next. */
@@ -36,20 +37,37 @@ final class StockRule {
     REST
   }
 
-  private final int most;
+  private final int reserve;
+  private final int share;
+  private final long fit;
   private int depth = LEAST;
   private long periodEnd = PERIOD;
   private long takenBefore;
   private boolean idle;
 
-  StockRule(int most) {
-    this.most = most;
+  /**
+   * Takes numbers of sessions.
+   *
+   * @param share what this server opens if all members vote and no server fails
+   * @param fit what its memory holds
+   */
+  StockRule(int reserve, int share, long fit) {
+    this.reserve = reserve;
+    this.share = share;
+    this.fit = fit;
   }
 
-  /** The deepest stock for one of an authority's servers. What is left at the close is wasted. */
-  static int deepest(Parameters parameters, int servers, long heapBytes) {
-    long fit = heapBytes / HEAP_PARTS / Sealer.preparedBytes(parameters);
-    return (int) Math.min(fit, parameters.voters() / ROLL_PARTS / parameters.threshold() / servers);
+  /** The rule for one of an authority's servers. What is left at the close is wasted. */
+  static StockRule of(Parameters parameters, int servers, long heapBytes) {
+    return new StockRule(
+        parameters.voters() / ROLL_PARTS / parameters.threshold() / servers,
+        parameters.voters() / parameters.authorities() / servers,
+        heapBytes / HEAP_PARTS / Sealer.preparedBytes(parameters));
+  }
+
+  /** The deepest stock, once so many sessions have been taken. */
+  long deepest(long taken) {
+    return Math.min(fit, reserve + Math.max(0, share - taken));
   }
 
   /**
@@ -63,10 +81,10 @@ final class StockRule {
       periodEnd = now + PERIOD;
     }
     boolean spare = cpuShare < BUSY;
-    depth = Math.max(depth, prepared);
+    depth = Math.max(depth, Math.min(prepared, reserve));
     if (prepared + BULK <= (spare ? depth : LEAST)) {
       return Duty.REPLACE;
     }
-    return spare && idle && prepared + BULK <= most ? Duty.DEEPEN : Duty.REST;
+    return spare && idle && prepared + BULK <= deepest(taken) ? Duty.DEEPEN : Duty.REST;
   }
 }

@@ -10,7 +10,7 @@ import org.quorate.protocol.masking.Sealer;
 class StockRuleTest {
   private static final int MOST = 3200;
 
-  private final StockRule rule = new StockRule(MOST);
+  private StockRule rule = new StockRule(MOST, 0, MOST);
   private int prepared;
   private long taken;
   private long now;
@@ -33,15 +33,24 @@ class StockRuleTest {
     assertEquals(StockRule.LEAST, play(5, 160, 0.3));
     assertEquals(MOST, play(5, 0, 0.3));
     assertEquals(MOST, play(5, 160, 0.3));
-    assertEquals(MOST - 5 * 160, play(5, 160, 0.7));
-    assertEquals(StockRule.LEAST, play(50, 160, 0.7));
+    assertEquals(MOST - 5 * 160, play(5, 160, 0.9));
+    assertEquals(StockRule.LEAST, play(50, 160, 0.9));
     assertEquals(MOST, play(1, 160, 0.3));
+  }
+
+  @Test
+  void itsOwnShareIsPreparedOnceAndOnlyTheReserveIsReplaced() {
+    rule = new StockRule(MOST, 1600, Long.MAX_VALUE);
+    assertEquals(MOST + 1600, play(1, 0, 0.3));
+    assertEquals(MOST + 800, play(5, 160, 0.3));
+    assertEquals(MOST + 800, play(5, 0, 0.3));
+    assertEquals(MOST, play(50, 160, 0.3));
   }
 
   @Test
   void theHeapAndTheRollBoundIt() {
     Parameters large = Rehearsal.standard(4_200_000);
-    assertEquals(65_625, StockRule.deepest(large, 4, 8L << 30));
-    assertEquals((48 << 20) / Sealer.preparedBytes(large), StockRule.deepest(large, 1, 384 << 20));
+    assertEquals(65_625 + 150_000, StockRule.of(large, 4, 8L << 30).deepest(0));
+    assertEquals((48 << 20) / Sealer.preparedBytes(large), StockRule.of(large, 1, 384 << 20).deepest(0));
   }
 }
