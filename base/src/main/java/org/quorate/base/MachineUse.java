@@ -48,7 +48,11 @@ public final class MachineUse {
     }
     since = now;
     long[] columns =
-        Arrays.stream(ticks.get().split(" +", -1)).skip(1).limit(COLUMNS).mapToLong(Long::parseLong).toArray();
+        Arrays.stream(ticks.get().split(" +", -1))
+            .skip(1)
+            .limit(COLUMNS)
+            .mapToLong(Long::parseLong)
+            .toArray();
     long all = Arrays.stream(columns).sum();
     if (all > allBefore) {
       long idle = columns[IDLE] + columns[IO_WAIT];

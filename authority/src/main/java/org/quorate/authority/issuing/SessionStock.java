@@ -1,10 +1,10 @@
 package org.quorate.authority.issuing;
 
-import org.quorate.base.MachineUse;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.CpuUse;
+import org.quorate.base.MachineUse;
 import org.quorate.group.Entropy;
 import org.quorate.net.Metrics;
 import org.quorate.protocol.masking.Sealer;

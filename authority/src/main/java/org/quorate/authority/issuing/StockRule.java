@@ -27,7 +27,9 @@ final class StockRule {
   /** The stock may fill one part in this many of the heap. */
   private static final int HEAP_PARTS = 8;
 
-  /** The fewest authorities that can carry an election keep a reserve for one member in this many. */
+  /**
+   * The fewest authorities that can carry an election keep a reserve for one member in this many.
+   */
   private static final int ROLL_PARTS = 4;
 
   /** What the stock's thread does next. */

@@ -51,6 +51,7 @@ class StockRuleTest {
   void theHeapAndTheRollBoundIt() {
     Parameters large = Rehearsal.standard(4_200_000);
     assertEquals(65_625 + 150_000, StockRule.of(large, 4, 8L << 30).deepest(0));
-    assertEquals((48 << 20) / Sealer.preparedBytes(large), StockRule.of(large, 1, 384 << 20).deepest(0));
+    assertEquals(
+        (48 << 20) / Sealer.preparedBytes(large), StockRule.of(large, 1, 384 << 20).deepest(0));
   }
 }

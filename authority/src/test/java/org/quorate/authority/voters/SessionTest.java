@@ -1,7 +1,5 @@
 package org.quorate.authority.voters;
 
-import java.util.concurrent.TimeUnit;
-import org.quorate.base.testing.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -20,12 +18,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.Attempt;
 import org.quorate.authority.issuing.CastingServer;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.group.Point;
 import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.net.Caller;
