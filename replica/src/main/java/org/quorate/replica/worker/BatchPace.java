@@ -29,7 +29,15 @@ final class BatchPace {
   /** From this rate on, each of seven sites that are far apart has 16 ballots in one step. */
   private static final double SHORT_RATE = 7000;
 
-  /** Replicas are far apart if a certificate takes this long at best. */
+  /**
+   * Above this rate the least period is one step longer, and one more for each {@link #RATE_PER_STEP}.
+   * Every sequencer checks every batch, so they must stay under a thousand a second.
+   */
+  private static final double LONG_RATE = 12_000;
+
+  private static final double RATE_PER_STEP = 8000;
+
+/** Replicas are far apart if a certificate takes this long at best. */
   private static final int FAR_MS = 40;
 
   /** The period lengthens by this much at a time. */
@@ -68,11 +76,15 @@ final class BatchPace {
     lastSize = logSize;
     lastNanos = nanos;
     rate += SMOOTHING * (entriesPerSecond - rate);
-    periodMs = rate < QUIET_RATE ? 0 : period(certifyMs - bestMs, bestMs);
+    periodMs = rate < QUIET_RATE ? 0 : Math.max(leastPeriod(), period(certifyMs - bestMs, bestMs));
     light = periodMs > 0 && rate * periodMs / 1000 <= LIGHT_BEAT;
   }
 
-  private int period(double queueingMs, double bestMs) {
+  private int leastPeriod() {
+ int steps = 1 + (int) Math.ceil((rate - LONG_RATE) / RATE_PER_STEP);
+ return rate <= LONG_RATE ? 0 : Math.min(CROWDED_MS, steps * STEP_MS); }
+
+private int period(double queueingMs, double bestMs) {
     if (queueingMs > QUEUEING_MS) {
       return Math.min(CROWDED_MS, ((int) queueingMs / STEP_MS - 1) * STEP_MS);
     }
