@@ -21,6 +21,9 @@ public final class BatchHeader {
   private final List<Item> items;
   private @Nullable Digest digest;
 
+ /** It is hashed, and sent to every peer. */
+ private volatile byte @Nullable [] encoded;
+
   /** Describes a batch made by worker {@code lane} of replica {@code origin}. */
   public BatchHeader(int origin, int lane, List<Item> items) {
     Require.that(origin >= 1 && origin <= Membership.MAX_SIZE, "the origin is not a replica");
@@ -46,17 +49,21 @@ public final class BatchHeader {
   public Digest digest() {
     Digest known = digest;
     if (known == null) {
-      known = Digest.hash("quorate/batch/1", encode());
+      known = Digest.hash("quorate/batch/1", encoded());
       digest = known;
     }
     return known;
   }
 
   public byte[] encode() {
-    ByteWriter out = new ByteWriter();
-    write(out);
-    return out.bytes();
-  }
+    return encoded().clone(); }
+
+private byte[] encoded() {
+ byte[] known = encoded;
+ if (known == null) {
+ ByteWriter out = new ByteWriter(encodedBytes()).u8(VERSION).u8(origin).u16(lane);
+ known = out.countedList(items, Item::write).bytes(); encoded = known; }
+ return known; }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   public static BatchHeader decode(byte[] bytes) {
@@ -72,7 +79,7 @@ public final class BatchHeader {
   }
 
   void write(ByteWriter out) {
-    out.u8(VERSION).u8(origin).u16(lane).countedList(items, Item::write);
+    out.raw(encoded());
   }
 
   static BatchHeader read(ByteReader in) {
