@@ -381,7 +381,8 @@ public final class AuthorityNode implements AutoCloseable {
 
   private CastingServer startCasting(
       String address, ProbeWatch board, Routes routes, Metrics metrics) {
-    BallotPoster poster = new BallotPoster(self.manifest(), network);
+    int sealer = (self.number() - 1) * servers().size() + servers().indexOf(address);
+    BallotPoster poster = new BallotPoster(self.manifest(), network, sealer);
     relayed.follow(poster::highestHead);
     int sessions = SessionTable.capacity(self.parameters(), Runtime.getRuntime().maxMemory());
     // The other sockets are for members who are reading, or are past the gate.

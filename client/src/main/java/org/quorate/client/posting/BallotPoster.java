@@ -2,7 +2,6 @@ package org.quorate.client.posting;
 
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -30,6 +29,11 @@ public final class BallotPoster {
   }
 
   public BallotPoster(Manifest manifest, Network network) {
+    this(manifest, network, 0);
+  }
+
+  /** Sealers with consecutive numbers spread evenly over the workers on duty. */
+  public BallotPoster(Manifest manifest, Network network, int sealer) {
     policy = manifest.policy();
     Supplier<AddressBook> books = Directory.books(network, manifest.definition());
     BoardLinks links =
@@ -38,7 +42,7 @@ public final class BallotPoster {
             manifest.definition().authorities().size(),
             replica -> books.get().publicPorts(replica),
             new DutyRota(System::currentTimeMillis),
-            ThreadLocalRandom.current().nextDouble());
+            BoardLinks.seatOf(sealer));
     posts = new OpenPosts(network, links, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     lookUps = new LookUps(network, posts::workerForLookUp);
   }

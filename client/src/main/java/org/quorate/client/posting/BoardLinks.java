@@ -138,6 +138,11 @@ final class BoardLinks {
             .toList();
   }
 
+  /** Any run of multiples of the golden ratio lies evenly between 0 and 1. */
+  static double seatOf(int sealer) {
+    return (sealer * (Math.sqrt(5) - 1) / 2) % 1;
+  }
+
   private Pulse pulse(Endpoint worker) {
     return pulses.computeIfAbsent(worker, Pulse::new);
   }

@@ -16,7 +16,9 @@ final class DutyRota {
   /** Ballots a second for one worker on duty: enough to fill the vector lanes at each beat. */
   private static final int RATE_PER_WORKER = 2000;
 
-  /** A small worker takes only this many for each of its cores, since it also sends each ten times. */
+  /**
+   * A small worker takes only this many for each of its cores, since it also sends each ten times.
+   */
   private static final int RATE_PER_CORE = 500;
 
   /** Below this rate few ballots would share a batch anyway. */

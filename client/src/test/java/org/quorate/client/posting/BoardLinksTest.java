@@ -7,6 +7,13 @@ import org.junit.jupiter.api.Test;
 
 class BoardLinksTest {
   @Test
+  void anAuthoritysSealersSpreadEvenlyOverTheCells() {
+    int[] sealers = new int[9];
+    IntStream.range(112, 168).forEach(sealer -> sealers[(int) (BoardLinks.seatOf(sealer) * 9)]++);
+    IntStream.of(sealers).forEach(count -> assertEquals(56 / 9.0, count, 1.3));
+  }
+
+  @Test
   void asManyCellsAsWorkersUseEveryWorkerOfEveryReplica() {
     for (int replicas : new int[] {4, 7, 10}) {
       for (int workers = 1; workers <= 24; workers++) {

@@ -31,7 +31,10 @@ final class AckTable {
   private static final class Gathered {
     final long since;
     final @Nullable Ack[] bySigner;
-    @Nullable BatchHeader header; int signers; Gathered(Membership members, long since) {
+    @Nullable BatchHeader header;
+    int signers;
+
+    Gathered(Membership members, long since) {
       this.since = since;
       bySigner = new Ack[members.size() + 1];
     }
@@ -71,12 +74,15 @@ final class AckTable {
     Gathered batch = batches.computeIfAbsent(given.batch(), _ -> new Gathered(members, now));
     batch.header = header == null ? batch.header : header;
     if (batch.bySigner[from] == null) {
-      held[from]++; batch.signers++;
+      held[from]++;
+      batch.signers++;
     } else if (!ack.verified()) {
       return;
     }
     batch.bySigner[from] = ack;
-    if (batch.signers >= members.quorum() && !whole.contains(batch) && certificate(batch, now) != null) {
+    if (batch.signers >= members.quorum()
+        && !whole.contains(batch)
+        && certificate(batch, now) != null) {
       whole.add(batch);
     }
   }

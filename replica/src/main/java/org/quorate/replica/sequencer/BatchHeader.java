@@ -21,8 +21,8 @@ public final class BatchHeader {
   private final List<Item> items;
   private @Nullable Digest digest;
 
- /** It is hashed, and sent to every peer. */
- private volatile byte @Nullable [] encoded;
+  /** It is hashed, and sent to every peer. */
+  private volatile byte @Nullable [] encoded;
 
   /** Describes a batch made by worker {@code lane} of replica {@code origin}. */
   public BatchHeader(int origin, int lane, List<Item> items) {
@@ -56,14 +56,18 @@ public final class BatchHeader {
   }
 
   public byte[] encode() {
-    return encoded().clone(); }
+    return encoded().clone();
+  }
 
-private byte[] encoded() {
- byte[] known = encoded;
- if (known == null) {
- ByteWriter out = new ByteWriter(encodedBytes()).u8(VERSION).u8(origin).u16(lane);
- known = out.countedList(items, Item::write).bytes(); encoded = known; }
- return known; }
+  private byte[] encoded() {
+    byte[] known = encoded;
+    if (known == null) {
+      ByteWriter out = new ByteWriter(encodedBytes()).u8(VERSION).u8(origin).u16(lane);
+      known = out.countedList(items, Item::write).bytes();
+      encoded = known;
+    }
+    return known;
+  }
 
   /** Decodes untrusted bytes, or throws {@link IllegalArgumentException}. */
   public static BatchHeader decode(byte[] bytes) {

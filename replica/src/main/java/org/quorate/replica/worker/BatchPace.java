@@ -30,14 +30,15 @@ final class BatchPace {
   private static final double SHORT_RATE = 7000;
 
   /**
-   * Above this rate the least period is one step longer, and one more for each {@link #RATE_PER_STEP}.
-   * Every sequencer checks every batch, so they must stay under a thousand a second.
+   * Above this rate the least period is one step longer, and one more for each {@link
+   * #RATE_PER_STEP}. Every sequencer checks every batch, so they must stay under a thousand a
+   * second.
    */
   private static final double LONG_RATE = 12_000;
 
   private static final double RATE_PER_STEP = 8000;
 
-/** Replicas are far apart if a certificate takes this long at best. */
+  /** Replicas are far apart if a certificate takes this long at best. */
   private static final int FAR_MS = 40;
 
   /** The period lengthens by this much at a time. */
@@ -81,10 +82,11 @@ final class BatchPace {
   }
 
   private int leastPeriod() {
- int steps = 1 + (int) Math.ceil((rate - LONG_RATE) / RATE_PER_STEP);
- return rate <= LONG_RATE ? 0 : Math.min(CROWDED_MS, steps * STEP_MS); }
+    int steps = 1 + (int) Math.ceil((rate - LONG_RATE) / RATE_PER_STEP);
+    return rate <= LONG_RATE ? 0 : Math.min(CROWDED_MS, steps * STEP_MS);
+  }
 
-private int period(double queueingMs, double bestMs) {
+  private int period(double queueingMs, double bestMs) {
     if (queueingMs > QUEUEING_MS) {
       return Math.min(CROWDED_MS, ((int) queueingMs / STEP_MS - 1) * STEP_MS);
     }

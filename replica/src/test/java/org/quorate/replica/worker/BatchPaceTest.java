@@ -41,7 +41,8 @@ class BatchPaceTest {
     assertEquals(16, periodAfterTwoSeconds(9000, 70));
     assertEquals(32, periodAfterTwoSeconds(9000, 90));
     assertEquals(48, periodAfterTwoSeconds(9000, 100));
-    assertEquals(64, periodAfterTwoSeconds(30_000, 70)); assertEquals(32, periodAfterTwoSeconds(600, 70));
+    assertEquals(64, periodAfterTwoSeconds(30_000, 70));
+    assertEquals(32, periodAfterTwoSeconds(600, 70));
     assertEquals(29_000_000, beat.nanosToNext(Instant.ofEpochMilli(4_800_003)));
   }
 }
