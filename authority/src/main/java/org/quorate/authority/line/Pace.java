@@ -26,10 +26,14 @@ final class Pace {
     if (now - movedAt > STALLED) {
       return Beat.NOT_MOVING;
     }
-    advance(now);
-    long span = (SLICES - 1L) * SLICE + Math.floorMod(now, SLICE);
-    return (int) Math.min(Integer.MAX_VALUE, ahead * span / Arrays.stream(counts).sum());
-  }
+    return (int) Math.min(Integer.MAX_VALUE, ahead * span(now) / count(now)); }
+
+/** How many move in so many ms, at this pace. */
+int movedIn(int millis, long now) { return (int) (count(now) * millis / span(now)); }
+
+private long count(long now) { advance(now); long sum = 0; for (int count : counts) { sum += count; } return sum; }
+
+private static long span(long now) { return (SLICES - 1L) * SLICE + Math.floorMod(now, SLICE); }
 
   private void advance(long now) {
     long latest = Math.floorDiv(now, SLICE);

@@ -2,13 +2,19 @@ package org.quorate.lab.crowd;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.lab.crowd.Runs.assertAtLeast;
+import static org.quorate.lab.crowd.Runs.assertAtMost;
 
 import org.junit.jupiter.api.Test;
 
-/** Receipts far past capacity. All times are virtual. */
+/** Receipts near capacity and far past it. All times are virtual. */
 final class LevelReceiptsTest {
   @Test
-  void aCrowdOutsideCostsLittleOfWhatServersGiveWithAShortLine() {
+void aDistantBoardMakesNoLineAtServersWithCpuToSpare() {
+Setting setting = FullScenarios.fastServers(Runs.small());
+assertAtMost(2 * setting.boardLatency, Crowd.run(setting).waited("steady", 0.99));
+}
+
+@Test void aCrowdOutsideCostsLittleOfWhatServersGiveWithAShortLine() {
     double best = Crowd.run(FullScenarios.burst(Runs.small(), 1, 15, 0)).shareOfCapacity(15, 25);
     CrowdFigures run = Crowd.run(FullScenarios.burst(Runs.small(), 10, 5, 0));
     assertEquals(0, run.lost());
