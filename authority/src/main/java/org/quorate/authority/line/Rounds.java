@@ -15,7 +15,7 @@ import org.quorate.protocol.masking.CastingRequest.Step;
  * @param <J> a request or a frame
  */
 public final class Rounds<J> {
-  /** Members let in for each round, while there is a line. */
+  /** Members let in for each round. */
   public static final int OPENS = 12;
 
   /** Requests, or masks, that a round takes from a lane. */

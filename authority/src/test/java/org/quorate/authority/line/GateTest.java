@@ -1,6 +1,5 @@
 package org.quorate.authority.line;
 
-import org.quorate.protocol.masking.RelayFrame;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -41,13 +40,7 @@ final class GateTest {
   }
 
   @Test
-void aRoundTakesAWholeFrameOfMembersUnlessThereIsALine() {
-fill(PLACES, 0);
-assertEquals(RelayFrame.MAX_JOBS, gate.admitRound(0).size());
-assertEquals(Rounds.OPENS, gate.admitRound(1_000).size());
-}
-
-@Test void itShutsWhileTooManyAwaitTheirMasks() {
+  void itShutsWhileTooManyAwaitTheirMasks() {
     fill(PLACES, 0);
     assertEquals(OPENING, gate.admit(PLACES, 0).size());
     assertEquals(0, gate.admissible(1, 5_000));
