@@ -24,6 +24,7 @@ final class WorkLoop implements AutoCloseable {
   private long watchedUntil = Long.MAX_VALUE;
 
   private boolean closed;
+  private int idleThreads;
 
   WorkLoop(int authorities, Gate<Entrant> gate, LongSupplier uptime) {
     this.uptime = uptime;
@@ -54,6 +55,11 @@ final class WorkLoop implements AutoCloseable {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** How many members this thread's round lets in. Call it while asking the gate. */
+  int opens() {
+    return Rounds.opens(idleThreads);
   }
 
   /** Makes a change that may let members in. */
@@ -111,9 +117,11 @@ final class WorkLoop implements AutoCloseable {
         List<Job> jobs;
         lock.lock();
         try {
+          idleThreads++;
           if (!awaitRound()) {
             return;
           }
+          idleThreads--;
           jobs = rounds.take(millis());
           // Members at the gate are this thread's to let in.
           watchedUntil = rounds.dueAt(0);

@@ -1,6 +1,5 @@
 package org.quorate.authority.line;
 
-import java.util.Arrays;
 import org.quorate.protocol.line.Beat;
 
 /** How fast a line has moved in the last few seconds. */
@@ -26,14 +25,26 @@ final class Pace {
     if (now - movedAt > STALLED) {
       return Beat.NOT_MOVING;
     }
-    return (int) Math.min(Integer.MAX_VALUE, ahead * span(now) / count(now)); }
+    return (int) Math.min(Integer.MAX_VALUE, ahead * span(now) / count(now));
+  }
 
-/** How many move in so many ms, at this pace. */
-int movedIn(int millis, long now) { return (int) (count(now) * millis / span(now)); }
+  /** How many move in so many ms, at this pace. */
+  int movedIn(int millis, long now) {
+    return (int) (count(now) * millis / span(now));
+  }
 
-private long count(long now) { advance(now); long sum = 0; for (int count : counts) { sum += count; } return sum; }
+  private long count(long now) {
+    advance(now);
+    long sum = 0;
+    for (int count : counts) {
+      sum += count;
+    }
+    return sum;
+  }
 
-private static long span(long now) { return (SLICES - 1L) * SLICE + Math.floorMod(now, SLICE); }
+  private static long span(long now) {
+    return (SLICES - 1L) * SLICE + Math.floorMod(now, SLICE);
+  }
 
   private void advance(long now) {
     long latest = Math.floorDiv(now, SLICE);

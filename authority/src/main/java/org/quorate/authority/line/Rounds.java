@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.quorate.protocol.masking.CastingRequest.Step;
+import org.quorate.protocol.masking.RelayFrame;
 
 /**
  * The order of a server's work. Each round takes a fixed share from each lane, and lets a few
@@ -123,6 +124,14 @@ public final class Rounds<J> {
     suspects = source(Lane.SUSPECT);
   }
 
+  /**
+   * How many members a round lets in. Each idle thread would wake to let in {@link #OPENS} more,
+   * and send frames of its own, so this round takes theirs too.
+   */
+  public static int opens(int idleThreads) {
+    return Math.min(RelayFrame.MAX_JOBS, OPENS * (1 + idleThreads));
+  }
+
   /** False if the lane is full. */
   public boolean add(Lane lane, J request) {
     return source(lane).add(request, 1, lane == Lane.AHEAD);
@@ -150,7 +159,7 @@ public final class Rounds<J> {
     return due;
   }
 
-  /** The next round's jobs. The caller then lets up to {@link #OPENS} members in. */
+  /** The next round's jobs. The caller then lets up to {@link #opens} members in. */
   public List<J> take(long now) {
     List<J> jobs = new ArrayList<>();
     boolean gathered = now >= nextAhead;

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * More members than the servers can serve, with round trips of 60 ms. Most have servers with a quarter of
- * the table's speed, so that a run is quick.
+ * More members than the servers can serve, with round trips of 60 ms. Most have servers with a
+ * quarter of the table's speed, so that a run is quick.
  */
 final class FullScenarios {
   private static final double SPEED = 0.25;
@@ -23,8 +23,8 @@ final class FullScenarios {
     all.put("full-burst-reading", s -> burst(s, 10, 10, 25_000));
     all.put("full-three-paused", FullScenarios::threePaused);
     all.put("full-windows", FullScenarios::fastServers);
-all.put("full-board", s -> burst(s, 0.7, 50, 20_000).boardRate = (int) (0.6 * s.capacity()));
-return all;
+    all.put("full-board", s -> burst(s, 0.7, 50, 20_000).boardRate = (int) (0.6 * s.capacity()));
+    return all;
   }
 
   /** A busy ten seconds, and then the burst. */
@@ -51,15 +51,15 @@ return all;
   }
 
   /** Servers with CPU to spare, and a board as late as a real one is with three sites down. */
-static Setting fastServers(Setting s) {
-FarScenarios.distant(s).speed = 2;
-s.boardLatency = 500;
-s.reading = 2_000;
-s.review = 500;
-return s.arrive(12, 0.6 * s.capacity()).window("steady", 8, 12);
-}
+  static Setting fastServers(Setting s) {
+    FarScenarios.distant(s).speed = 2;
+    s.boardLatency = 500;
+    s.reading = 2_000;
+    s.review = 500;
+    return s.arrive(12, 0.6 * s.capacity()).window("steady", 8, 12);
+  }
 
-private static Setting slow(Setting s) {
+  private static Setting slow(Setting s) {
     FarScenarios.distant(s).speed = SPEED;
     s.sockets = (int) (SOCKET_SECONDS * s.capacity() / Crowd.SIZES.authorities() / s.servers);
     return s;

@@ -9,12 +9,13 @@ import org.junit.jupiter.api.Test;
 /** Receipts near capacity and far past it. All times are virtual. */
 final class LevelReceiptsTest {
   @Test
-void aDistantBoardMakesNoLineAtServersWithCpuToSpare() {
-Setting setting = FullScenarios.fastServers(Runs.small());
-assertAtMost(2 * setting.boardLatency, Crowd.run(setting).waited("steady", 0.99));
-}
+  void aDistantBoardMakesNoLineAtServersWithCpuToSpare() {
+    Setting setting = FullScenarios.fastServers(Runs.small());
+    assertAtMost(2 * setting.boardLatency, Crowd.run(setting).waited("steady", 0.99));
+  }
 
-@Test void aCrowdOutsideCostsLittleOfWhatServersGiveWithAShortLine() {
+  @Test
+  void aCrowdOutsideCostsLittleOfWhatServersGiveWithAShortLine() {
     double best = Crowd.run(FullScenarios.burst(Runs.small(), 1, 15, 0)).shareOfCapacity(15, 25);
     CrowdFigures run = Crowd.run(FullScenarios.burst(Runs.small(), 10, 5, 0));
     assertEquals(0, run.lost());
