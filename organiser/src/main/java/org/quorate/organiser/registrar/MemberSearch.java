@@ -23,6 +23,9 @@ public final class MemberSearch {
   /** The index has every start of a word up to this length. */
   private static final int LONGEST_START = 12;
 
+  /** Reading this many members costs about as much as walking a common term's list. */
+  private static final int QUICK_EFFORT = 300;
+
   private final boolean wholeWords;
   private final String email;
   private final List<String> wanted;
@@ -90,11 +93,32 @@ public final class MemberSearch {
 
   /** It gives up once it has read {@code effort} members. */
   Found in(RegisterTables tables, int most, int effort) throws IOException {
+    // The index walks the whole list of each term, which for "road" is millions long. So it is
+    // first
+    // asked for the other terms alone. Every candidate is checked anyway.
+    List<String> all = terms();
+    List<String> rare = new ArrayList<>();
+    for (String term : all) {
+      if (all.size() == 1 || !tables.isCommon(term)) {
+        rare.add(term);
+      }
+    }
+    if (!rare.isEmpty() && rare.size() < all.size()) {
+      Found quick = among(tables, rare, most, QUICK_EFFORT);
+      if (!quick.hasMore || quick.members.size() == most) {
+        return quick;
+      }
+    }
+    return among(tables, all, most, effort);
+  }
+
+  private Found among(RegisterTables tables, List<String> terms, int most, int effort)
+      throws IOException {
     List<Holder> found = new ArrayList<>();
     int[] read = {0};
     if (!wanted.isEmpty()) {
       tables.candidates(
-          terms(),
+          terms,
           member -> {
             if (matches(member)) {
               found.add(member);

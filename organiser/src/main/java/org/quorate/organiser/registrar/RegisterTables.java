@@ -166,6 +166,12 @@ final class RegisterTables implements AutoCloseable {
     }
   }
 
+  /** Whether over a twentieth of the list's first 1,000 members have this term. */
+  boolean isCommon(String term) throws IOException {
+    String count = "SELECT count(*) FROM terms WHERE terms MATCH ? AND rowid <= 1000";
+    return database.number(count, key.tokens(List.of(term))) > 50;
+  }
+
   private void matching(Collection<String> terms, Database.Rows rows) throws IOException {
     database.each(
         "SELECT line, place FROM terms CROSS JOIN members ON place = terms.rowid"

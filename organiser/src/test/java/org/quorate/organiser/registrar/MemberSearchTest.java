@@ -1,6 +1,8 @@
 package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -85,6 +87,29 @@ class MemberSearchTest {
     Holder member = Holder.named("M1", name, "");
     assertEquals(plain, new MemberSearch(query, false).matches(member));
     assertEquals(locked, new MemberSearch(query, true).matches(member));
+  }
+
+  @Test
+  void aWordThatSeemsCommonStillNarrowsTheSearch(@TempDir Path dir) throws IOException {
+    List<String> head = List.of(RegisterFormat.HEADS.getLast(), "", "", "", "id", "email");
+    Path file = Files.createFile(dir.resolve("register"));
+    try (RegisterTables tables =
+        RegisterTables.create(file, new Database(file), RegisterKey.NONE, head)) {
+      tables.database.transaction(
+          () -> {
+            for (int i = 0; i < 1500; i++) {
+              tables.put(Holder.named("M" + i, i < 1000 ? "Ada" : "Bo", ""));
+            }
+            tables.put(Holder.named("last", "Ada Bo Cy", ""));
+            tables.put(Holder.named("other", "Cy", ""));
+          });
+      assertTrue(tables.isCommon("ada"));
+      for (String query : List.of("ada bo", "ada cy")) {
+        MemberSearch.Found found = new MemberSearch(query, false).in(tables, 20, 100);
+        assertEquals(List.of("last"), found.members().stream().map(Holder::id).toList());
+        assertFalse(found.hasMore());
+      }
+    }
   }
 
   @Test
