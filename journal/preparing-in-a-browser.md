@@ -20,3 +20,6 @@ Three faults were found by reading, before it ran. `DeskPrepareTest` has a case 
 
 A script drove Chromium through the guide's trial once, with the desk on TLS: a bad list, the form, the preview, the set-up with seven nodes, the mails, a late member, a lost code, two ballots, a reminder, an early close and the result.
 axe-core found nothing on twelve of those views. The tests send the same forms without a browser.
+
+The upload pages were given 37 other spellings of an election file and 66 of a list. One was misread: a section's name in full-width letters became a section of its own. It no longer does, and the page now names every section.
+An upload over a slow link was cut off by the server's limit of 20 s. The JDK has one limit for the whole process, so it is raised only where no public port shares it.

@@ -59,7 +59,8 @@ final class DeskPrepareCommand implements Callable<Integer> {
             new OfficeFolder(dir, siteFolder == null ? dir.resolve("site") : siteFolder);
         DeskBook book = new DeskBook(folder.secret, InstantSource.system());
         DeskService service =
-            new DeskService(book, options.settings(folder.sentLog), InstantSource.system())) {
+            DeskService.takingUploads(
+                book, options.settings(folder.sentLog), InstantSource.system())) {
       service.prepare(folder, settings, text -> System.err.println("note: " + text));
       if (book.staff().isEmpty()) {
         DeskCommand.addTo(book, "organiser", Staff.Role.ORGANISER, 200);

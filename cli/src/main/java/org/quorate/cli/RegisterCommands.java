@@ -43,7 +43,7 @@ final class RegisterCommands {
         names = "--codes",
         paramLabel = "FILE",
         description =
-            "A file of codes in which to correct her row too, for `quorate mail`. With no member, it brings the file up to earlier corrections, and adds the checks that an older one lacks.")
+            "A file of codes in which to correct her row too, for `quorate mail`. With no member, it brings the file up to earlier corrections, or adds the checks that an older one lacks.")
     private @Nullable Path codes;
 
     @Mixin private RollCommand.ListFormat format;

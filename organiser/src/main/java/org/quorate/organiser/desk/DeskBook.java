@@ -61,6 +61,8 @@ public final class DeskBook implements AutoCloseable {
 
   /** The acts that count towards one limit. */
   record Allowance(String name, long most, boolean isDaily) {
+    static final Allowance UNLIMITED = daily("unlimited", Long.MAX_VALUE);
+
     static Allowance daily(String name, long most) {
       return new Allowance(name, most, true);
     }

@@ -66,6 +66,17 @@ public final class DeskService implements AutoCloseable {
     staff = new WebFront(settings.staff, settings.certificate, pages);
   }
 
+  /**
+   * For {@link #prepare}. Uploads get more time, unless the public's port would share that limit.
+   */
+  public static DeskService takingUploads(DeskBook book, Settings settings, InstantSource clock)
+      throws IOException {
+    if (settings.members == null) {
+      WebFront.allowSlowRequests();
+    }
+    return new DeskService(book, settings, clock);
+  }
+
   /** Serves the organiser's pages, and the help desk's once the codes are out. */
   public void prepare(OfficeFolder folder, OrganiserSteps.Settings given, Consumer<String> warn)
       throws IOException {

@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 import org.quorate.organiser.prepare.ElectionDraft;
 import org.quorate.organiser.prepare.ElectionForm;
 import org.quorate.organiser.prepare.FormSetting;
-import org.quorate.organiser.prepare.FormSetting.Type;
 import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.registrar.DeskRefusal;
 
@@ -90,12 +89,15 @@ record ElectionFormPages(OrganiserSteps work, FormSeal seal) {
   private static Map<String, Object> field(
       DeskWords words, ElectionForm.Field field, String value) {
     FormSetting setting = field.setting();
-    Type type = setting.type();
-    boolean hasLines = type == Type.PROSE || type == Type.LINES || value.contains("\n");
+    FormSetting.Type type = setting.type();
+    boolean hasLines =
+        type == FormSetting.Type.PROSE || type == FormSetting.Type.LINES || value.contains("\n");
     String control =
         hasLines
             ? "isArea"
-            : type == Type.FLAG ? "isBox" : type == Type.CHOICE ? "isChoice" : "isLine";
+            : type == FormSetting.Type.FLAG
+                ? "isBox"
+                : type == FormSetting.Type.CHOICE ? "isChoice" : "isLine";
     return Map.of(
         "field",
         field.name(),
@@ -112,7 +114,7 @@ record ElectionFormPages(OrganiserSteps work, FormSeal seal) {
         "isTicked",
         value.equals("true"),
         "isPicture",
-        type == Type.PICTURE,
+        type == FormSetting.Type.PICTURE,
         "choices",
         Stream.concat(Stream.of(value, ""), setting.choices().stream()).distinct().toList());
   }

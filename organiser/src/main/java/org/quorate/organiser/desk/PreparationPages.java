@@ -26,8 +26,6 @@ final class PreparationPages {
   static final String PATH = "/prepare/";
   private static final List<String> ORDER =
       List.of("members", "election", "preview", "setup", "codes", "result");
-  private static final DeskBook.Allowance UNLIMITED =
-      DeskBook.Allowance.daily("preparing", Long.MAX_VALUE);
 
   final OfficeFolder folder;
   private final OrganiserSteps work;
@@ -61,7 +59,7 @@ final class PreparationPages {
   boolean serve(PageCall call, Staff staff) throws IOException {
     String page = call.path().substring(PATH.length());
     if (call.path().startsWith(PreparedFiles.PATH)) {
-      book.look(staff.name(), DeskBook.Act.PREPARE, page, UNLIMITED);
+      book.look(staff.name(), DeskBook.Act.PREPARE, page, DeskBook.Allowance.UNLIMITED);
       return files.send(call, call.path().substring(PreparedFiles.PATH.length()));
     }
     if (!ORDER.contains(page) && !page.equals("text") && !page.equals("invitations")) {
@@ -77,7 +75,7 @@ final class PreparationPages {
           staff.name(),
           DeskBook.Act.PREPARE,
           action,
-          UNLIMITED,
+          DeskBook.Allowance.UNLIMITED,
           () -> call.redirect(act(call, action)));
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       int status = call.explain(e);

@@ -40,13 +40,24 @@ record StaffListPage(DeskBook book) {
             Staff.Role.valueOf(call.field("role")),
             Integer.parseInt(call.field("limit")),
             password);
-    book.add(added);
+    book.change(
+        self.name(),
+        DeskBook.Act.ADD_STAFF,
+        added.name(),
+        DeskBook.Allowance.UNLIMITED,
+        () -> book.add(added));
     call.model.put("added", Map.of("name", added.name(), "password", password));
     show(call, self);
   }
 
   void remove(PageCall call, Staff self) throws IOException {
-    book.remove(otherName(call, self));
+    String name = otherName(call, self);
+    book.change(
+        self.name(),
+        DeskBook.Act.REMOVE_STAFF,
+        name,
+        DeskBook.Allowance.UNLIMITED,
+        () -> book.remove(name));
     call.redirect("/staff");
   }
 

@@ -33,6 +33,7 @@ final class WebFront implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebFront.class);
   private static final Pattern LOOPBACK =
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
+  private static final String REQUEST_SECONDS = "sun.net.httpserver.maxReqTime";
   private static final String STYLE = DeskWords.resource("desk.css");
 
   interface Pages {
@@ -55,9 +56,12 @@ final class WebFront implements AutoCloseable {
         "without --certificate and --certificate-key, the desk listens only on this machine, as at 127.0.0.1.");
     // The JDK's server has no other way to be given limits.
     Map.of(
-            "sun.net.httpserver.nodelay", "true",
-            "sun.net.httpserver.maxReqTime", "20",
-            "jdk.httpserver.maxConnections", "1000")
+            "sun.net.httpserver.nodelay",
+            "true",
+            REQUEST_SECONDS,
+            "20",
+            "jdk.httpserver.maxConnections",
+            "1000")
         .forEach(System.getProperties()::putIfAbsent);
     secure = certificate != null;
     try {
@@ -72,6 +76,14 @@ final class WebFront implements AutoCloseable {
     server.setExecutor(threads);
     server.createContext("/", exchange -> handle(exchange, pages));
     server.start();
+  }
+
+  /**
+   * Gives a request ten minutes to arrive. It holds for the whole process, and must come before any
+   * port.
+   */
+  static void allowSlowRequests() {
+    System.getProperties().putIfAbsent(REQUEST_SECONDS, "600");
   }
 
   private static HttpsServer withTls(InetSocketAddress address, PublicCertificate certificate)

@@ -42,7 +42,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
   }
 
   /**
-   * Corrects nobody, but brings a file of codes up to the register, and gives it any checks that it
+   * Corrects nobody, but brings a file of codes up to the register, or gives it any checks that it
    * lacks.
    */
   public List<String> run() throws IOException {
@@ -110,10 +110,6 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       throws IOException {
     Require.that(CodesFile.isOne(file), file + " is no file of codes.");
     Map<Integer, Holder> byCode = new HashMap<>();
-    // Earlier corrections, such as the help desk's, may not have reached this file.
-    for (String id : register.journal().corrected()) {
-      register.find(id).ifPresent(member -> byCode.put(member.index(), member));
-    }
     members.forEach(member -> byCode.put(member.index(), member));
     Set<Holder> missing = new LinkedHashSet<>(members);
     MemberList list = MemberList.of(file);
@@ -134,6 +130,13 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       register.forEachMember(member -> known.put(member.index(), Known.of(member)));
       members.forEach(member -> known.put(member.index(), Known.of(member)));
       written.add(AddressCheck.HEADING);
+    } else {
+      // Earlier corrections, such as the help desk's, may not have reached this file. A file
+      // without
+      // checks is left as it is, since its own address may be the newer one.
+      for (String id : register.journal().corrected()) {
+        register.find(id).ifPresent(member -> byCode.putIfAbsent(member.index(), member));
+      }
     }
     Csv out = new Csv(draft.stream(), Csv.Reader.MAILER, written.toArray(String[]::new));
     list.forEach(
