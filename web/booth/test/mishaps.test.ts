@@ -183,25 +183,27 @@ test("Back leaves the review, though she has been back and forward before", asyn
   await heading(page, "Your ballot");
 });
 
-test("a sealer that asks for a rest is not asked for the hours again soon", async () => {
-  const page = await newDevice(browser);
-  let hellos = 0;
-  await page.route("**/hello/**", async (route) => {
-    hellos++;
-    const { host: address, pathname: path } = new URL(route.request().url());
-    const { body } = await nodeNetwork(cluster)({ address, path, timeout: 60_000 });
-    const [open, rest] = [{ "access-control-allow-origin": "*" }, { "retry-after-ms": "120000" }];
-    const headers = { ...open, ...rest, "access-control-expose-headers": "*" };
-    await route.fulfill({ headers, body: Buffer.from(body) });
+for (const header of ["retry-after-ms", "hours-gap-ms"]) {
+  test(`a sealer that sends ${header} is not asked for the hours again soon`, async () => {
+    const page = await newDevice(browser);
+    let hellos = 0;
+    await page.route("**/hello/**", async (route) => {
+      hellos++;
+      const { host: address, pathname: path } = new URL(route.request().url());
+      const { body } = await nodeNetwork(cluster)({ address, path, timeout: 60_000 });
+      const [open, rest] = [{ "access-control-allow-origin": "*" }, { [header]: "120000" }];
+      const headers = { ...open, ...rest, "access-control-expose-headers": "*" };
+      await route.fulfill({ headers, body: Buffer.from(body) });
+    });
+    await page.clock.install();
+    await page.goto(`${cluster.site}#${nextCode()}`);
+    await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
+    const before = hellos;
+    await page.clock.runFor(20_000);
+    await cast(page);
+    assert.equal(hellos, before);
   });
-  await page.clock.install();
-  await page.goto(`${cluster.site}#${nextCode()}`);
-  await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
-  const before = hellos;
-  await page.clock.runFor(20_000);
-  await cast(page);
-  assert.equal(hellos, before);
-});
+}
 
 test("a copy of the record that is older than her ballot does not call it missing", async () => {
   await quorate("mirror", cluster.election, "--replicas", "--out", cluster.path("site", "record"));

@@ -42,6 +42,9 @@ final class EventLoops {
   /** For what may block: looking up a name, or reading a file. */
   static final Executor BLOCKING = task -> Thread.ofVirtual().name("net-blocking").start(task);
 
+  /** One to wait on, one to be woken by, and a timer. */
+  private static final long FILES_OF_A_LOOP = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(EventLoops.class);
 
   private final EventLoopGroup group;
@@ -53,6 +56,7 @@ final class EventLoops {
             threads,
             new DefaultThreadFactory(name),
             EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    ConnectionLimit.PUBLIC.setAside(FILES_OF_A_LOOP * threads, group.terminationFuture());
     group.forEach(loop -> loops.add((EventLoop) loop));
   }
 

@@ -16,7 +16,7 @@ class ConnectionLimitTest {
     limit.countOpen(18_500);
     assertFalse(limit.isShort());
 
-    limit.setAside(1_000, link);
+    limit.setAside(1_000, link.closeFuture());
     assertTrue(limit.isNearlyFull());
     assertFalse(limit.mayAccept());
 
@@ -27,7 +27,7 @@ class ConnectionLimitTest {
   @Test
   void aSmallHeapLosesNoPlaceToFilesThatItCouldNotHaveUsed() {
     ConnectionLimit limit = new ConnectionLimit(250_000, 6_000);
-    limit.setAside(50_000, link);
+    limit.setAside(50_000, link.closeFuture());
     assertEquals(6_000, limit.most());
   }
 }
