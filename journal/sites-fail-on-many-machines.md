@@ -81,3 +81,7 @@ Next come the replicas. In E one used 2.0 cores when calm and 2.45 with three si
 ## The size of a machine
 
 **Are an authority's cores worth more in fewer machines?** One drill at 4,500 a second can give each authority another layout, under the same load.
+
+## A real network
+
+The drill's own distance has no TCP windows or loss, and a node that it cuts off still completes handshakes. **What do packets of 1,500 bytes, 0.1% loss, real delays and real partitions add to the wait?** One machine for each site answers that.
