@@ -82,6 +82,33 @@ Next come the replicas. In E one used 2.0 cores when calm and 2.45 with three si
 
 **Are an authority's cores worth more in fewer machines?** One drill at 4,500 a second can give each authority another layout, under the same load.
 
+It ran once, on 4adc9c48, with 482,447 ballots. Replicas had three cores each, and counters ten between them. Sites 2, 5 and 7 were cut off for 25 s. Each cell is calm, and then from 10 to 20 s into the fault.
+
+| an authority's machines × cores | Java, cores | tunnel, cores | busy, % | connections accepted for each of its ballots |
+|---|---|---|---|---|
+| 1 × 8 | 2.4, 4.1 | 0.52, 0.72 | 52, 76 | 1.3, 1.8 |
+| 1 × 7, on a quiet host | 1.7, 3.0 | 0.43, 0.58 | 39, 63 | 1.3, 1.9 |
+| 1 × 6 | 2.6, 4.0 | 0.5 | 68, 86 | 1.3 |
+| 2 × 4 | 2.5, 3.8 | 0.68, 0.88 | 51, 78 | 1.1, 1.4 |
+
+**The host matters more than the layout.** One large machine saves a fifth of the tunnel's work, and loses that again to second handshakes, since one process ran out of sockets.
+
+The surprise was the wait. Six cores at 4,500 a second are as loaded as E's twelve at 9,000, yet three sites gave 545 / 1,542 in the first 5 s and then 403 / 577. Only one survivor was that small, and here the replicas had CPU to spare.
+So E's servers were not its only bound: its gates were often shut for the board, whose replicas shared their machines with counters.
+
+A healthy member makes 41 packets at her sealer, by `tcpdump` on one machine, and about 18 of them are bare acknowledgements. Asking for the hours every 10 s took 8, HTTP/2's settings 4, and beats 6.
+
 ## A real network
 
 The drill's own distance has no TCP windows or loss, and a node that it cuts off still completes handshakes. **What do packets of 1,500 bytes, 0.1% loss, real delays and real partitions add to the wait?** One machine for each site answers that.
+
+It ran once, on f169283d, at 1,500 a second with 226,414 ballots. Each site had one machine of seven cores, at most 73% busy, and its kernel used BBR. Every promise held.
+
+| p50 / p99 | real network | the drill's distance, in the run above |
+|---|---|---|
+| Calm, in a usual second | 345 / 490 | 347 / 420 |
+| One site cut off: its worst second, and a usual later one | p99 914; 580 | |
+| Three: the worst 5 s | 650 / 1,413 | 545 / 1,546 |
+| Three: a usual later second | 550 / 870 | 400 / 520 |
+
+With three replicas down a quorum needs all the rest, so we take the added 150 ms to be lost packets, each of which is then on everyone's path. The tunnel took 0.7 cores of a site, against Java's 2.1.
