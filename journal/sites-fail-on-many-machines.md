@@ -112,3 +112,7 @@ It ran once, on f169283d, at 1,500 a second with 226,414 ballots. Each site had 
 | Three: a usual later second | 550 / 870 | 400 / 520 |
 
 With three replicas down a quorum needs all the rest, so we take the added 150 ms to be lost packets, each of which is then on everyone's path. The tunnel took 0.7 cores of a site, against Java's 2.1.
+
+## After fewer handshakes and cheaper arithmetic
+
+**On B's rig, who still waits, and where does the CPU go now?**
