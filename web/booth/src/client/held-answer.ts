@@ -4,7 +4,12 @@ import { type Bytes, check, concat, fromUtf8, Reader } from "../protocol/bytes.t
 
 const HELD = "application/x-quorate-held";
 
-export async function readAnswer(response: Response, limit: number, onBeat: (beat: Bytes) => void) {
+export async function readAnswer(
+  response: Response,
+  limit: number,
+  onBeat: (beat: Bytes) => void,
+  onPiece = () => {},
+) {
   const stream = response.body?.getReader();
   let unread: Bytes = new Uint8Array();
 
@@ -35,6 +40,7 @@ export async function readAnswer(response: Response, limit: number, onBeat: (bea
   const pieces: Bytes[] = [];
   let size = 0;
   for (let piece: Bytes | undefined = unread; piece; piece = (await stream?.read())?.value) {
+    onPiece();
     size += piece.length;
     check(size <= limit, "the reply is too long");
     pieces.push(piece);

@@ -52,6 +52,19 @@ export function readOneCode(manifest: Manifest, typed: string): Code | Mistyped 
   return { member, bodies: [body] };
 }
 
+/** The group in which one wrong letter, or two swapped ones, explain a failed check. */
+export function findSlip(manifest: Manifest, typed: string): Mistyped | undefined {
+  const letters = lettersOf(typed);
+  if (letters.length !== CODE_LETTERS) return undefined;
+  const wrong = letters.findIndex((letter, i) =>
+    [...ALPHABET, `${letters[i + 1]}${letter}`].some((mended) => {
+      const code = [...letters.slice(0, i), mended, ...letters.slice(i + mended.length)].join("");
+      return !("slip" in readOneCode(manifest, code));
+    }),
+  );
+  return wrong < 0 ? undefined : { slip: "letter", group: Math.floor(wrong / GROUP_LETTERS) + 1 };
+}
+
 /** The roll index that a code's first letters spell. They hold only three bits of her secret. */
 export function readIndex(manifest: Manifest, typed: string): number | undefined {
   const values = lettersOf(typed).map(valueOfLetter);

@@ -11,7 +11,7 @@ import { picture } from "./look.ts";
 import { commonRuleText, ruleText } from "./majority.ts";
 import type { Orders } from "./option-order.ts";
 import type { View } from "./screen.ts";
-import { isolated, listOf, number, t } from "./texts.ts";
+import { isolated, type Key, listOf, number, t } from "./texts.ts";
 
 /** What she has chosen so far, by question. It is filled in place, so that it outlives a view. */
 export type Choices = (Choice | undefined)[];
@@ -164,14 +164,23 @@ export function questionsView(
       inputs(manifest, q, at(orders, q), about?.options[q] ?? [], choices, changed),
       error,
     );
-    return { q, error, group, fault: () => complaint(rule, choices[q], true) };
+    const isMistaken = () => complaint(rule, choices[q], false) !== "";
+    return { q, error, group, isMistaken, fault: () => complaint(rule, choices[q], true) };
   });
   const next = () => {
     const wrong = rows.filter(({ fault }) => fault());
     if (wrong.length === 0) return review();
     for (const { error, fault } of wrong) error.textContent = fault();
-    const numbers = listOf(wrong.map(({ q }) => number(q + 1)));
-    summary.textContent = t("questions.unanswered", { numbers });
+    const sentence = (key: Key, some: typeof wrong) =>
+      some.length === 0 ? [] : t(key, { numbers: listOf(some.map(({ q }) => number(q + 1))) });
+    const missing = wrong.filter(({ isMistaken }) => !isMistaken());
+    const mistaken = wrong.filter(({ isMistaken }) => isMistaken());
+    summary.textContent = [
+      sentence("questions.unanswered", missing),
+      sentence("questions.mistaken", mistaken),
+    ]
+      .flat()
+      .join(" ");
     wrong[0]?.group.querySelector<HTMLElement>("input, select")?.focus();
   };
   const list = h("ol", { class: "rows" }, ...rows.map(({ group }) => h("li", {}, group)));

@@ -70,6 +70,8 @@ export class Frame {
         h("div", {}, t("footer.translated")),
       ),
     );
+    // Each view begins at its top, also after Back.
+    history.scrollRestoration = "manual";
     history.replaceState(entryFor({ page: first }), "");
     window.addEventListener("popstate", ({ state }) => state && this.open(state.page, true));
     this.open(first, false);

@@ -5,6 +5,9 @@ import type { Manifest } from "../protocol/manifest.ts";
 import { h } from "./dom.ts";
 import { t } from "./texts.ts";
 
+/** The window's event just before the page reloads in another language. */
+export const CHANGES_LANGUAGE = "changeslanguage";
+
 /** The manifest with its title and questions in her language, whose wording comes first. */
 export function inHerLanguage(signed: Manifest): Manifest {
   const { wordings } = signed;
@@ -27,6 +30,7 @@ export function languageLinks(): HTMLElement | false {
       const address = new URL(location.href);
       address.searchParams.set("lang", tag);
       history.replaceState(history.state, "", address);
+      window.dispatchEvent(new Event(CHANGES_LANGUAGE));
       location.reload();
     });
     return link;

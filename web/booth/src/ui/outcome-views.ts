@@ -8,6 +8,7 @@ import { number, t } from "./texts.ts";
 
 export interface Conclusion {
   readonly outcome: Outcome;
+  readonly pressedCast: boolean;
   /** Filled later with what the servers add, such as a fork or the close. */
   readonly news: HTMLElement;
   readonly finish: () => void;
@@ -15,8 +16,12 @@ export interface Conclusion {
   readonly retry: () => void;
 }
 
-export function outcomeView(site: Site, { outcome, news, finish, retry }: Conclusion): View {
+export function outcomeView(
+  site: Site,
+  { outcome, pressedCast, news, finish, retry }: Conclusion,
+): View {
   const done = actions(button(t("receipt.finish"), finish));
+  const uncounted = pressedCast && notice("bad", t("closed.uncounted"));
   switch (outcome.kind) {
     case "cast":
     case "cast-earlier":
@@ -51,6 +56,7 @@ export function outcomeView(site: Site, { outcome, news, finish, retry }: Conclu
       return {
         title: "late.title",
         body: [
+          uncounted,
           notice("warn", t("closed.text")),
           site.manifest.paperVoting && hint(t("paper.elsewhere")),
           news,
@@ -62,7 +68,10 @@ export function outcomeView(site: Site, { outcome, news, finish, retry }: Conclu
         button(t("closed.ask"), retry),
         button(t("receipt.finish"), finish, true),
       );
-      return { title: "late.title", body: [notice("warn", t("closed.here")), news, next] };
+      return {
+        title: "late.title",
+        body: [uncounted, notice("warn", t("closed.here")), news, next],
+      };
     }
     case "replaced":
     case "withdrawn":

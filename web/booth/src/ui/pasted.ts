@@ -59,6 +59,13 @@ const NAME = new RegExp(
   "g",
 );
 
+/** Such as those above a saved receipt, which nobody signs. */
+export const hasWordsAbove = (pasted: string) =>
+  /\p{L}/u.test(pasted.slice(0, Math.max(0, pasted.indexOf(RECEIPT_HEADER))));
+
+export const isEncodedMail = (pasted: string) =>
+  /^content-transfer-encoding: *(base64|quoted-printable)/im.test(pasted);
+
 export const hasSeveralReceipts = (pasted: string) => pasted.split(RECEIPT_HEADER).length > 2;
 
 /**

@@ -1,8 +1,8 @@
-import { actions, button, h, notice } from "./dom.ts";
+import { actions, button, h, notice, setText } from "./dom.ts";
 import { lineText } from "./line-view.ts";
 import type { View } from "./screen.ts";
 import type { Site } from "./site.ts";
-import { t } from "./texts.ts";
+import { t, withConnection } from "./texts.ts";
 
 /** After this many milliseconds without a receipt, she is told what happens if she goes. */
 const SLOW_POST = 4000;
@@ -11,6 +11,7 @@ const SLOW_POST = 4000;
 export class PostingView {
   private readonly progress = h("p", { role: "status" }, t("wait.posting"));
   private readonly line = h("p", { role: "status" });
+  private readonly offline = h("p", { class: "notice warn", role: "status" });
   private slow = false;
   private gaveUp: boolean | undefined;
   private readonly leaving = h("div");
@@ -38,6 +39,7 @@ export class PostingView {
   /** The posting goes on in either view, so a receipt that comes after all is still shown. */
   draw(): void {
     const { ended, seemsOver } = this.site;
+    setText(this.offline, withConnection("").trim());
     const gaveUp = this.slow && (ended !== undefined || seemsOver);
     if (gaveUp === this.gaveUp) return;
     this.gaveUp = gaveUp;
@@ -51,6 +53,7 @@ export class PostingView {
       const body = [
         unused,
         notice("warn", t("posting.unknown")),
+        this.offline,
         this.line,
         this.progress,
         this.leaving,

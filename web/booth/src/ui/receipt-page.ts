@@ -1,13 +1,25 @@
 import { hasEnded } from "../device/known-ending.ts";
+import { permitted, storageKey } from "../device/storage.ts";
 import { actions, form, h, hint, notice, submit } from "./dom.ts";
-import { findReceipt, hasSeveralReceipts, MAX_PASTED_RECEIPT } from "./pasted.ts";
+import { CHANGES_LANGUAGE } from "./language.ts";
+import {
+  findReceipt,
+  hasSeveralReceipts,
+  hasWordsAbove,
+  isEncodedMail,
+  MAX_PASTED_RECEIPT,
+} from "./pasted.ts";
 import type { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { t } from "./texts.ts";
 
+/** After this many milliseconds she is told why a check may take long. */
+const SLOW_CHECK = 4000;
+
 async function findings(site: Site, text: string): Promise<HTMLElement[]> {
   if (text.trim() === "") return [notice("warn", t("check.nothing"))];
   const found = findReceipt(text);
+  if ("lacks" in found && isEncodedMail(text)) return [notice("warn", t("check.mail"))];
   if ("lacks" in found) return [notice("bad", t(`check.lacks.${found.lacks}`))];
   const finding = await (await site.client).checkReceipt(found.proof);
   switch (finding.kind) {
@@ -32,6 +44,7 @@ async function findings(site: Site, text: string): Promise<HTMLElement[]> {
       return [
         notice("good", t("check.board", { position: finding.position })),
         hasEnded(ending) ? notice("good", t(ended)) : notice("warn", t(open)),
+        ...(hasWordsAbove(text) ? [hint(t("check.words"))] : []),
       ];
     }
   }
@@ -51,7 +64,9 @@ export function receiptPage(site: Site, screen: Screen): void {
   const check = async () => {
     const text = file.files?.[0]?.slice(0, MAX_PASTED_RECEIPT).text() ?? pasted.value;
     const turn = ++latest;
-    outcome.replaceChildren(hint(t("check.working")));
+    const working = hint(t("check.working"));
+    outcome.replaceChildren(working);
+    setTimeout(() => working.append(` ${t("check.slow")}`), SLOW_CHECK);
     const all = async () => [
       ...(await findings(site, await text)),
       ...(hasSeveralReceipts(await text) ? [notice("warn", t("check.several"))] : []),
@@ -76,6 +91,12 @@ export function receiptPage(site: Site, screen: Screen): void {
     file.value = "";
     latest++;
     outcome.replaceChildren();
+  });
+  const key = storageKey(site.manifest.idHex, "pasted");
+  pasted.value = permitted(() => sessionStorage.getItem(key)) ?? "";
+  permitted(() => sessionStorage.removeItem(key));
+  window.addEventListener(CHANGES_LANGUAGE, () => {
+    if (pasted.isConnected) permitted(() => sessionStorage.setItem(key, pasted.value));
   });
   site.checkHours().catch(console.error);
   screen.show({

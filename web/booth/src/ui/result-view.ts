@@ -166,7 +166,11 @@ function questionParts(
   const options = [...rule.options.keys()]
     .sort((a, b) => at(count.votes, b) - at(count.votes, a))
     .map((o) =>
-      h("div", { class: "option" }, ...row(o, option(manifest, q, o), t(unit, figures(o)))),
+      h(
+        "div",
+        { class: "option" },
+        ...row(o, h("span", {}, option(manifest, q, o)), t(unit, figures(o))),
+      ),
     );
   const notes = [
     decides && options.length > 0 && t("result.places", { choose: rule.choose }),

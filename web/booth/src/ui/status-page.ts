@@ -9,7 +9,7 @@ import { type Child, h, hint, notice, present, setText, type Tone } from "./dom.
 import { resultParts, turnoutParts } from "./result-view.ts";
 import type { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
-import { type Key, listOf, t, withConnection } from "./texts.ts";
+import { isolated, type Key, listOf, t, withConnection } from "./texts.ts";
 
 /** Milliseconds between updates: each asks every node, and many members may be watching. */
 const REFRESH = 15_000;
@@ -62,6 +62,7 @@ function sourceParts(manifest: Manifest, { result, agreeing }: Count): Child[] {
     h("h2", {}, t("status.checks")),
     hint(agreeing > 0 ? t("status.agreed", { agreeing, authorities }) : t("status.mirrored")),
     hint(t("status.unchecked")),
+    hint(t("status.auditors", { address: isolated(new URL(".", location.href).href) })),
     hint(t("status.used", { names: names(manifest, result.used) })),
   ];
 }

@@ -6,7 +6,7 @@ import { hasEnded } from "../device/known-ending.ts";
 import { OtherTabs, type TabNews } from "../device/other-tabs.ts";
 import type { TabMemory, Visit } from "../device/tab-memory.ts";
 import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
-import { type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
+import { findSlip, type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { bandOf } from "../protocol/sections.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
@@ -45,6 +45,8 @@ export class VotePage {
   private stage: "code" | "checking" | "answering" | "locked" | "posting" | "done" = "code";
   private readonly hours = h("div");
   private ending = "";
+  /** Her receipt, or another outcome, is on the screen. */
+  private showsOutcome = false;
   /** With two registrars, the codes that wait for their other half, the latest first. */
   private halves: string[] = [];
   /** A reload has cleared her answers, and she has not chosen again. */
@@ -185,7 +187,8 @@ export class VotePage {
     const tries = possibleCodes(typed);
     const right = tries.filter((one) => !("slip" in readOneCode(manifest, one)));
     const [code = "", ...others] = right.map(plain);
-    if (code === "") return readOneCode(manifest, tries[0]) as Mistyped;
+    if (code === "")
+      return findSlip(manifest, tries[0]) ?? (readOneCode(manifest, tries[0]) as Mistyped);
     if (manifest.registrars < 2) return this.use(code);
     // A wrong pair does not say which of the two is hers, so both go on waiting.
     const pairs = [...others, ...this.halves].map((other) => `${other} ${code}`);
@@ -252,6 +255,7 @@ export class VotePage {
   }
 
   private dropBallot(): void {
+    this.showsOutcome = false;
     this.stage = "done";
     this.form = undefined;
     this.posting = undefined;
@@ -325,8 +329,8 @@ export class VotePage {
   private showForm(view: View): void {
     if (this.stage !== "answering") return;
     const whose = h("span", {}, t("leave.whose", { ending: isolated(this.ending.toUpperCase()) }));
-    // After Cast this button may lie where Cast was.
-    const isSure = () => !this.form?.sealing || confirm(t("leave.sure"));
+    // This button lies just below Review, and after Cast it may lie where Cast was.
+    const isSure = () => !this.tab.visit.answered || confirm(t("leave.sure"));
     const leave = button(t("leave.button"), () => isSure() && this.leave(), true);
     const cleared = this.cleared && notice("warn", t("questions.cleared"));
     const result = this.site.ended && this.resultLink();
@@ -345,23 +349,28 @@ export class VotePage {
 
   private touch(event: Event): void {
     if (this.lockIfIdle()) event.stopPropagation();
-    else if (this.stage === "answering") this.tab.update({ touched: Date.now() });
+    else if (this.stage === "answering" || this.showsOutcome)
+      this.tab.update({ touched: Date.now() });
   }
 
   private lockIfIdle(): boolean {
-    if (!this.tab.isIdle || this.stage !== "answering" || this.form?.sealing) return false;
+    const { showsOutcome } = this;
+    const showsBallot = this.stage === "answering" && !this.form?.sealing;
+    if (!this.tab.isIdle || !(showsBallot || showsOutcome)) return false;
     this.hideMember();
-    this.askCode([notice("warn", t("leave.idle"))]);
+    this.askCode([notice("warn", t(showsBallot ? "leave.idle" : "leave.idle.receipt"))]);
     return true;
   }
 
   private conclude(outcome: Outcome): void {
     const justCast = this.stage === "posting" && outcome.kind === "cast";
+    const pressedCast = this.stage === "posting" || this.form?.sealing === true;
     this.dropBallot();
-    this.tab.update({ code: undefined });
+    this.showsOutcome = true;
+    this.tab.update({ code: undefined, touched: Date.now() });
     const news = h("div", { role: "status" });
     const [finish, retry] = [() => this.leave(), () => this.restart(this.tab.visit)];
-    this.screen.show(outcomeView(this.site, { outcome, news, finish, retry }));
+    this.screen.show(outcomeView(this.site, { outcome, pressedCast, news, finish, retry }));
     // A ballot that was taken under an extension must not stand below the first deadline.
     if (this.site.overdue) this.run(this.site.refreshDeadline());
     const compares = !justCast || Math.random() < COMPARES_HEADS;

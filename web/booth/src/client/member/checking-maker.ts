@@ -32,7 +32,7 @@ export class CheckingMaker extends BallotMaker {
     super.cast(answers);
     // She presses Cast again if the first session that she released was lost.
     const waiting = this.places.find(
-      ({ session, stage, ask }) => session === this.released && stage === Stage.commit && !ask,
+      (place) => this.isReleased(place) && place.stage === Stage.commit && !place.ask,
     );
     if (waiting === undefined) return;
     this.goOn(waiting);
@@ -40,13 +40,24 @@ export class CheckingMaker extends BallotMaker {
   }
 
   protected override goOn(place: Sitting): void {
-    if (!this.onMark || place.stage !== Stage.commit || place.session === this.released) {
+    if (!this.onMark || place.stage !== Stage.commit || this.isReleased(place)) {
       super.goOn(place);
-    } else if (place.session !== this.shown) {
+    } else if (place.session !== this.shown && !this.places.some((each) => this.isReleased(each))) {
       this.shown = place.session;
       this.standing.rests();
       this.onMark(place.peer, place.session);
     }
+  }
+
+  /** A session that she has only hedged with shows its mark once the released one is lost. */
+  protected override leave(place: Sitting): void {
+    super.leave(place);
+    const next = this.isReleased(place) && this.places.find(({ stage }) => stage === Stage.commit);
+    if (next) this.goOn(next);
+  }
+
+  private isReleased({ session }: Sitting): boolean {
+    return this.onMark !== undefined && session !== 0 && session === this.released;
   }
 
   private dropCommitted(): void {

@@ -34,6 +34,7 @@ public final class Main {
           StatusCommand.class,
           NoticeCommand.class,
           VoteCommand.class,
+          CheckDeviceCommand.class,
           ReceiptCommand.class,
           CloseCommand.class,
           PaperCommand.class,

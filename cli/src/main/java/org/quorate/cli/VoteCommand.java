@@ -22,8 +22,10 @@ import org.quorate.client.terminal.Dialogue;
 import org.quorate.client.terminal.TerminalVote;
 import org.quorate.election.SmallFile;
 import org.quorate.net.Network;
+import org.quorate.organiser.mail.QrCode;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -92,6 +94,12 @@ public final class VoteCommand implements Callable<Integer> {
       description = "Keeps the ballot and the receipt. Default: ~/.local/state/quorate.")
   Path data;
 
+  @Option(
+      names = "--check",
+      description =
+          "Check this device with a second one before you cast, if the election allows that.")
+  boolean check;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Manifest manifest = election.manifest();
@@ -105,9 +113,12 @@ public final class VoteCommand implements Callable<Integer> {
       VotingClient hers = client.atHome(network, ROUND_TRIP, new Standing());
       IntFunction<Optional<Proven>> inCopy =
           member -> MirroredBallots.find(VotingSite.recordOf(election.source), manifest, member);
-      return report(
-          new TerminalVote(manifest, hers, inCopy, deadline, dialogue, wording)
-              .run(code, answers, data));
+      TerminalVote vote = new TerminalVote(manifest, hers, inCopy, deadline, dialogue, wording);
+      if (check) {
+        vote.checkDevice(
+            link -> (CommandLine.Help.Ansi.AUTO.enabled() ? QrCode.forTerminal(link) : "") + link);
+      }
+      return report(vote.run(code, answers, data));
     }
   }
 

@@ -112,8 +112,24 @@ class WalkThroughTest {
     String setUp = sections.substring(sections.indexOf("opens=$(("), sections.indexOf("vote() {"));
     String script =
         replaceOnce(blocks("paper.md"), "quorate mail letters", setUp + "quorate mail letters");
+    script =
+        replaceOnce(
+            script,
+            "vote Bo no,1,yes",
+            """
+        link Bo > Bo.code
+        printf 'test\\n\\ncast\\n' | quorate vote --election site --id $id --data state \\
+          --code-file Bo.code --answers no,1,yes --check 2> Bo.log
+        links=($(grep -o 'http://.*' Bo.log))
+        second() { printf '%s\\n' "$(link $1 | cut -d'#' -f2 | cut -c1-8)" "${@:2}" '' | quorate check-device --election site --id $id; }
+        second Bo ${links[0]} test ${links[1]} ${links[2]} cast
+        if second Ada ${links[2]} cast; then exit 1; fi
+        """);
     Path work = Files.createDirectory(dir.resolve("work"));
     String output = runFederation(script, work);
+    assertTrue(
+        output.matches("(?s).*were sealed.*1\\) Ivy.*whose mark you gave.*has another ballot.*"),
+        output);
 
     assertTrue(output.contains("(line 1): she voted online"), output);
     assertTrue(output.matches("(?s).* 4 +2 +1 +elected +3\\. Treasurer: Lou.*"), output);

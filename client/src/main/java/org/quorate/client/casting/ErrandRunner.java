@@ -36,6 +36,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.escrow.MarkedSession;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
@@ -383,6 +384,13 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   @Override
   public int workers(int replica) {
     return parts.network().book().publicPorts(replica).size();
+  }
+
+  HeldSession held(Peer sealer, int number) {
+    return new HeldSession(
+        new MarkedSession(parts.manifest(), session(number).session()),
+        parts.network(),
+        endpoint(sealer));
   }
 
   private SessionSteps session(int number) {

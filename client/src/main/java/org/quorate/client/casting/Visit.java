@@ -2,7 +2,8 @@ package org.quorate.client.casting;
 
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import org.quorate.client.member.BallotMaker;
+import java.util.function.Consumer;
+import org.quorate.client.member.CheckingMaker;
 import org.quorate.client.member.Verdict;
 import org.quorate.protocol.definition.BallotLayout;
 
@@ -11,10 +12,10 @@ public final class Visit {
   private final VotingClient client;
   private final int member;
   private final BallotLayout layout;
-  private final ErrandRunner<BallotMaker> runner;
+  private final ErrandRunner<CheckingMaker> runner;
   private final CompletableFuture<Prepared> prepared;
 
-  Visit(VotingClient client, int member, BallotLayout layout, ErrandRunner<BallotMaker> runner) {
+  Visit(VotingClient client, int member, BallotLayout layout, ErrandRunner<CheckingMaker> runner) {
     this.client = client;
     this.member = member;
     this.layout = layout;
@@ -48,6 +49,14 @@ public final class Visit {
     boolean[] shown = layout.check(answers.clone());
     runner.tell(maker -> maker.review(shown));
     return runner.sealed;
+  }
+
+  /** She checks her device. The listener gets each new session at its mark, and must not block. */
+  public void check(boolean[] answers, Consumer<HeldSession> listener) {
+    boolean[] shown = layout.check(answers.clone());
+    runner.tell(
+        maker ->
+            maker.check(shown, (sealer, session) -> listener.accept(runner.held(sealer, session))));
   }
 
   /** She presses Cast. The ballot is finished and posted, without being saved. */

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -93,19 +94,31 @@ public final class Dialogue {
       }
       onReview.accept(layout.mark(boxes));
       say("%nYour answers:".formatted());
-      for (int q = 0; q < rules.size(); q++) {
-        String word = AnswerText.word(rules.get(q), boxes.get(q));
-        int place = own.places().get(q);
-        say(
-            "%3d. %-3s  %s"
-                .formatted(place + 1, word, SafeText.blanked(wording.questions().get(place))));
-        List<String> options = wording.options().get(place);
-        review(rules.get(q), options, boxes.get(q));
-      }
+      showAnswers(own, wording, boxes);
     } while (askAnswer(
             "%nCast this ballot? It cannot be changed afterwards.".formatted(), QuestionRule.PLAIN)
         .isEmpty());
     return layout.mark(boxes);
+  }
+
+  void showAnswers(OwnQuestions own, Wording wording, List<List<Integer>> boxes) {
+    for (int q = 0; q < own.layout().rules().size(); q++) {
+      String word = AnswerText.word(own.layout().rules().get(q), boxes.get(q));
+      int place = own.places().get(q);
+      say(
+          "%3d. %-3s  %s"
+              .formatted(place + 1, word, SafeText.blanked(wording.questions().get(place))));
+      List<String> options = wording.options().get(place);
+      review(own.layout().rules().get(q), options, boxes.get(q));
+    }
+  }
+
+  boolean choosesTest(String when) throws IOException {
+    String typed;
+    do {
+      typed = ask(when + " test or cast? ").strip().toLowerCase(Locale.ROOT);
+    } while (!typed.equals("test") && !typed.equals("cast"));
+    return typed.equals("test");
   }
 
   /** Her choice among options, by their names. */
@@ -136,7 +149,7 @@ public final class Dialogue {
     }
   }
 
-  private String ask(String prompt) throws IOException {
+  String ask(String prompt) throws IOException {
     prompts.print(prompt);
     prompts.flush();
     String line = in.readLine();

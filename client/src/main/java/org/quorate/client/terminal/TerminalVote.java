@@ -17,6 +17,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Futures;
@@ -96,6 +97,7 @@ public final class TerminalVote {
   private final GatheredEvidence evidence;
 
   private boolean toldDeadline;
+  private @Nullable CheckedTerminal checked;
 
   /**
    * @param inCopy finds a member's ballot in the site's finished copy of the record. It may block
@@ -117,6 +119,11 @@ public final class TerminalVote {
     this.definition = manifest.definition();
     this.client = client;
     this.dialogue = dialogue;
+  }
+
+  /** She will check this device before she casts. Links for her second one are shown so. */
+  public void checkDevice(UnaryOperator<String> showLink) {
+    checked = new CheckedTerminal(definition, dialogue, showLink);
   }
 
   /**
@@ -229,7 +236,12 @@ public final class TerminalVote {
       tellDeadline();
       awaitGreeting(visit, ticket);
       if (!visit.prepared().isDone() && !evidence.endsVisit()) {
-        var _ = visit.seal(answers != null ? answers : ask(visit, questionsOf(credential)));
+        boolean[] hers = answers != null ? answers : ask(visit, questionsOf(credential));
+        if (checked == null) {
+          var _ = visit.seal(hers);
+        } else {
+          checked.run(visit, hers, evidence);
+        }
         evidence.add(Fact.ANSWERED);
       }
       switch (evidence.await(visit.prepared()).orElse(null)) {

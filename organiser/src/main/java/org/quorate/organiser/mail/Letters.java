@@ -3,10 +3,6 @@ package org.quorate.organiser.mail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import com.google.zxing.WriterException;
-import com.google.zxing.qrcode.decoder.ErrorCorrectionLevel;
-import com.google.zxing.qrcode.encoder.ByteMatrix;
-import com.google.zxing.qrcode.encoder.Encoder;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
@@ -30,9 +26,6 @@ import org.quorate.protocol.roll.EnvelopeCode;
 public final class Letters {
   /** A ream of paper, and about as much as a browser's print preview takes in good time. */
   static final int LETTERS_IN_A_FILE = 500;
-
-  /** The blank border that a QR code needs, in its own squares. */
-  private static final int QUIET_ZONE = 4;
 
   private final MailMerge merge;
   private final Path folder;
@@ -203,7 +196,7 @@ public final class Letters {
             SafeText.html(MessageText.printable(address)),
             SafeText.html(words.subject()),
             paragraphs(body.substring(0, cut), code),
-            qrCode(link),
+            QrCode.svg(link),
             paragraphs(body.substring(cut), code));
   }
 
@@ -215,34 +208,5 @@ public final class Letters {
         .map(paragraph -> "<p dir=\"auto\">" + SafeText.html(paragraph.stripTrailing()) + "</p>\n")
         .map(html -> html.replace(marked, "<span>" + marked + "</span>"))
         .collect(joining());
-  }
-
-  /** Each run of dark squares in a row is one stroke. */
-  static String qrCode(String link) {
-    ByteMatrix squares;
-    try {
-      squares = Encoder.encode(link, ErrorCorrectionLevel.M).getMatrix();
-    } catch (WriterException e) {
-      throw new IllegalArgumentException("a link is too long for a QR code.", e);
-    }
-    int size = squares.getWidth();
-    StringBuilder path = new StringBuilder();
-    for (int y = 0; y < size; y++) {
-      int start = 0;
-      for (int x = 0; x <= size; x++) {
-        if (x == size || squares.get(x, y) == 0) {
-          if (x > start) {
-            path.append('M').append(start).append(' ').append(y).append(".5H").append(x);
-          }
-          start = x + 1;
-        }
-      }
-    }
-    return String.format(
-        Locale.ROOT,
-        "<svg aria-hidden=\"true\" viewBox=\"-%1$d -%1$d %2$d %2$d\" shape-rendering=\"crispEdges\"><path stroke=\"#000\" d=\"%3$s\"/></svg>",
-        QUIET_ZONE,
-        size + 2 * QUIET_ZONE,
-        path);
   }
 }

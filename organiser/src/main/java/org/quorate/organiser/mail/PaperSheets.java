@@ -50,7 +50,7 @@ final class PaperSheets {
                 words.language().toLanguageTag(),
                 html(words.text("paper_title")),
                 html(words.text("paper_steps")),
-                Letters.qrCode(code.toString()),
+                QrCode.svg(code.toString()),
                 html(words.text("paper_label")),
                 code,
                 html(messages.about(language).contact()))

@@ -215,6 +215,14 @@ class SectionTablesTest {
   }
 
   @Test
+  void aFinalStopMakesNoNewSection() throws IOException {
+    MemberList list = list("Member ID,Region\n1,South\n2,South.\n3,south .\n4,1.1\n5,11\n");
+    String tables = Census.tables(list, new ListColumns("Region", ""), Progress.NONE);
+    assertTrue(tables.contains("name = \"South\"\nmembers = 3"), tables);
+    assertEquals(3, tables.lines().filter("[[section]]"::equals).count());
+  }
+
+  @Test
   void weightsThatNobodyReadsAreNotPassedOverInSilence() throws IOException {
     assertTrue(
         Census.unreadWeights(list(LIST), ListColumns.NONE).orElseThrow().contains("\"Votes\""));

@@ -1,5 +1,6 @@
 package org.quorate.protocol.roll;
 
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,6 +104,18 @@ public final class Credential {
     }
     throw new Malformed(
         "the code is mistyped, or is for another election: check it against your letter");
+  }
+
+  /** The roll index that a code's first 7 letters spell. They hold three bits of its secret. */
+  public static int indexOf(Manifest manifest, String typed) {
+    String letters = TypedCode.plain(typed);
+    if (letters.matches("[0-9A-Z]{7}")) {
+      int member = ByteBuffer.wrap(TypedCode.parse(letters + "0".repeat(33))).getInt();
+      if (member >= 0 && member < manifest.parameters().voters()) {
+        return member;
+      }
+    }
+    throw new Malformed("those are not the first 7 letters and digits of a code of this election");
   }
 
   /** Returns the code to type, for this election id only: eight groups of five characters. */

@@ -1,0 +1,54 @@
+package org.quorate.client.terminal;
+
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.quorate.base.Futures;
+import org.quorate.client.casting.HeldSession;
+import org.quorate.client.casting.Visit;
+import org.quorate.protocol.definition.Definition;
+
+/** "Check this device", at the terminal that is being checked. */
+final class CheckedTerminal {
+  private final Dialogue dialogue;
+  private final String checker;
+  private final UnaryOperator<String> showLink;
+  private volatile CompletableFuture<HeldSession> next = new CompletableFuture<>();
+
+  CheckedTerminal(Definition definition, Dialogue dialogue, UnaryOperator<String> showLink) {
+    this.dialogue = dialogue;
+    this.showLink = showLink;
+    checker = TerminalChecker.address(definition);
+  }
+
+  /** Shows her marks to test or cast, until the visit has its ballot or needs none. */
+  void run(Visit visit, boolean[] answers, GatheredEvidence evidence)
+      throws IOException, InterruptedException {
+    dialogue.say("On a second device, open the checker at the address in your letter or mail.");
+    Consumer<HeldSession> listener = held -> next.complete(held);
+    visit.check(answers, listener);
+    while (evidence.await(CompletableFuture.anyOf(visit.prepared(), next)).orElse(null)
+        instanceof HeldSession held) {
+      next = new CompletableFuture<>();
+      show("mark", held.session().mark().encode());
+      if (!dialogue.choosesTest("Once the second device has that, and has asked you:")) {
+        var _ = visit.seal(answers);
+        continue;
+      }
+      Futures.await(held.test())
+          .ifPresentOrElse(
+              disclosure -> show("disclosure", disclosure),
+              () ->
+                  dialogue.say(
+                      "A server did not answer, so the test has failed. Use another device if you can."));
+      var _ = dialogue.ask("Nothing is cast yet. Press Enter for a new mark. ");
+      visit.check(answers, listener);
+    }
+  }
+
+  private void show(String kind, byte[] bytes) {
+    dialogue.say(showLink.apply(checker + "#" + kind + "-" + HexFormat.of().formatHex(bytes)));
+  }
+}
