@@ -150,7 +150,8 @@ test("a mistyped code is named, and reaches no node", async () => {
   await page.getByRole("alert").getByText("this has 39").waitFor();
   const slips = [
     [`${code.slice(0, 12)}U${code.slice(13)}`, "Check group 3"],
-    [`${code.slice(0, 12)}${code[12] === "A" ? "B" : "A"}${code.slice(13)}`, "another election"],
+    [`${code.slice(0, 12)}${code[12] === "A" ? "B" : "A"}${code.slice(13)}`, "Check group 3"],
+    [`${code.slice(0, -11)}00000-00000`, "another election"],
   ] as const;
   for (const [typed, message] of slips) {
     await page.getByLabel("Voting code").fill(typed);
