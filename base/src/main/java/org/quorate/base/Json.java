@@ -35,7 +35,7 @@ public final class Json {
       }
       return value;
     } catch (tools.jackson.core.JacksonException e) {
-      throw new Malformed(e.getMessage(), e);
+      throw new Malformed(String.valueOf(e.getMessage()), e);
     }
   }
 }

@@ -32,8 +32,24 @@ class PaperCountTest {
 
   /** As a German spreadsheet saves it. */
   private static final String SHEET =
-      ("\uFEFFpile;question;answer;papers|1;1;Yes;2|1;1;no;|1;1;spoilt;1|1;2;3+0;3|1;3;1+2+3;3|1;4;2+1+3;3|1;5;no;1|1;5;no;2|1;6;2;1|2;1;yes;2|2;2;3+0;2|2;3;1+2+3;2|2;4;2+1+3;2|2;5;no;2|")
-          .replace("|", "\r\n");
+      """
+      \uFEFFpile;question;answer;papers
+      1;1;Yes;2
+      1;1;no;
+      1;1;spoilt;1
+      1;2;3+0;3
+      1;3;1+2+3;3
+      1;4;2+1+3;3
+      1;5;no;1
+      1;5;no;2
+      1;6;2;1
+      2;1;yes;2
+      2;2;3+0;2
+      2;3;1+2+3;2
+      2;4;2+1+3;2
+      2;5;no;2
+      """
+          .replace("\n", "\r\n");
 
   @TempDir Path dir;
 
