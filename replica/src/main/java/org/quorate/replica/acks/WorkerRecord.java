@@ -18,10 +18,10 @@ final class WorkerRecord {
   /** This many prompt verifications in a row cancel one strike. */
   private static final int ANSWERS_PER_STRIKE = 32;
 
-  /** Workers that verify within this are equally good. */
-  private static final double LEAST_VERIFY_MS = 8;
+  /** Without this in every turn, all origins rush to whoever was quickest a moment ago. */
+ private static final double LEAST_TURN_MS = 60;
 
-  private static final double MOST_VERIFY_MS = 200;
+  private static final double MOST_VERIFY_MS = 2000;
 
   private final Backoff rest = new Backoff(FIRST_REST_MS, MAX_DOUBLINGS, 1);
   private final RunningMedian verifyMs = new RunningMedian(1, 1.125, MOST_VERIFY_MS);
@@ -37,7 +37,7 @@ final class WorkerRecord {
 
   /** How long its turn as a verifier lasts, so that a busy or far worker gets fewer. */
   double turnLength() {
-    return Math.max(LEAST_VERIFY_MS, verifyMs.value());
+    return LEAST_TURN_MS + verifyMs.value();
   }
 
   boolean isQuick() {

@@ -149,7 +149,7 @@ class BatchCertifierTest {
       }
       certifier.drop(_ -> true);
     }
-    assertEquals(0.55, (double) verified[1] / verified[2], 0.15);
+    assertEquals(0.85, (double) verified[1] / verified[2], 0.08);
   }
 
   @ParameterizedTest
