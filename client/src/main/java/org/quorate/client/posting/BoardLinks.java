@@ -59,6 +59,14 @@ final class BoardLinks {
   /** Longer than the longest time on the bench, so a link that is still bad is not forgiven. */
   private static final long FORGIVEN_AFTER = 2 * (FIRST_BENCH << MAX_DOUBLINGS);
 
+  /** This many receipts by a link work off one of its faults. */
+  private static final int RECEIPTS_PER_FAULT = 2048;
+
+  /** So many receipts by a link excuse one late post, and it saves up for so many of those. */
+  private static final int RECEIPTS_PER_EXCUSE = 32;
+
+  private static final int MOST_EXCUSES = 128;
+
   /** The way to one replica. */
   static final class Link {
     private final int replica;
@@ -66,9 +74,11 @@ final class BoardLinks {
     private int window = MAX_WINDOW;
     private long restUntil = Long.MIN_VALUE;
     private boolean benched;
+    private int credit;
+    private long newestServed = Long.MIN_VALUE;
 
     /** These four count in the sealer's receipts. */
-    private final Backoff bench = new Backoff(FIRST_BENCH, MAX_DOUBLINGS, 1);
+    private final Backoff bench = new Backoff(FIRST_BENCH, MAX_DOUBLINGS, RECEIPTS_PER_FAULT);
 
     private final Backoff stay = new Backoff(FIRST_STAY, MAX_DOUBLINGS - 1, 1);
     private long lastServed;
@@ -328,6 +338,9 @@ final class BoardLinks {
     rota.receipt(position);
     link.lastServed = ++receipts;
     if (sentAt > link.movedAt) {
+      link.bench.answered();
+      link.credit = Math.min(link.credit + 1, MOST_EXCUSES * RECEIPTS_PER_EXCUSE);
+      link.newestServed = Math.max(link.newestServed, sentAt);
       link.benched = false;
       link.window = Math.min(MAX_WINDOW, link.window + 1);
     }
@@ -343,6 +356,20 @@ final class BoardLinks {
   void unreachable(Link link, long sentAt, long now) {
     moveOn(link, sentAt, now);
     refused(link, now);
+  }
+
+  /**
+   * Tells whether to overlook a late post, and charges the link if so. A lost packet holds up one
+   * batch while later ones pass it, and to leave a near replica for that would cost every post a
+   * round trip.
+   */
+  boolean excuse(Link link, long sentAt) {
+    boolean excused =
+        link.measured.distanceMs() + NEAR_MS < usualDistanceMs
+            && link.newestServed > sentAt
+            && link.credit >= RECEIPTS_PER_EXCUSE;
+    link.credit -= excused ? RECEIPTS_PER_EXCUSE : 0;
+    return excused;
   }
 
   /** The worker held a post back, or gave a false answer. */

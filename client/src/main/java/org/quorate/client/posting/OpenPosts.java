@@ -70,6 +70,9 @@ final class OpenPosts {
     int sleeps;
     boolean scout;
 
+    /** The copy whose lateness is not held against its link. */
+    @Nullable Copy excused;
+
     Post(byte[] ballot, Function<Response, BoardAnswer> check) {
       this.ballot = ballot;
       this.check = check;
@@ -281,7 +284,7 @@ final class OpenPosts {
       long waited = now - copy.sentAt();
       boolean overtaken = copy.sentAt() < overtakenBefore && waited > lateMs();
       if (overtaken || copy.sentAt() < scoutedBefore) {
-        links.bench(copy.link(), copy.sentAt(), now);
+        blameLate(copy, now);
       }
       // So that trying a doubtful link costs its member no more than one usual wait or two.
       if (overtaken || (copy.trial() && isSlow(copy, now))) {
@@ -292,6 +295,14 @@ final class OpenPosts {
     scoutedBefore = newestScout;
     sendWaiting(now);
     rescue(now);
+  }
+
+  private void blameLate(Copy copy, long now) {
+    if (copy.equals(copy.post().excused) || links.excuse(copy.link(), copy.sentAt())) {
+      copy.post().excused = copy;
+    } else {
+      links.bench(copy.link(), copy.sentAt(), now);
+    }
   }
 
   private void rescue(long now) {
@@ -362,7 +373,7 @@ final class OpenPosts {
     for (Copy beaten : post.copies) {
       // A worker that has failed its pulse is left out for that, and is used once it is well.
       if (beaten.sentAt() < copy.sentAt() && !beaten.pulse().hasFailedSince(beaten.sentAt())) {
-        links.bench(beaten.link(), beaten.sentAt(), now);
+        blameLate(beaten, now);
       }
     }
     post.verdicts.keySet().forEach(wrong -> links.bench(wrong.link(), wrong.sentAt(), now));

@@ -9,6 +9,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.client.posting.SimulatedBoard.Conduct;
 
 /** A sealer beside replica 4, and 60 ms from the others, on simulated time. */
@@ -72,6 +73,33 @@ class NearestReplicaTest {
     board.play(RATE, 4);
     board.conduct = (r, w) -> r == NEAR && w != usual ? Conduct.DEAD : Conduct.HONEST;
     assertNearlyAllGoNear(board);
+  }
+
+  /**
+   * One batch in 64 is late, as when a packet is lost. Leaving would cost every post a round trip.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 300, 900})
+  void aNearReplicaIsNotLeftForALateBatchNowAndThen(int lateMs) {
+    SimulatedBoard board = farBoard(1);
+    board.slowMs = lateMs;
+    board.conduct =
+        (replica, _) ->
+            replica == NEAR && board.posted / 14 % 64 == 0 ? Conduct.SLOW : Conduct.HONEST;
+    board.postsAt[NEAR] = 0;
+    int posts = board.play(RATE, 60).size();
+    assertTrue(board.postsAt[NEAR] > 0.95 * posts, board.postsAt[NEAR] + " of " + posts);
+  }
+
+  @Test
+  void aNearLiarThatHoldsOnePostInTenIsLeft() {
+    SimulatedBoard board = farBoard(1);
+    board.conduct =
+        (replica, _) ->
+            replica == NEAR && board.postsAt[NEAR] % 10 == 0 ? Conduct.SILENT : Conduct.HONEST;
+    board.play(RATE, 30);
+    long later = p99(board.play(RATE, 60));
+    assertTrue(later < 350, later + " ms");
   }
 
   /** Sealers that stayed wherever a hiccup sent them would make many small batches. */

@@ -19,7 +19,7 @@ final class WorkerRecord {
   private static final int ANSWERS_PER_STRIKE = 32;
 
   /** Without this in every turn, all origins rush to whoever was quickest a moment ago. */
- private static final double LEAST_TURN_MS = 60;
+  private static final double LEAST_TURN_MS = 60;
 
   private static final double MOST_VERIFY_MS = 2000;
 

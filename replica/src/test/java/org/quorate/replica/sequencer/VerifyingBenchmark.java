@@ -12,10 +12,10 @@ import org.quorate.replica.acks.BatchCertifier.Actions;
 import org.quorate.replica.acks.BatchCertifier.Ask;
 
 /**
- * Prints how ten real {@link BatchCertifier}s share out scarce CPU, in simulated time. Seven origins
- * take 9,000 ballots a second, 60 ms of round trip apart, until three fall silent and the other four
- * take it all. Each replica verifies in order of arrival, at a speed up to a quarter off the mean, and
- * pauses for up to 60 ms every second.
+ * Prints how ten real {@link BatchCertifier}s share out scarce CPU, in simulated time. Seven
+ * origins take 9,000 ballots a second, 60 ms of round trip apart, until three fall silent and the
+ * other four take it all. Each replica verifies in order of arrival, at a speed up to a quarter off
+ * the mean, and pauses for up to 60 ms every second.
  */
 public final class VerifyingBenchmark {
   private static final int RATE = 9000;
@@ -46,8 +46,9 @@ public final class VerifyingBenchmark {
   }
 
   public static void main(String[] args) {
-    System.out.println("verifications a second at a replica: from the fault on, for each seed,"
-        + " p50/p99 to a certificate, ballots a second, and verifications of each");
+    System.out.println(
+        "verifications a second at a replica: from the fault on, for each seed,"
+            + " p50/p99 to a certificate, ballots a second, and verifications of each");
     for (int speed : List.of(9000, 7000, 6000, 5500, 4500)) {
       System.out.print(speed + ":");
       for (long seed = 1; seed <= 3; seed++) {
@@ -63,8 +64,12 @@ public final class VerifyingBenchmark {
       time.runFor(BEAT_MS);
     }
     Collections.sort(waits);
-    return "  %4d/%4d %4d %.2f".formatted(waits.get(waits.size() / 2), waits.get(waits.size() * 99 / 100),
-        certified * 1000 / (END_MS - FAULT_AT_MS), (double) verified / certified);
+    return "  %4d/%4d %4d %.2f"
+        .formatted(
+            waits.get(waits.size() / 2),
+            waits.get(waits.size() * 99 / 100),
+            certified * 1000 / (END_MS - FAULT_AT_MS),
+            (double) verified / certified);
   }
 
   private boolean inFault() {
@@ -95,7 +100,10 @@ public final class VerifyingBenchmark {
       }
       int count = RATE * BEAT_MS / 1000 / (inFault() ? 4 : 7);
       if (replica <= 7 && !isSilent() && uncertified < MOST_UNCERTIFIED) {
-        Posted batch = new Posted(new BatchHeader(replica, 0, LocalBoard.ballots(members, members + count)), time.now);
+        Posted batch =
+            new Posted(
+                new BatchHeader(replica, 0, LocalBoard.ballots(members, members + count)),
+                time.now);
         members += count;
         uncertified += count;
         verify(batch, () -> act(certifier.start(batch, batch.header(), time.now)));
