@@ -5,9 +5,9 @@ import org.quorate.protocol.line.CastingLimits;
 
 /**
  * Ties a server's handshakes to the members that it serves. While it has a backlog, only a member
- * who passes the {@link Gate} earns turns for new connections. So a ballot pays for two handshakes
- * at most, however many members are outside. With no backlog there is no limit, so it never leaves
- * the server idle. Thread-safe.
+ * who passes the {@link Gate} earns turns for new connections. So a ballot pays for three
+ * handshakes at most, however many members are outside. With no backlog there is no limit, so it
+ * never leaves the server idle. Thread-safe.
  */
 public final class Turnstile {
   /**
@@ -19,11 +19,17 @@ public final class Turnstile {
   /** Booths need no handshakes, so their members must not be able to shut out all others. */
   private static final double LEAST_EARNED = 0.5;
 
+  /** When sites fail, their readers come as well as the new ones, so a ballot may need so many. */
+  private static final double MOST_EARNED = 3;
+
+  /** A member earns one turn more for each so many ms by which the line is shorter. */
+  private static final double TURN_FOR_EACH = 2_000;
+
   private static final int SAVED_PER_CORE = 128;
 
   private final int mostSaved;
   private boolean limits;
-  private double earnedByEach = 2;
+  private double earnedByEach = MOST_EARNED;
   private double turns;
 
   Turnstile(int cores) {
@@ -42,8 +48,8 @@ public final class Turnstile {
   /** {@code back} is what a member at the back of the line is told. */
   synchronized void follow(boolean hasBacklog, Beat back) {
     limits = hasBacklog;
-    double length = back.isMoving() ? back.quote() / (double) SETTLES_AT : 2;
-    earnedByEach = Math.max(LEAST_EARNED, 2 - length);
+    double earned = back.isMoving() ? 1 + (SETTLES_AT - back.quote()) / TURN_FOR_EACH : 0;
+    earnedByEach = Math.clamp(earned, LEAST_EARNED, MOST_EARNED);
   }
 
   synchronized void admitted(int members) {

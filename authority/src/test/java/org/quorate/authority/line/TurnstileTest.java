@@ -14,7 +14,7 @@ final class TurnstileTest {
   private final Turnstile turnstile = new Turnstile(1);
 
   @ParameterizedTest
-  @CsvSource({"0, 80", "0.5, 60", "1, 40", "1.5, 20", "100, 20"})
+  @CsvSource({"0, 120", "0.75, 80", "1, 40", "1.5, 20", "100, 20"})
   void theLongerTheLineTheFewerHandshakesFortyMembersEarn(double length, int handshakes) {
     turnstile.follow(true, new Beat(Beat.Cause.CROWD, (int) (length * Turnstile.SETTLES_AT)));
     turnstile.admitted(40);

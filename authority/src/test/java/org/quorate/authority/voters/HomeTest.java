@@ -1,6 +1,5 @@
 package org.quorate.authority.voters;
 
-import org.quorate.protocol.line.Greeting;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -45,6 +44,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.line.Waiting;
 import org.quorate.protocol.masking.AuthoritySecrets;
@@ -55,14 +55,24 @@ import org.quorate.protocol.scheme.BallotScheme;
 class HomeTest extends ClientFixture {
   @Test
   void aReaderSaysHelloAgainAsAnOpenPageDoes() {
-cluster.conduct = (call, honest) -> honest.get().thenApply(reply -> call.is("/hello/1/") ? reply.withHeader(Greeting.HOURS_GAP_HEADER, "120000") : reply);
-Visit askedToWait = arriveAt(1, 1, PATIENT, Observer.NONE);
-askedToWait.watchHours();
-askedToWait.greeted().join();
-Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
+    cluster.conduct =
+        (call, honest) ->
+            honest
+                .get()
+                .thenApply(
+                    reply ->
+                        call.is("/hello/1/")
+                            ? reply.withHeader(Greeting.HOURS_GAP_HEADER, "120000")
+                            : reply);
+    Visit askedToWait = arriveAt(1, 1, PATIENT, Observer.NONE);
+    askedToWait.watchHours();
+    askedToWait.greeted().join();
+    Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
     visit.greeted().join();
     visit.watchHours();
-    eventually("another hello", () -> paths().size() > 2); assertEquals(List.of("/hello/1/look-up", "/hello/0/look-up", "/hello/0"), paths().subList(0, 3));
+    eventually("another hello", () -> paths().size() > 2);
+    assertEquals(
+        List.of("/hello/1/look-up", "/hello/0/look-up", "/hello/0"), paths().subList(0, 3));
     assertTrue(hers().allMatch(call -> call.isTo(List.of(1))));
   }
 
