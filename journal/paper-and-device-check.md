@@ -18,6 +18,8 @@ The design said that paper needs no change of format. It needs term `0x22`: with
 The stand-ins are a random walk from the real papers. It moves two at a time, since no single move keeps a tie. There is no proof that it forgets where it began. `PaperPrivacyTest` shows that
 two different sets of papers end at the same stand-ins, for a motion. When the paper changes no decision, there is no walk, and the file says nothing.
 
+In one cold run on three cores, 100,000 envelope codes took 6.0 s to make and 3.9 s to check. The walk over 100,000 papers that all said yes took 2.8 s, and ended at 50.6% yes.
+
 ## Check this device
 
 | question | options | taken |

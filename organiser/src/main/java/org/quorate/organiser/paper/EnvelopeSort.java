@@ -18,6 +18,7 @@ import org.quorate.audit.PaperAudit;
 import org.quorate.base.PendingFile;
 import org.quorate.election.Card;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.group.SigningKey;
@@ -80,7 +81,7 @@ public final class EnvelopeSort {
       throw new IllegalStateException(
           "the online count is not in this record. Open no envelope yet. Run `quorate mirror` again once voting has closed and the authorities have opened.");
     }
-    received = read(list, ElectionFolder.open(record));
+    received = read(list, ElectionFolder.openAndCheck(record, Progress.NONE));
     accepted =
         new Envelopes(
             received.stream()
