@@ -5,7 +5,6 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.quorate.base.Futures;
 import org.quorate.client.casting.HeldSession;
 import org.quorate.client.casting.Visit;
 import org.quorate.protocol.definition.Definition;
@@ -37,7 +36,9 @@ final class CheckedTerminal {
         var _ = visit.seal(answers);
         continue;
       }
-      Futures.await(held.test())
+      evidence
+          .await(held.test())
+          .flatMap(disclosure -> disclosure)
           .ifPresentOrElse(
               disclosure -> show("disclosure", disclosure),
               () ->

@@ -1,6 +1,7 @@
 package org.quorate.client.terminal;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -18,6 +19,8 @@ import org.quorate.protocol.roll.Credential;
 
 /** The second device of "Check this device", at a terminal. */
 public record TerminalChecker(Manifest manifest, VotingClient client, Dialogue dialogue) {
+  private static final Duration BOARD_PATIENCE = Duration.ofMinutes(2);
+
   static String address(Definition definition) {
     return definition
         .deviceChecker()
@@ -47,7 +50,7 @@ public record TerminalChecker(Manifest manifest, VotingClient client, Dialogue d
       mark = Point.decode(link("mark"));
     }
     var _ = dialogue.ask("Press Enter once the first device shows its receipt. ");
-    if (!(Futures.await(client.lookUp(member, client.anyReplica())).orElse(null)
+    if (!(Futures.awaitIo(client.lookUp(member, client.anyReplica()), BOARD_PATIENCE).orElse(null)
         instanceof Verdict.AlreadyVoted logged)) {
       throw new IllegalStateException(
           "the check has failed: the board has no ballot for your code");
