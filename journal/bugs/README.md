@@ -375,3 +375,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B680](B680.md) | A member with a saved ballot sleeps through the board's return | fixed |
 | [B681](B681.md) | An officer's close refuses members who pressed Cast well before it | fixed |
 | [B682](B682.md) | A drill counts a member's reading as a wait for the close | fixed |
+| [B683](B683.md) | A drill's racer waits 3 s at each silent replica | fixed |
