@@ -65,6 +65,7 @@ The line replaced these three designs. They show what it had to avoid.
 | file | subject |
 |---|---|
 | [silent-authorities](silent-authorities.md) | Judging an authority by its own best speed, and how that punished the survivors |
+| [what-she-waits-for](what-she-waits-for.md) | The floor when sites fail, pressing Cast in a line, and which tries feed an overload |
 | [retries-and-hedging](retries-and-hedging.md) | A client that raced its requests, and the first collapse |
 | [booth-batching-and-overload](booth-batching-and-overload.md) | A server that refused members when its queue grew |
 

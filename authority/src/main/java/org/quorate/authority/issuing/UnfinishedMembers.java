@@ -14,7 +14,7 @@ import org.quorate.protocol.line.Beat;
 
 /**
  * Follows each member from her open to her receipt, so that the officer can wait for her. One who
- * is reviewing counts too, since a server does not learn that she presses Cast in its line.
+ * is reviewing counts too, since a server does not always learn that she has pressed Cast.
  * Thread-safe.
  */
 final class UnfinishedMembers {

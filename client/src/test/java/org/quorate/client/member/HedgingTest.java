@@ -143,13 +143,16 @@ final class HedgingTest {
   }
 
   @Test
-  void pressingCastInALineRenewsHerOpenThereOnce() {
+  void pressingCastInAProvenLineRenewsHerOpenThereOnce() {
     reviewInLine(3_000);
     maker.cast(YES);
+    assertAsked();
+    world.proveLine(maker);
     assertAsked("Open");
     assertEquals(world.asks.get(1).to, world.asks.get(2).to);
     assertEquals(new Ask.Open(2, Set.of(), TICKET, false), world.asks.get(2).question);
     world.pass(0, maker);
+    world.proveLine(maker);
     maker.beat(world.asks.get(2), new Beat(Beat.Cause.CROWD, 3_000));
     assertAsked();
   }
@@ -157,6 +160,7 @@ final class HedgingTest {
   @Test
   void pressingCastNearHerTurnKeepsHerOpen() {
     reviewInLine(100);
+    world.proveLine(maker);
     maker.cast(YES);
     assertAsked();
   }

@@ -77,7 +77,7 @@ final class WaitForMembersTest {
               .forEach(j -> all.put(Peer.server(j, 0), status.apply(j)));
           return all;
         };
-    new WaitForMembers(servers, 4, () -> now, said::add).await(Duration.ofSeconds(300));
+    new WaitForMembers(servers, 4, () -> now, said::add).await(Duration.ofMinutes(5));
     return now / 1_000;
   }
 }
