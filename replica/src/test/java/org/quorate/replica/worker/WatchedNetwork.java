@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import java.util.concurrent.TimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
@@ -52,7 +53,7 @@ final class WatchedNetwork implements Network {
     return lateMs == 0
         ? wire.send(to, request, timeout)
         : late(() -> wire.send(to, request, timeout))
-            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).exceptionallyCompose(failure -> CompletableFuture.failedFuture(failure instanceof TimeoutException ? new Unreachable("late", false) : failure));
   }
 
   @Override
