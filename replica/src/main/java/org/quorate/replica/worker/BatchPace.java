@@ -59,11 +59,17 @@ final class BatchPace {
   /** A beat with no more ballots than this on the whole board is one short run for a verifier. */
   private static final int LIGHT_BEAT = 48;
 
+  private final boolean oneCore;
   private long lastSize;
   private long lastNanos;
   private double rate;
   private volatile int periodMs;
   private volatile boolean light;
+
+  /** Machines of one core spend half of it on packets, so their batches are fewer. */
+  BatchPace(int cores) {
+    oneCore = cores == 1;
+  }
 
   /**
    * Call it about ten times a second, from one thread.
@@ -82,6 +88,9 @@ final class BatchPace {
   }
 
   private int leastPeriod() {
+    if (oneCore && rate >= BUSY_RATE) {
+      return rate < PEAK_RATE ? CROWDED_MS / 2 : CROWDED_MS;
+    }
     int steps = 1 + (int) Math.ceil((rate - LONG_RATE) / RATE_PER_STEP);
     return rate <= LONG_RATE ? 0 : Math.min(CROWDED_MS, steps * STEP_MS);
   }

@@ -6,7 +6,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
 class BatchPaceTest {
-  private final BatchPace beat = new BatchPace();
+  private BatchPace beat = new BatchPace(4);
   private long size = 1;
   private long nanos;
   private double bestMs = 5;
@@ -33,6 +33,14 @@ class BatchPaceTest {
     assertEquals(32, periodAfterTwoSeconds(9000, 50), "large batches take this long by themselves");
     assertEquals(0, periodAfterTwoSeconds(20, 5));
     assertEquals(0, beat.nanosToNext(Instant.ofEpochMilli(3)));
+  }
+
+  @Test
+  void aWorkerOfOneCoreSendsFewerBatchesOnceTheBoardIsBusy() {
+    beat = new BatchPace(1);
+    assertEquals(12, periodAfterTwoSeconds(150, 5));
+    assertEquals(48, periodAfterTwoSeconds(2000, 5));
+    assertEquals(96, periodAfterTwoSeconds(4000, 5));
   }
 
   @Test

@@ -29,7 +29,7 @@ class VerifyQueueTest {
       new VerifyQueue(
           2,
           this::judge,
-          new BatchPace(),
+          new BatchPace(2),
           (_, _) -> admitted.incrementAndGet(),
           () -> batches.add(admitted.getAndSet(0)));
 

@@ -1,11 +1,11 @@
 package org.quorate.replica.worker;
 
-import java.util.concurrent.TimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -53,7 +53,13 @@ final class WatchedNetwork implements Network {
     return lateMs == 0
         ? wire.send(to, request, timeout)
         : late(() -> wire.send(to, request, timeout))
-            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).exceptionallyCompose(failure -> CompletableFuture.failedFuture(failure instanceof TimeoutException ? new Unreachable("late", false) : failure));
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(
+                failure ->
+                    CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                            ? new Unreachable("late", false)
+                            : failure));
   }
 
   @Override
