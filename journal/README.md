@@ -105,6 +105,8 @@ The line replaced these three designs. They show what it had to avoid.
 |---|---|
 | [transport-on-netty](transport-on-netty.md) | The transport's rewrite, its costs, and overload at the socket |
 | [handshakes-and-sockets](handshakes-and-sockets.md) | A share of the CPU for handshakes, whom to close for room, and what a member costs |
+| [what-a-connection-costs](what-a-connection-costs.md) | One sealer's handshakes, packets and CPU for each ballot, and what was removed |
+| [handshakes-by-turns](handshakes-by-turns.md) | Keeping receipts level past capacity, and the gate's windows |
 | [resting-loops](resting-loops.md) | Where a warm server's CPU goes, and why its loops do not sleep between turns |
 | [congested-connections](congested-connections.md) | Four faults that showed only when a connection was full |
 | [honest-health](honest-health.md) | How a node learns that it is cut off, halted or on the wrong election |
