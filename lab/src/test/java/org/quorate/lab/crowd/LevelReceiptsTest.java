@@ -11,7 +11,7 @@ final class LevelReceiptsTest {
   @Test
   void aDistantBoardMakesNoLineAtServersWithCpuToSpare() {
     Setting setting = FullScenarios.fastServers(Runs.small());
-    assertAtMost(2.0 * setting.boardLatency, Crowd.run(setting).waited("steady", 0.99));
+    assertAtMost(2L * setting.boardLatency, Crowd.run(setting).waited("steady", 0.99));
   }
 
   @Test
