@@ -28,8 +28,9 @@ import org.quorate.organiser.operators.StatusProbe;
 /**
  * One seed's whole election, with real authorities, members' clients and operators' commands. In
  * each spell of crashes and one-way cuts, {@code status} must pass exactly when a member gets a
- * receipt. Even seeds restore the board. Some authorities then sign a later deadline, amid faults.
- * The close must come, not before its time, and give one tally.
+ * receipt and enough counters can read the board. Even seeds restore the board. Some authorities
+ * then sign a later deadline, amid faults. The close must come, not before its time, and give one
+ * tally.
  */
 public final class ElectionRun {
   private static final int SPELLS = 3;
@@ -119,11 +120,22 @@ public final class ElectionRun {
     CompletableFuture<Verdict> verdict = vote();
     assertEquals(
         problems.isEmpty(),
-        threads.holdsWithin(PATIENCE_MS, verdict::isDone),
+        threads.holdsWithin(PATIENCE_MS, verdict::isDone) && enoughCanCount(),
         "whether she is served, where status says " + problems);
     heal();
     awaitReceipt(verdict);
     await("status fails a healed election", () -> status().problems().isEmpty());
+  }
+
+  private boolean enoughCanCount() {
+    return authorities.stream()
+            .filter(SimAuthority::isUp)
+            .filter(
+                one ->
+                    processes.stream()
+                        .anyMatch(to -> !links.barred.contains(List.of(one.party, to.replica))))
+            .count()
+        >= election.manifest().definition().threshold();
   }
 
   private void loseAllReplicasButOneAndRestore() throws Exception {

@@ -45,8 +45,12 @@ final class SimAuthority {
     return new Endpoint(SimElection.address(0, number - 1), keys.tls().pin());
   }
 
+  boolean isUp() {
+    return host != null;
+  }
+
   void start() {
-    if (host != null) {
+    if (isUp()) {
       return;
     }
     host = links.new Host(party, keys.tls().pin());
@@ -64,7 +68,7 @@ final class SimAuthority {
 
   /** As {@link SimProcess#crash}. */
   Thread crash(boolean losePower) {
-    if (host == null) {
+    if (!isUp()) {
       return threads.start(() -> {});
     }
     host.close();
