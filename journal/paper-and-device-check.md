@@ -12,6 +12,7 @@ The design said that paper needs no change of format. It needs term `0x22`: with
 | What is on the outer envelope? | Her index, as designed: anyone could then post paper for any member. Her voting code: whoever handles the post could vote online. A tag under the registrar's secret: the registrar must be at the count. A signature: too long to type. | 40 bits of a hash of the Diffie-Hellman point between her key and the paper officer's. The officer needs only her key and the record. |
 | Two registrars | A tag from each, checked against the halves of the roll, which the record lacks. | Not built. The election file is refused. |
 | How are counts entered? | A total for each of the tally's answers, which for a ranking are pairs. Or papers for each distinct answer. | The second. Any sheet that adds up is then a set of valid ballots. It is more work where members choose several of many. |
+| How is a ranking entered? | As for `vote --answers`, first choice first. A model that tried it saw that a counter who copies the boxes would then enter another valid ranking, unnoticed. | As the boxes stand. |
 | Groups | The online groups, which can leave one paper ballot alone in a group. Groups over both kinds, which the authorities would have to await. The same rule over the envelopes alone. | The last. Totals are given for the whole election only, since the two kinds of group need not coincide. |
 | Too few paper ballots in all | Publish them with a warning: the online counts are public, so one postal vote would be too. Drop them: she loses her vote. Publish only the officer's decisions: one envelope could then overturn a landslide unchecked. | Stand-in counts that give the same decisions. Every verifier's bounds and arithmetic stay as they are. |
 

@@ -376,3 +376,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B681](B681.md) | An officer's close refuses members who pressed Cast well before it | fixed |
 | [B682](B682.md) | A drill counts a member's reading as a wait for the close | fixed |
 | [B683](B683.md) | A drill's racer waits 3 s at each silent replica | fixed |
+| [B730](B730.md) | A ranking that is copied from a ballot paper counts as another | fixed |

@@ -18,7 +18,9 @@ public final class BreakdownText {
       List<QuestionCount> totals,
       @Nullable Breakdown all,
       @Nullable PaperResult paper) {
-    List<String> lines = new ArrayList<>(CountTable.lines(questions, totals));
+    List<String> lines =
+        new ArrayList<>(
+            CountTable.lines(paper == null ? questions : paper.marked(questions), totals));
     if (paper != null) {
       lines.addFirst("In total, online and on paper");
       lines.addAll(paper.lines(questions));

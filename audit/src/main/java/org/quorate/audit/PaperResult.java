@@ -124,6 +124,18 @@ public record PaperResult(
         Breakdown.ON_PAPER);
   }
 
+  /** The questions' texts for the table of totals. */
+  List<String> marked(List<String> questions) {
+    return IntStream.range(0, questions.size())
+        .mapToObj(
+            q ->
+                questions.get(q)
+                    + (withheld.contains(q + 1)
+                        ? " [ONLINE figures only; decided with paper]"
+                        : ""))
+        .toList();
+  }
+
   /** For a terminal, below the totals. */
   List<String> lines(List<String> questions) {
     List<String> lines = new ArrayList<>();
@@ -138,6 +150,9 @@ public record PaperResult(
     lines.add(
         "On paper, NOT verified. Ballots: %s. The paper officer signed these counts at %s."
             .formatted(CountTable.number(ballots), signedAt));
+    if (!withheld.isEmpty()) {
+      lines.add("The figures of questions " + withheld + " are withheld.");
+    }
     if (!paper.isEmpty()) {
       lines.addAll(CountTable.ofGroup(questions, totals, paper));
     }

@@ -78,6 +78,12 @@ final class PaperCommand {
     EnvelopeSort sort = received.sort();
     sort.writeTo(out);
     System.out.println(sort.text());
+    if (sort.hasNothingToCount()) {
+      System.out.printf(
+          "If that is right, run `quorate paper sign` with %s as it is.%n",
+          out.resolve("counts.csv"));
+      return;
+    }
     System.out.printf(
         "%s has each envelope's pile. Fill in the papers column of %s, and run `quorate paper sign`.%n",
         out.resolve("piles.csv"), out.resolve("counts.csv"));

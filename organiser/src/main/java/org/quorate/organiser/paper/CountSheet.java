@@ -75,9 +75,7 @@ final class CountSheet {
           IntStream.range(0, options.size())
               .mapToObj(o -> (o + 1) + " is " + options.get(o))
               .collect(joining(", "));
-      answers.put(
-          "",
-          "copy this row for each different answer: " + AnswerText.allowed(rule) + ". " + numbers);
+      answers.put("", "copy this row for each different answer: " + allowed(rule) + ". " + numbers);
     }
     if (rule.abstain()) {
       answers.put("abstain", "abstained, or left blank");
@@ -116,14 +114,29 @@ final class CountSheet {
       PaperVotes answer =
           typed.equalsIgnoreCase(SPOILT)
               ? PaperVotes.none(rule)
-              : PaperVotes.of(layout.mark(List.of(AnswerText.boxes(rule, typed))));
+              : PaperVotes.of(layout.mark(List.of(choice(rule, typed))));
       return new Line(pile, question, answer, papers);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(
-          "line %d: the answer %s. A paper with no valid answer is spoilt."
-              .formatted(row.line(), e.getMessage()),
+          "line %d: the answer is not %s. A paper with no valid answer is spoilt."
+              .formatted(row.line(), allowed(rule)),
           e);
     }
+  }
+
+  /** A paper has a rank in each option's box, and she copies those as they stand. */
+  private static List<Integer> choice(QuestionRule rule, String typed) {
+    List<Integer> boxes = AnswerText.boxes(rule, typed);
+    return rule.method().isRanked()
+        ? IntStream.range(0, boxes.size()).mapToObj(boxes::indexOf).toList()
+        : boxes;
+  }
+
+  private static String allowed(QuestionRule rule) {
+    return rule.method().isRanked()
+        ? "%d different ranks joined by +, as they stand in the boxes from the top, or abstain"
+            .formatted(rule.boxes())
+        : AnswerText.allowed(rule);
   }
 
   private static int number(FilledSheet.Row row, String heading, int most) {

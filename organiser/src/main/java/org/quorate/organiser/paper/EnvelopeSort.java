@@ -162,6 +162,10 @@ public final class EnvelopeSort {
     return bytes.toByteArray();
   }
 
+  public boolean hasNothingToCount() {
+    return groups.ballots() == 0;
+  }
+
   public String text() {
     List<String> aside =
         received.stream()

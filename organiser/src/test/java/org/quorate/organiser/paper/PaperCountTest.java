@@ -117,6 +117,14 @@ class PaperCountTest {
   }
 
   @Test
+  void aRankingIsCopiedAsItsBoxesStand() throws IOException {
+    // Online, A, B and C have 13, 14 and 12 points. All paper, of weight 13, ranks B, C, A.
+    assertEquals(
+        List.of(13L, 40L, 25L),
+        sign(usual(), SHEET.replace("1+2+3", "3+1+2")).questions().get(2).votes());
+  }
+
+  @Test
   void withNoEnvelopeTheOnlineBallotsDecide() throws IOException {
     EnvelopeSort sort = sort();
     sort.writeTo(dir.resolve("counting"));
