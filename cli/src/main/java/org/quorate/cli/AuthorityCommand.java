@@ -73,10 +73,9 @@ final class AuthorityCommand {
 
     @ArgGroup @Nullable OnePart only;
 
-    // Shards verify the log on other machines, so the counter keeps up or rebuilds sooner. That
-    // gain was not measured. Off, since they need machines, and a counter with 8 threads did 52,500
-    // to 77,100 ballots a second. Give it when quorate_counter_lag keeps growing. See
-    // journal/counting-and-opening.md.
+    // Shards verify the log on other machines, each core some thousands of ballots a second. Off,
+    // since they need machines, and the servers count what is left after the close. Give it when
+    // quorate_counter_lag keeps growing. See journal/counting-at-scale.md.
     @Option(
         names = "--shards",
         split = ",",

@@ -5,17 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.lang.foreign.Arena;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class MerkleTreeTest {
   private static final int SIZE = 70;
@@ -132,10 +129,11 @@ class MerkleTreeTest {
   }
 
   @Test
-  void readersGetRightProofsWhileTheScratchFileGrows(@TempDir Path folder) throws Exception {
+  void readersGetRightProofsWhileTheTreeGrows() throws Exception {
     int size = 140_000;
     MerkleTree expected = TestLog.tree(size);
-    try (MerkleTree growing = MerkleTree.onScratchFile(folder)) {
+    try (Arena memory = Arena.ofShared()) {
+      MerkleTree growing = new MerkleTree(memory);
       growing.append(expected.leaf(0));
       CompletableFuture<Void> writer =
           CompletableFuture.runAsync(
@@ -148,13 +146,12 @@ class MerkleTreeTest {
             expected.head(seen), index, expected.leaf(index), growing.inclusion(index, seen));
       } while (!writer.isDone());
       writer.get();
-      assertEquals(expected.head(size), growing.head(size));
+      assertEquals(
+          Merkle.root(LongStream.range(0, size).mapToObj(expected::leaf).toList()),
+          growing.root(size));
       assertEquals(
           Merkle.root(Hash.split(growing.tile(new Tile(1, 1, Tile.WIDTH)))),
           Hash.split(growing.tile(Tile.at(2, 0, size))).get(1));
-    }
-    try (Stream<Path> left = Files.list(folder)) {
-      assertEquals(List.of(), left.toList());
     }
   }
 

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.foreign.Arena;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -33,7 +34,6 @@ final class LogMemory {
   private static final byte[] MAGIC = "quorate/leaves/1\n".getBytes(US_ASCII);
   private static final int LEAVES_PER_SCRUB = 1 << 15;
 
-  private final Path folder;
   private final Path leaves;
   private final HeadFile head;
 
@@ -44,7 +44,6 @@ final class LogMemory {
   private boolean leavesAreDamaged;
 
   LogMemory(Path folder, String headName, String leavesName, Policy policy) throws IOException {
-    this.folder = folder;
     this.leaves = folder.resolve(leavesName);
     addLeaves(0, new byte[0]);
     this.head = new HeadFile(folder, headName, policy);
@@ -134,8 +133,9 @@ final class LogMemory {
     if (within.isEmpty()) {
       return Optional.empty();
     }
-    try (MerkleTree tree = MerkleTree.onScratchFile(folder);
+    try (Arena memory = Arena.ofConfined();
         InputStream in = new BufferedInputStream(Files.newInputStream(leaves))) {
+      MerkleTree tree = new MerkleTree(memory);
       in.skipNBytes(MAGIC.length);
       byte[] leaf = new byte[Hash.SIZE];
       while (tree.size() < saved.size() && in.readNBytes(leaf, 0, leaf.length) == leaf.length) {

@@ -1,49 +1,68 @@
 package org.quorate.replica.worker;
 
-import java.io.Closeable;
-import java.io.EOFException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.lang.foreign.Arena;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.quorate.base.Checksum;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.OffHeapBytes;
+import org.quorate.base.Require;
 import org.quorate.consensus.Digest;
 import org.quorate.replica.sequencer.Feed;
 import org.quorate.tlog.Tile;
 
 /**
- * Which batch brought each entry of the log. It lies in a scratch file, so the heap does not grow
- * with the log. One thread appends, and any may read.
+ * Which batch brought each entry of the log. It lies outside the heap, at 2 bytes an entry and 36 a
+ * batch. One thread appends, and any may read.
  */
-final class EntrySources implements Closeable {
+final class EntrySources {
   /** A committed batch, and an entry's place in it. */
-  record Source(Digest digest, int origin, int lane, int place) {}
+  record Source(Digest digest, int origin, int lane, int place) {
+    /** The manifest's, which came in no batch. */
+    static final Source NONE = new Source(Digest.ZERO, 0, 0, 0);
 
-  private static final int BYTES = Digest.BYTES + 3 * Character.BYTES;
+    /** Added to the place if the batch follows. Otherwise it is that of the entry before. */
+    private static final int NAMES_BATCH = 0x8000;
 
-  private final FileChannel file;
+    static final int MAX_BYTES = Digest.BYTES + 3 * Character.BYTES;
 
-  /** The positions after those in the file, which go to the file a bundle at a time. */
-  private final ByteBuffer latest = ByteBuffer.allocate(Tile.WIDTH * BYTES);
+    static Source read(ByteReader in, Source before) {
+      int place = in.u16();
+      return place < NAMES_BATCH
+          ? before.at(place)
+          : new Source(Digest.of(in.bytes32()), in.u16(), in.u16(), place - NAMES_BATCH);
+    }
 
-  /** Of each bundle's part of the file. */
-  private final List<Integer> checksums = new ArrayList<>();
+    private Source at(int other) {
+      return new Source(digest, origin, lane, other);
+    }
 
-  private volatile boolean damaged;
+    private byte[] encode(boolean withBatch) {
+      Require.that(place < NAMES_BATCH, "no batch has so many entries");
+      ByteWriter out = new ByteWriter(MAX_BYTES);
+      return (withBatch
+              ? out.u16(NAMES_BATCH + place).raw(digest.bytes()).u16(origin).u16(lane)
+              : out.u16(place))
+          .bytes();
+    }
 
-  EntrySources(Path folder) throws IOException {
-    file =
-        FileChannel.open(
-            Files.createTempFile(folder, "sources", ".scratch"),
-            StandardOpenOption.READ,
-            StandardOpenOption.WRITE,
-            StandardOpenOption.DELETE_ON_CLOSE);
-    latest.position(BYTES); // The manifest came in no batch.
+    private static int lengthAt(byte[] encoded, int at) {
+      return encoded[at] < 0 ? MAX_BYTES : Character.BYTES;
+    }
+  }
+
+  private final OffHeapBytes bytes;
+
+  /** Where each bundle's part begins. Its first entry always names its batch. */
+  private final List<Long> starts = new ArrayList<>(List.of(0L));
+
+  private long size;
+  private Source last = Source.NONE;
+
+  EntrySources(Arena arena) {
+    bytes = new OffHeapBytes(arena);
+    append(Source.NONE);
   }
 
   synchronized void append(Feed.Batch batch) {
@@ -53,23 +72,11 @@ final class EntrySources implements Closeable {
   }
 
   synchronized void append(Source source) {
-    latest.put(source.digest().bytes()).putChar((char) source.origin());
-    latest.putChar((char) source.lane()).putChar((char) source.place());
-    if (!latest.hasRemaining()) {
-      flush();
+    bytes.append(source.encode(size % Tile.WIDTH == 0 || !source.equals(last.at(source.place))));
+    last = source;
+    if (++size % Tile.WIDTH == 0) {
+      starts.add(bytes.size());
     }
-  }
-
-  private void flush() {
-    try {
-      for (latest.flip(); latest.hasRemaining(); ) {
-        file.write(latest, (long) checksums.size() * latest.capacity() + latest.position());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    checksums.add(Checksum.of(latest.array()));
-    latest.clear();
   }
 
   Source at(long position) {
@@ -78,60 +85,44 @@ final class EntrySources implements Closeable {
 
   /** The sources of logged positions within one bundle. */
   List<Source> between(long from, long to) {
-    ByteBuffer bytes =
-        ByteBuffer.wrap(
-            read((int) (from / Tile.WIDTH)),
-            (int) (from % Tile.WIDTH) * BYTES,
-            (int) (to - from) * BYTES);
+    ByteReader in = new ByteReader(bundleOf(from));
     List<Source> sources = new ArrayList<>();
-    byte[] digest = new byte[Digest.BYTES];
-    while (bytes.hasRemaining()) {
-      bytes.get(digest);
-      sources.add(new Source(Digest.of(digest), bytes.getChar(), bytes.getChar(), bytes.getChar()));
+    Source source = Source.NONE;
+    for (long position = from - from % Tile.WIDTH; position < to; position++) {
+      source = Source.read(in, source);
+      if (position >= from) {
+        sources.add(source);
+      }
     }
     return sources;
   }
 
-  private byte[] read(int bundle) {
-    int checksum;
-    synchronized (this) {
-      if (bundle == checksums.size()) {
-        return latest.array().clone();
-      }
-      checksum = checksums.get(bundle);
+  /** The same, each as {@link Source#read} takes it. */
+  List<byte[]> encoded(long from, long to) {
+    byte[] bundle = bundleOf(from);
+    List<byte[]> each = new ArrayList<>();
+    for (int at = offsetIn(bundle, from); each.size() < to - from; at += each.getLast().length) {
+      each.add(Arrays.copyOfRange(bundle, at, at + Source.lengthAt(bundle, at)));
     }
-    ByteBuffer bytes = ByteBuffer.allocate(latest.capacity());
-    try {
-      while (bytes.hasRemaining()) {
-        if (file.read(bytes, (long) bundle * bytes.capacity() + bytes.position()) < 0) {
-          throw new EOFException("the scratch file has shrunk");
-        }
-      }
-      if (Checksum.of(bytes.array()) == checksum) {
-        return bytes.array();
-      }
-    } catch (IOException unreadable) {
-      // It is as lost as one that is wrong.
-    }
-    damaged = true;
-    throw damage();
+    return each;
   }
 
-  /** Throws if any read has met damage. */
-  void requireWhole() {
-    if (damaged) {
-      throw damage();
+  /** The length of all that is {@link #encoded} for the entries before a position. */
+  synchronized long bytesBefore(long position) {
+    return starts.get((int) (position / Tile.WIDTH)) + offsetIn(bundleOf(position), position);
+  }
+
+  private static int offsetIn(byte[] bundle, long position) {
+    int at = 0;
+    for (long skipped = 0; skipped < position % Tile.WIDTH; skipped++) {
+      at += Source.lengthAt(bundle, at);
     }
+    return at;
   }
 
-  private static UncheckedIOException damage() {
-    return new UncheckedIOException(
-        new IOException(
-            "the scratch file of batches' digests is damaged. A new start builds it again."));
-  }
-
-  @Override
-  public void close() throws IOException {
-    file.close();
+  private synchronized byte[] bundleOf(long position) {
+    int bundle = (int) (position / Tile.WIDTH);
+    long end = bundle + 1 < starts.size() ? starts.get(bundle + 1) : bytes.size();
+    return bytes.read(starts.get(bundle), (int) (end - starts.get(bundle)));
   }
 }

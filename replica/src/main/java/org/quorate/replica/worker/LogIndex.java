@@ -1,8 +1,7 @@
 package org.quorate.replica.worker;
 
 import java.io.Closeable;
-import java.io.IOException;
-import java.nio.file.Path;
+import java.lang.foreign.Arena;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +34,12 @@ final class LogIndex implements Closeable {
   /** From {@link #decidedAt}: the log does not yet say what becomes of an item. */
   static final long UNDECIDED = -1;
 
-  private final MerkleTree tree;
+  @SuppressWarnings("MustBeClosedChecker") // close() closes it.
+  private final Arena memory = Arena.ofShared();
+
+  private final MerkleTree tree = new MerkleTree(memory);
   private final AtomicIntegerArray positions;
-  private final EntrySources sources;
+  private final EntrySources sources = new EntrySources(memory);
   private final LogRule rule;
 
   /** The positions of the entries that are not ballots, by leaf hash. */
@@ -52,12 +54,10 @@ final class LogIndex implements Closeable {
   private volatile long close = UNDECIDED;
   private volatile @Nullable SignedHead head;
 
-  LogIndex(Manifest manifest, Path scratch) throws IOException {
+  LogIndex(Manifest manifest) {
     int credentials = manifest.definition().rollSize();
     rule = new LogRule(LogRule.Limits.of(manifest.definition()));
     positions = new AtomicIntegerArray(credentials);
-    sources = new EntrySources(scratch);
-    tree = MerkleTree.onScratchFile(scratch);
     tree.append(Merkle.leaf(manifest.encode()));
   }
 
@@ -154,12 +154,6 @@ final class LogIndex implements Closeable {
     head = certified;
   }
 
-  /** Throws if a scratch file was found damaged, which only building the index again mends. */
-  void requireWhole() {
-    tree.requireWhole();
-    sources.requireWhole();
-  }
-
   Tree tree() {
     return tree;
   }
@@ -247,9 +241,7 @@ final class LogIndex implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
-    try (sources) {
-      tree.close();
-    }
+  public void close() {
+    memory.close();
   }
 }

@@ -1,7 +1,6 @@
 package org.quorate.replica.worker;
 
 import java.io.Closeable;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +38,10 @@ final class SavedLog implements Closeable {
   }
 
   /** One thread calls it now and then, while the worker's own index is short of the head. */
-  void loadIfStuck(long indexSize, SignedHead head) throws IOException {
+  void loadIfStuck(long indexSize, SignedHead head) {
     if (index == null && indexSize == sizeAtLastLook) {
-      index = new LogIndex(manifest, folder);
-      if (order.load(index, head)) {
+      index = new LogIndex(manifest);
+      if (order.load(index, head.head())) {
         view = new View(index.tree(), finders.apply(index));
       } else {
         LOG.warn("{} lacks the order of its entries, until a sequencer shows it", folder);
@@ -56,7 +55,7 @@ final class SavedLog implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     if (index != null) {
       index.close();
     }

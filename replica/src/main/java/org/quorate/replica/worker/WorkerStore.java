@@ -187,7 +187,7 @@ final class WorkerStore implements Closeable {
     return indexed.isDone() && knowsAllItOnceDid();
   }
 
-  private void loadSavedLog() throws IOException {
+  private void loadSavedLog() {
     SignedHead head = knowsAllItOnceDid() ? null : onceKnown;
     if (head != null) {
       saved.loadIfStuck(log.tree().size(), head);

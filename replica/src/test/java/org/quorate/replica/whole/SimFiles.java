@@ -48,7 +48,7 @@ final class SimFiles {
 
   int write(FileChannel channel, ByteBuffer bytes, long position) throws IOException {
     Path file = paths.get(channel);
-    if (file == null || isScratch(file)) {
+    if (file == null) {
       return channel.write(bytes, position);
     }
     long size = channel.size();
@@ -70,14 +70,10 @@ final class SimFiles {
     }
   }
 
-  private static boolean isScratch(Path file) {
-    return file.toString().endsWith(".scratch");
-  }
-
   /** Copies a folder as a crash leaves it. Its stamp is left out, since this is no backup. */
   void survive(Path from, Path to, boolean losePower) throws IOException {
     try (Stream<Path> all = Files.walk(from)) {
-      for (Path file : all.filter(one -> !isScratch(one) && !one.endsWith("stamp")).toList()) {
+      for (Path file : all.filter(one -> !one.endsWith("stamp")).toList()) {
         Path copy = Files.copy(file, to.resolve(from.relativize(file)));
         List<Undo> writes = unsynced.getOrDefault(file, List.of());
         if (!losePower) {

@@ -15,7 +15,7 @@ class WaitersTest {
   void aFollowerRestsOnlyUntilARequestWaits(@TempDir Path folder)
       throws IOException, InterruptedException {
     try (TestBoard board = new TestBoard(folder, 1);
-        LogIndex log = new LogIndex(board.manifest, folder)) {
+        LogIndex log = new LogIndex(board.manifest)) {
       Waiters waiters = new Waiters(log, new Metrics());
       Thread follower = rest(waiters);
       TestBoard.eventually("it rests", () -> follower.getState() == Thread.State.TIMED_WAITING);
