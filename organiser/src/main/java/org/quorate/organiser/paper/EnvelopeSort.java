@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -89,7 +91,22 @@ public final class EnvelopeSort {
                 .map(each -> each.code.member())
                 .sorted()
                 .toList());
+    requireNoOtherSigned(record);
     groups = new PaperGroups(manifest.definition(), accepted.byBand(manifest.parameters()));
+  }
+
+  private void requireNoOtherSigned(Path record) throws IOException {
+    Path file = record.resolve(PaperAudit.ENVELOPES);
+    if (!Files.exists(file)) {
+      return;
+    }
+    byte[] signed = SmallFile.read(file, Envelopes.maxBytes(manifest.parameters()));
+    if (Stream.of(accepted, new Envelopes(List.of()))
+        .noneMatch(harmless -> Arrays.equals(signed, harmless.encode()))) {
+      throw new IllegalArgumentException(
+          "the record already has counts for other envelopes. Whoever saw both could subtract them, and learn how the few that differ voted. Only if nobody else has seen the earlier counts, delete %s and %s, and try again."
+              .formatted(record.resolve(PaperAudit.COUNTS), file));
+    }
   }
 
   /** A slip must not cost a member her vote, so every line must be right before any is sorted. */

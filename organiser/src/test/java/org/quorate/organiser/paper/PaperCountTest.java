@@ -14,6 +14,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,13 +59,30 @@ class PaperCountTest {
   }
 
   private EnvelopeSort sort(String... lines) throws IOException {
+    return sortBy(unsignedRecord(), lines);
+  }
+
+  private Path unsignedRecord() throws IOException {
+    Path from = FOLDER.resolve("record");
+    Path copy = Files.createTempDirectory(dir, "copy").resolve("record");
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(from.relativize(file)));
+      }
+    }
+    Files.delete(copy.resolve("paper"));
+    Files.delete(copy.resolve("envelopes"));
+    return copy;
+  }
+
+  private EnvelopeSort sortBy(Path folder, String... lines) throws IOException {
     SigningKey key =
         SigningKey.decode(
             HexFormat.of().parseHex(VECTORS.path("formats").path("paper_key").asString()));
-    try (PublicRecord record = PublicRecord.folder(FOLDER.resolve("record"))) {
+    try (PublicRecord record = PublicRecord.folder(folder)) {
       return new EnvelopeSort(
           new Audit(record).run(),
-          FOLDER.resolve("record"),
+          folder,
           key,
           Files.write(dir.resolve("received.txt"), List.of(lines)));
     }
@@ -122,6 +140,19 @@ class PaperCountTest {
     assertEquals(
         List.of(13L, 40L, 25L),
         sign(usual(), SHEET.replace("1+2+3", "3+1+2")).questions().get(2).votes());
+  }
+
+  /** B732. The difference of the two counts would be one paper. */
+  @Test
+  void aRecordWithSignedCountsTakesARecountButNoOtherEnvelopes() throws IOException {
+    Path signed = FOLDER.resolve("record");
+    assertEquals(
+        sign(usual(), SHEET).questions().getFirst(),
+        sign(sortBy(signed, code(3), code(4), code(10), code(13), code(14)), SHEET)
+            .questions()
+            .getFirst());
+    assertRefused(
+        "for other envelopes", () -> sortBy(signed, code(4), code(10), code(13), code(14)));
   }
 
   @Test

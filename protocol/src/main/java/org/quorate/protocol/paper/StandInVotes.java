@@ -30,7 +30,7 @@ public final class StandInVotes {
 
   /**
    * No votes at all, if the paper changes no decision. Otherwise it gives two ballots random
-   * answers again and again, and keeps each change that leaves the decisions as they are.
+   * answers, or small changes, again and again, and keeps each change that leaves the decisions as they are.
    */
   public static PaperVotes of(
       QuestionRule rule,
@@ -61,7 +61,10 @@ public final class StandInVotes {
       PaperVotes tried = total;
       for (int at : random.ints(2, 0, ballots.size()).distinct().toArray()) {
         Marked old = ballots.get(at);
-        PaperVotes answer = answers.get(random.nextInt(answers.size()));
+        PaperVotes answer =
+            random.nextBoolean() || old.answer.valid() == 0
+                ? answers.get(random.nextInt(answers.size()))
+                : nudged(layout, old.answer, random);
         changes.put(at, new Marked(old.weight, answer));
         tried = tried.plus(-old.weight, old.answer).plus(old.weight, answer);
       }
@@ -71,6 +74,33 @@ public final class StandInVotes {
       }
     }
     return total.plus(-1, online);
+  }
+
+  /** It differs in two boxes at most. Where a paper decides many places, few others would do. */
+  private static PaperVotes nudged(BallotLayout layout, PaperVotes answer, RandomGenerator random) {
+    QuestionRule rule = layout.rules().getFirst();
+    boolean[] bits = new boolean[answer.counts().size()];
+    IntStream.range(0, bits.length).forEach(a -> bits[a] = answer.counts().get(a) > 0);
+    List<Integer> choice = new ArrayList<>(layout.marked(bits, 0));
+    int one = random.nextInt(rule.boxes());
+    int other = random.nextInt(rule.boxes());
+    if (rule.method() == CountingMethod.VOTES) {
+      List<Integer> boxes =
+          IntStream.range(0, rule.boxes())
+              .filter(box -> choice.contains(box) != (box == one || box == other))
+              .boxed()
+              .toList();
+      return boxes.size() > rule.choose() ? answer : PaperVotes.of(layout.mark(List.of(boxes)));
+    }
+    if (choice.isEmpty()) {
+      return answer;
+    }
+    if (rule.method().isRanked()) {
+      Collections.swap(choice, one, other);
+    } else {
+      choice.set(one, random.nextInt(rule.topScore() + 1));
+    }
+    return PaperVotes.of(layout.mark(List.of(choice)));
   }
 
   static List<Integer> anyChoice(QuestionRule rule, RandomGenerator random) {

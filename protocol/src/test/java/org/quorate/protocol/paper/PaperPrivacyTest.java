@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -92,6 +93,22 @@ class PaperPrivacyTest {
           StandInVotes.of(rule, true, behind, papers(6, 0), new Random(seed)),
           StandInVotes.of(rule, true, behind, papers(4, 2), new Random(seed)));
     }
+  }
+
+  /** B731. One random paper in 184,756 elects the same ten, so no such paper can replace hers. */
+  @Test
+  void aPaperThatDecidesManyPlacesIsNotItsOwnStandIn() {
+    List<String> options = IntStream.range(0, 20).mapToObj(o -> "O" + o).toList();
+    QuestionRule rule = QuestionRule.counted(CountingMethod.SCORE, options, 10, 10);
+    BallotLayout layout = new BallotLayout(List.of(rule));
+    PaperVotes even = PaperVotes.of(layout.mark(List.of(Collections.nCopies(20, 5))));
+    PaperVotes online = PaperVotes.none(rule).plus(30, even);
+    List<Integer> hers = IntStream.range(0, 20).mapToObj(o -> o / 2).toList();
+    var real = List.of(new StandInVotes.Marked(1, PaperVotes.of(layout.mark(List.of(hers)))));
+    List<Long> scores =
+        StandInVotes.of(rule, true, online, real, new Random(0)).decide(rule, true).votes();
+    long shown = IntStream.range(0, 20).filter(o -> scores.get(o) == o / 2).count();
+    assertTrue(shown < 10, shown + " of 20 scores are hers, where chance gives about 4");
   }
 
   @Test
