@@ -377,3 +377,6 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B682](B682.md) | A drill counts a member's reading as a wait for the close | fixed |
 | [B683](B683.md) | A drill's racer waits 3 s at each silent replica | fixed |
 | [B730](B730.md) | A ranking that is copied from a ballot paper counts as another | fixed |
+| [B731](B731.md) | A withheld question's stand-in can be the real paper | fixed |
+| [B732](B732.md) | Signing again with one more envelope publishes that paper | fixed |
+| [B733](B733.md) | One false ballot every few seconds holds up the officer's close | fixed |

@@ -128,6 +128,10 @@ final class AuditCommand implements Callable<Integer> {
           AuditReport ofLog = audit.merge(inParts == null ? List.of() : inParts.files);
           AuditReport report = source.readsReplicas() ? ofLog : PaperAudit.addTo(ofLog, record);
           print(report);
+          if (inParts != null) {
+            System.err.println(
+                "This report takes the parts' word for their ballots and tiles. Trust it only if you made them all yourself.");
+          }
           if (!json && report.ok() && id.isEmpty()) {
             System.out.println("\nCompare the id with the published one, or give --id ID.");
           }

@@ -93,6 +93,9 @@ class RecordOnASiteTest {
     assertHolds(
         report.substring(report.indexOf("The record is valid")),
         Cli.run(0, "audit", address, "--merge", second, first));
+    assertHolds(
+        "takes the parts' word",
+        Cli.notesOf(() -> Cli.run(0, "audit", address, "--merge", first, second)));
     assertHolds("without part 2/2", Cli.run(1, "audit", address, "--merge", first));
     assertHolds("exists already", Cli.run(1, "audit", address, "--part", "1/2", "--out", first));
     assertHolds(

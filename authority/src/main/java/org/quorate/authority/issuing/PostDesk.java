@@ -20,6 +20,9 @@ import org.quorate.protocol.scheme.BallotScheme;
  * on junk. Thread-safe.
  */
 final class PostDesk {
+  static final Response NOT_VALID =
+      Response.text(421, "this server finds that ballot invalid; ask a replica");
+
   private static final Response NOT_CARRIED =
       Response.text(421, "this server does not carry that ballot; ask a replica");
 
@@ -91,7 +94,7 @@ final class PostDesk {
           post.waiting().whenOver(() -> forget(post));
         } else {
           forgeries.charge(post.connection());
-          post.waiting().answer(NOT_CARRIED);
+          post.waiting().answer(NOT_VALID);
         }
       }
     } catch (RuntimeException damagedRoll) {

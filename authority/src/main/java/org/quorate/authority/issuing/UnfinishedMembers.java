@@ -59,6 +59,18 @@ final class UnfinishedMembers {
 
   void post(int member, HeldRequest request) {
     follow(member, request, 0);
+    Futures.then(
+        request.reply,
+        (reply, _) -> {
+          if (reply != null && reply.status() == 200) {
+            finish(member);
+          }
+        });
+  }
+
+  /** Her ballot is logged, so no close can refuse her, whatever else is asked in her name. */
+  private synchronized void finish(int member) {
+    ways.remove(member);
   }
 
   /**
@@ -105,7 +117,7 @@ final class UnfinishedMembers {
     return switch (reply.status()) {
       case 200 -> afterSuccess;
       case Beat.COME_BACK -> Beat.decode(reply.body()).returnIn() + BETWEEN_STEPS;
-      case 421, 503 -> LONGEST_CONNECTION_GAP;
+      case 421, 503 -> reply.equals(PostDesk.NOT_VALID) ? 0 : LONGEST_CONNECTION_GAP;
       default -> 0;
     };
   }

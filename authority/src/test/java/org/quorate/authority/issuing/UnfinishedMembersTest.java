@@ -46,6 +46,20 @@ final class UnfinishedMembersTest {
     assertEquals(UnfinishedStatus.NONE, members.status());
   }
 
+  /** B733. Of two copies of a logged ballot, the later displaces the earlier. */
+  @Test
+  void nobodyWaitsForAMemberWhoseBallotIsLogged() {
+    now = 20_000;
+    HeldRequest displaced = request();
+    HeldRequest carried = request();
+    members.post(7, displaced);
+    members.post(7, carried);
+    displaced.answer(Response.text(421, "not carried"));
+    carried.answer(OK);
+    pass(1_000);
+    assertEquals(UnfinishedStatus.NONE, members.status());
+  }
+
   @Test
   void thoseWhoCouldNotConnectHaveAGapInWhichToTryAgain() {
     now = 11_999;

@@ -25,7 +25,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.Attempt;
 import org.quorate.authority.issuing.CastingServer;
+import org.quorate.base.Json;
 import org.quorate.base.testing.KnownBug;
+import org.quorate.client.health.UnfinishedStatus;
 import org.quorate.group.Point;
 import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.net.Caller;
@@ -76,6 +78,21 @@ class SessionTest extends ClusterFixture {
     byte[] junk = forged(voter.finish(voter.ask("/respond", voter.respondRequest(committed))));
     assertEquals(422, status("/ballots", junk), "the board's refusal");
     assertEquals(421, status("/ballots", junk), "the sealer's own");
+  }
+
+  /** B733. Anybody can spoil a ballot from the log, and post it. */
+  @Test
+  void aFalseBallotNowAndThenDoesNotHoldUpTheOfficersClose() {
+    Attempt voter = attempt(3);
+    byte[] committed = voter.ask("/commit", voter.commitRequest(open(voter)));
+    byte[] junk = forged(voter.finish(voter.ask("/respond", voter.respondRequest(committed))));
+    for (int i = 0; i < 3; i++) {
+      assertEquals(421, post(2, "/ballots", junk).status());
+      cluster.pass(Duration.ofSeconds(8));
+    }
+    byte[] said = cluster.handle(2, Request.get(UnfinishedStatus.PATH)).join().body();
+    long waited = Json.read(said, UnfinishedStatus.class).longestWaitMs();
+    assertTrue(waited < 16_000, "the posts count as one member's wait of " + waited + " ms");
   }
 
   /** An exception that is no refusal would fail every request in its round. */

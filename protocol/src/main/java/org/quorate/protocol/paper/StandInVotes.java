@@ -30,7 +30,8 @@ public final class StandInVotes {
 
   /**
    * No votes at all, if the paper changes no decision. Otherwise it gives two ballots random
-   * answers, or small changes, again and again, and keeps each change that leaves the decisions as they are.
+   * answers, or small changes, again and again, and keeps each change that leaves the decisions as
+   * they are.
    */
   public static PaperVotes of(
       QuestionRule rule,
