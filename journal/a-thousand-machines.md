@@ -26,3 +26,5 @@ The larger had a shard for each counter. CPU is in ms for a receipt, at 56 ballo
 - **The slowest machine sets the limit.** Some servers were 95 to 99% busy while the median was 62%, and a member's server is fixed by her index. Of 56 machines more are slow than of 7.
 - **The limit is a cliff.** Within 10 s, connections for a receipt went from 1.2 to over 3, as members hedged. That filled the generators too, and receipts fell to 2,250 a second.
 - **Workers had a large fixed cost.** A batch held 4.6 ballots. A worker was 60 to 65% busy at 500 a second and at 3,500, and verifying was 6% of that.
+
+That is a narrow miss, with too few replicas to predict a thousand machines. **Does the pair add up with 10 replicas, fewer hedges and larger batches?** It takes about 310 machines.
