@@ -24,9 +24,6 @@ final class Homes {
   /** From this many voters a second, a loop that rests finds several things to do at each turn. */
   private static final double RESTING_PER_S = 100;
 
-  /** A small machine has fewer loops to share its voters between. */
-  private static final double RESTING_PER_S_PER_CORE = 25;
-
   private final HttpNetwork network;
   private final Wire resting;
   private final VotingClient shared;
@@ -46,9 +43,7 @@ final class Homes {
       StepTimes steps,
       Duration realRoundTrip,
       double peakPerS) {
-    int cores = Runtime.getRuntime().availableProcessors();
-    boolean busy = peakPerS >= Math.min(RESTING_PER_S, RESTING_PER_S_PER_CORE * cores);
-    resting = busy ? RestingLoop.wire() : Wire.DIRECT;
+    resting = peakPerS < RESTING_PER_S ? Wire.DIRECT : RestingLoop.wire();
     this.network = network;
     this.shared = shared;
     this.workload = workload;
