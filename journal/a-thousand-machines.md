@@ -28,3 +28,5 @@ The larger had a shard for each counter. CPU is in ms for a receipt, at 56 ballo
 - **Workers had a large fixed cost.** A batch held 4.6 ballots. A worker was 60 to 65% busy at 500 a second and at 3,500, and verifying was 6% of that.
 
 That is a narrow miss, with too few replicas to predict a thousand machines. **Does the pair add up with 10 replicas, fewer hedges and larger batches?** It takes about 310 machines.
+
+It did not: one cell of servers after another was swamped by its own members' hedges. **Does it once a member's servers are spread?** The same machines run with and without that.
