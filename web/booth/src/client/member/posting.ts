@@ -102,7 +102,7 @@ export class Posting extends Errand {
   private nextCarrier(): Place {
     this.authorities ??= new Turns(this.sizes.authorities, this.world);
     const j = this.authorities.next((j) => !this.isAt(true, j));
-    return new Place(server(j, this.authorities.serverIndex(j, this.member, this.world.servers(j))));
+    return new Place(server(j, this.authorities.index(this.member, this.world.servers(j))));
   }
 
   protected hedgeAt(): number {

@@ -1,9 +1,6 @@
 import { at, times } from "../../protocol/bytes.ts";
 import type { World } from "./world.ts";
 
-/** At authority j, the members' turns shift by one server after each j times so many members. */
-const SPREAD_EVERY = 256;
-
 /**
  * Goes round some organisations in a random order. Each round repeats the last one's order, so she
  * tries all the others before she tries one again.
@@ -54,14 +51,6 @@ export class Turns {
   /** Which of an organisation's processes a member asks. It is the next one in each round. */
   index(member: number, processes: number): number {
     return (member + this.round) % processes;
-  }
-
-  /**
-   * Which of an authority's servers she asks. Those who share one server are spread over all of any
-   * other authority's, so that their hedges crowd none.
-   */
-  serverIndex(authority: number, member: number, servers: number): number {
-    return this.index(member + Math.floor(member / (SPREAD_EVERY * authority)), servers);
   }
 
   private takeFirst(): number {

@@ -83,7 +83,7 @@ class AtSealer implements Gathering, Helpers {
     const helper = helpers.next((j) => best.includes(j));
     this.askedToHelp.push(helper);
     return {
-      helper: server(helper, helpers.serverIndex(helper, this.member, world.servers(helper))),
+      helper: server(helper, helpers.index(this.member, world.servers(helper))),
       fetch: { kind: "fetch", session, wanted } as const,
     };
   }

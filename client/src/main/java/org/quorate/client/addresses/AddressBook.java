@@ -142,9 +142,9 @@ public final class AddressBook {
     return choose(publicPorts(replica), turn);
   }
 
-  /** One of an authority's servers. The same turn gives the same server. */
-  public Endpoint server(int authority, long turn) {
-    return choose(servers(authority), turn);
+  /** The server that holds a member's sessions. */
+  public Endpoint server(int authority, long member) {
+    return choose(servers(authority), member);
   }
 
   private static Endpoint choose(List<Endpoint> all, long turn) {

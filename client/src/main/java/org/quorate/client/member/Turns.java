@@ -13,9 +13,6 @@ import java.util.stream.Stream;
  * tries all the others before she tries one again.
  */
 public final class Turns {
-  /** At authority j, the members' turns shift by one server after each j times so many members. */
-  private static final int SPREAD_EVERY = 256;
-
   private final List<Integer> left = new ArrayList<>();
   private final List<Integer> had = new ArrayList<>();
   private int round;
@@ -66,14 +63,6 @@ public final class Turns {
   /** Which of an organisation's processes a member asks. It is the next one in each round. */
   public int index(int member, int processes) {
     return Math.floorMod((long) member + round, processes);
-  }
-
-  /**
-   * Which of an authority's servers she asks. Those who share one server are spread over all of any
-   * other authority's, so that their hedges crowd none. See journal/a-thousand-machines.md.
-   */
-  public int serverIndex(int authority, int member, int servers) {
-    return index(member + member / (SPREAD_EVERY * authority), servers);
   }
 
   private int takeFirst() {

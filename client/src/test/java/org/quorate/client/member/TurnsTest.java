@@ -1,7 +1,5 @@
 package org.quorate.client.member;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
@@ -11,26 +9,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class TurnsTest {
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3, 8, 57})
-  void oneServersMembersAreSpreadOverEveryOtherAuthoritysServers(int servers) {
-    Turns turns = new Turns(7, new Random(0));
-    for (int first = 1; first <= 7; first++) {
-      for (int next = first + 1; next <= 7; next++) {
-        int[] counts = new int[servers];
-        for (int member = 0; member < 1_000_000; member++) {
-          if (turns.serverIndex(first, member, servers) == 0) {
-            counts[turns.serverIndex(next, member, servers)]++;
-          }
-        }
-        double even = 1e6 / servers / servers;
-        for (int count : counts) {
-          assertEquals(even, count, even / 2);
-        }
-      }
-    }
-  }
-
   /** Otherwise three that are down could have six turns in a row, each at her longest gap. */
   @Test
   void anySevenTurnsInARowReachAllSeven() {

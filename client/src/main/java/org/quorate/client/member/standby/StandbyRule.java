@@ -118,7 +118,7 @@ public final class StandbyRule implements MaskRule {
                   : authorities().anyMatch(isUnexcused) ? isUnexcused : canHelp);
       askedToHelp.add(helper);
       return new Help(
-          Peer.server(helper, helpers.serverIndex(helper, member, world.servers(helper))),
+          Peer.server(helper, helpers.index(member, world.servers(helper))),
           new Ask.Fetch(session, wanted));
     }
 
