@@ -116,3 +116,5 @@ With three replicas down a quorum needs all the rest, so we take the added 150 m
 ## After fewer handshakes and cheaper arithmetic
 
 **On B's rig, who still waits, and where does the CPU go now?**
+
+A third of the peak loads a server fully, and a replica only in part. **Do the replicas and counters of the 128 cores keep up at 9,000 a second?**
