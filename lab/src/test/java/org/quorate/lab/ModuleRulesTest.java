@@ -156,7 +156,8 @@ class ModuleRulesTest {
         .resideOutsideOfPackage("org.quorate.lab..")
         .and()
         .haveNameNotMatching(
-            ".*\\.(PendingFile|SecretDraft|ElectionFolder|FolderStamp|TrustStore|ElectionFiles.*)")
+            ".*\\.(PendingFile|SecretDraft|ElectionFolder|FolderStamp|TrustStore|PostedFiles"
++ "|ElectionFiles.*)")
         .should()
         .accessTargetWhere(
             targetOwner(type(Files.class))
@@ -179,7 +180,8 @@ class ModuleRulesTest {
         .and()
         .haveNameNotMatching(
             ".*\\.(Futures|OperatorPort|Dispatcher|CertifiedLog|PublicRecord|TailCopy|WorkerStore"
-                + "|Directory|DiskWatch|Follower|MailCommand|TerminalVote|GatheredEvidence)(\\$.*)?")
+                + "|Directory|DiskWatch|Follower|MailCommand|TerminalVote|GatheredEvidence"
++ "|DeskOptions)(\\$.*)?")
         .should()
         .accessTargetWhere(
             DescribedPredicate.describe("a wait with no limit", ModuleRulesTest::isUntimedWait))

@@ -1,5 +1,7 @@
 package org.quorate.organiser.desk;
 
+import java.io.OutputStream;
+import java.io.InputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,8 +61,14 @@ record PreparedFiles(OfficeFolder folder) {
     }
     String type =
         name.endsWith(".html") ? "text/html" : name.endsWith(".csv") ? "text/csv" : "text/plain";
-    Files.copy(file, call.stream(type + "; charset=utf-8", POLICY));
+    transfer(file, call.stream(type + "; charset=utf-8", POLICY));
     return true;
+  }
+
+  private static void transfer(Path file, OutputStream out) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      in.transferTo(out);
+    }
   }
 
   private void sendSite(PageCall call) throws IOException {
@@ -70,7 +78,7 @@ record PreparedFiles(OfficeFolder folder) {
       zip.setLevel(Deflater.NO_COMPRESSION);
       for (Path file : all.filter(Files::isRegularFile).toList()) {
         zip.putNextEntry(new ZipEntry(folder.site.relativize(file).toString()));
-        Files.copy(file, zip);
+        transfer(file, zip);
       }
       zip.close();
     }
