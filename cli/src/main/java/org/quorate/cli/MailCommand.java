@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.SentLog;
 import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.registrar.CorrectedAddresses;
+import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import picocli.CommandLine.Command;
@@ -98,12 +101,42 @@ final class MailCommand {
         description = "1 or 2: whose codes these are, if there are two and the file does not say.")
     private @Nullable Integer registrar;
 
+    @Option(
+        names = "--secret",
+        paramLabel = "FILE",
+        description =
+            "The registrar's file, so that no code goes to an address that has been corrected. Default: roll.secret, beside the list.")
+    private @Nullable Path secret;
+
+    // Lets a machine without the registrar's file send codes. Off, since a code can then go to an
+    // address that has been corrected. Give it only for a file that `roll correct --codes` has just
+    // brought up to date, while nobody corrects another. See journal/bugs/B741.md.
+    @Option(
+        names = "--ignore-corrections",
+        description = "Do without the registrar's file. A code may then go to an old address.")
+    private boolean ignoreCorrections;
+
+    private Path register() {
+      Path file = secret == null ? members.list().file().resolveSibling("roll.secret") : secret;
+      if (!Files.exists(file)) {
+        throw new IllegalArgumentException(
+            "there is no %s, which says whose addresses have been corrected. Name the registrar's file with --secret. If this machine cannot have it, give --ignore-corrections."
+                .formatted(file));
+      }
+      return file;
+    }
+
     boolean isForSome() {
       return only != null || !ids.isEmpty();
     }
 
-    /** Does the work on a merge that is not checked yet, while the board is watched. */
-    <T> T with(Kind kind, Work<T> work) throws IOException {
+    /**
+     * Does the work on a merge that is not checked yet, while the board and the register are
+     * watched.
+     *
+     * @param codes the files of codes for reminders' links
+     */
+    <T> T with(Kind kind, List<Path> codes, Work<T> work) throws IOException {
       Manifest manifest = ElectionFolder.readManifest(folder.dir);
       Definition definition = manifest.definition();
       Messages messages = words.messages(definition, kind);
@@ -121,6 +154,16 @@ final class MailCommand {
         }
         if (registrar != null) {
           merge.useRegistrar(registrar);
+        }
+        if (!codes.isEmpty()) {
+          merge.useCodes(codes);
+        }
+        if ((merge.hasCodes() || !codes.isEmpty())
+            && definition.registrars() > 0
+            && !ignoreCorrections) {
+          merge.follow(
+              new CorrectedAddresses(
+                  HelpDesk.of(folder.dir, register(), network, Duration.ZERO, MailCommand::warn)));
         }
         return work.on(merge);
       }
@@ -265,14 +308,12 @@ final class MailCommand {
               rate, connections, round, resend, FIRST_PAUSE, Duration.ofSeconds(seconds));
       return merge.with(
           kind,
+          codes,
           members -> {
             if (site != null) {
               members.useSite(site);
             } else if (!members.hasCodes()) {
               SentLog.siteIn(log()).map(URI::create).ifPresent(members::useSite);
-            }
-            if (!codes.isEmpty()) {
-              members.useCodes(codes);
             }
             Mailing mailing = new Mailing(checked(members), smtp, settings);
             if (trial != null) {
@@ -383,6 +424,7 @@ final class MailCommand {
     String report =
         options.with(
             Kind.LETTER,
+            List.of(),
             merge ->
                 Letters.write(
                     checked(merge),

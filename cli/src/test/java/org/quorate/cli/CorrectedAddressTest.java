@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +19,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.organiser.registrar.Corrector;
+import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Holder;
 import org.subethamail.smtp.server.SMTPServer;
 
 /** Only the register holds addresses, so the help desk never goes back to an old one. */
@@ -36,6 +43,14 @@ class CorrectedAddressTest extends DeskFixture {
 
   private final Map<String, List<String>> codesTo = new ConcurrentHashMap<>();
 
+  private volatile Runnable onMail = () -> {};
+
+  /** The mailer looks for the register under this name, beside the file of codes. */
+  @Override
+  Path secret(int registrar) {
+    return registrar == 1 ? dir.resolve("roll.secret") : super.secret(registrar);
+  }
+
   private String mail(int status, Path codes) {
     return post(status, "send", codes);
   }
@@ -47,6 +62,7 @@ class CorrectedAddressTest extends DeskFixture {
             .messageHandler(
                 (_, _, to, text) -> {
                   recipients.add(to);
+                  onMail.run();
                   codesTo.put(to, codesIn(new String(text, UTF_8).replace('#', ' ')));
                 })
             .build();
@@ -167,6 +183,63 @@ class CorrectedAddressTest extends DeskFixture {
             "cy@example.org", List.of(),
             "di@example.net", List.of()),
         codesTo);
+  }
+
+  @Test
+  void noCodeGoesToAnAddressThatWasCorrectedInTheRegisterAlone() throws Exception {
+    open(1, 10, LIST);
+    Path codes = dir.resolve("codes-1");
+    Path waiting = file(roll(0, 1, "waiting"));
+    Path moves = file("member_id,email,Address,Town,Postcode\n1,a@y.org,,,\n4,,7 New Rd,York,Y1\n");
+    roll(0, 1, "correct", "--list", moves);
+
+    post(1, "remind", waiting, SITE, "--codes", codes);
+    assertEquals(Set.of("d@x.org", "e@x.org"), codesTo.keySet());
+    assertEquals(List.of(firstCode(3)), codesTo.get("d@x.org"));
+    recipients.clear();
+    assertHolds("\"1\": her address has been corrected", mail(1, codes));
+    post(1, "remind", codes, "--round=2");
+    assertEquals(Set.of("d@x.org", "e@x.org"), Set.copyOf(recipients));
+
+    roll(0, 1, "correct", "--codes", codes);
+    assertHolds("1 sent, 2 sent before", mail(0, codes));
+    assertEquals("a@y.org", recipients.getLast());
+  }
+
+  @Test
+  void noLetterGoesToAStreetThatWasCorrectedInTheRegisterAlone() throws Exception {
+    open(1, 10, LIST);
+    Path codes = dir.resolve("codes-1");
+    roll(0, 1, "correct", "2", "--column=Address=7 New Rd");
+    assertHolds("line 3", letters(1, codes));
+    roll(0, 1, "correct", "--codes", codes);
+    letters(0, codes);
+    assertHolds("7 New Rd", Files.readString(dir.resolve("codes-1.letters/letters-0001.html")));
+  }
+
+  @Test
+  void aCorrectionDuringAMailingCounts() throws Exception {
+    open(1, 10, LIST);
+    try (Network network = HttpNetwork.client(1)) {
+      var desk =
+          new Corrector(
+              HelpDesk.of(small.election, secret(1), network, Duration.ZERO, _ -> {}), null);
+      onMail = () -> assertDoesNotThrow(() -> desk.run(Holder.named("4", "", "d@y.org")));
+      post(1, "send", dir.resolve("codes-1"), "--connections=1");
+    }
+    assertEquals(List.of("a@x.org", "e@x.org"), recipients);
+  }
+
+  @Test
+  void withoutTheRegisterCodesGoOutOnlyIfSheSaysSo() throws Exception {
+    open(1, 10, LIST);
+    Path codes = dir.resolve("codes-1");
+    Path elsewhere = Files.move(secret(1), dir.resolve("elsewhere"));
+    assertHolds("--secret", mail(1, codes));
+    assertEquals(List.of(), recipients);
+    post(0, "send", codes, "--member=1", "--secret", elsewhere);
+    post(0, "send", codes, "--member=4", "--ignore-corrections");
+    assertEquals(List.of("a@x.org", "d@x.org"), recipients);
   }
 
   @Test

@@ -88,7 +88,13 @@ class DeskPrepareTest extends ServedDeskFixture {
   }
 
   private void draft(DeskVisitor organiser) throws Exception {
-    String list = "id,name,email\n1,Al,al@example.org\n2,Bo,typo@example.org\n3,Cy,\n";
+    String list =
+        """
+        id,name,email,Street,Town,Notes
+        1,Al,al@example.org,1 Ash Rd,Leeds,
+        2,Bo,typo@example.org,2 Oak Rd,Leeds,
+        3,Cy,,3 Elm Rd,York,paid
+        """;
     for (String last : List.of("3,Di,", "4,Di,")) {
       organiser.get("/prepare/members");
       organiser.upload("/prepare/members", "check_list", list + last);
@@ -107,7 +113,10 @@ class DeskPrepareTest extends ServedDeskFixture {
         SmallElection.inMinutes(60),
         "question1_text",
         "A shed?");
-    press(organiser, "preview", "make_preview");
+    assertHolds("part of the postal address", press(organiser, "preview", "make_preview"));
+    assertHolds("name=\"address\"", organiser.page);
+    press(organiser, "preview", "make_preview", "address", "Street, Town");
+    assertHolds("1 Ash Rd\nLeeds", organiser.get("/prepare/files/preview/letters.html"));
     assertHolds("Al", organiser.get("/prepare/files/preview/index.html"));
     assertHolds("Finish the set-up", press(organiser, "codes", "issue_codes"));
   }
@@ -167,9 +176,10 @@ class DeskPrepareTest extends ServedDeskFixture {
     small.vote(0, codesIn(bos.text()).getFirst());
     mails.clear();
 
-    assertHolds("letters-", press(organiser, "codes", "write_letters"));
+    assertHolds("name=\"address\"", organiser.page);
+    assertHolds("letters-", press(organiser, "codes", "write_letters", "address", "Street+Town"));
     String letters = organiser.page.replaceFirst("(?s).*(/prepare/files/letters/[^\"]+).*", "$1");
-    assertHolds("Cy", organiser.get(letters));
+    assertHolds("Cy\n3 Elm Rd York", organiser.get(letters));
     for (String path : List.of(letters, "/prepare/codes", "/staff")) {
       olive.get(path);
       assertEquals(404, olive.status);

@@ -136,6 +136,14 @@ class WhoIsMeantTest extends DeskFixture {
   private String letters(int status, Object... more) {
     return small.command(
         status,
-        with(more, "mail", "letters", dir.resolve("codes-1"), "--out", dir.resolve("letters")));
+        with(
+            more,
+            "mail",
+            "letters",
+            dir.resolve("codes-1"),
+            "--secret",
+            secret(1),
+            "--out",
+            dir.resolve("letters")));
   }
 }

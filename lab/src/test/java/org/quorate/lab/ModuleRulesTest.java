@@ -157,7 +157,7 @@ class ModuleRulesTest {
         .and()
         .haveNameNotMatching(
             ".*\\.(PendingFile|SecretDraft|ElectionFolder|FolderStamp|TrustStore|PostedFiles"
-+ "|ElectionFiles.*)")
+                + "|ElectionFiles.*)")
         .should()
         .accessTargetWhere(
             targetOwner(type(Files.class))
@@ -181,7 +181,7 @@ class ModuleRulesTest {
         .haveNameNotMatching(
             ".*\\.(Futures|OperatorPort|Dispatcher|CertifiedLog|PublicRecord|TailCopy|WorkerStore"
                 + "|Directory|DiskWatch|Follower|MailCommand|TerminalVote|GatheredEvidence"
-+ "|DeskOptions)(\\$.*)?")
+                + "|DeskOptions)(\\$.*)?")
         .should()
         .accessTargetWhere(
             DescribedPredicate.describe("a wait with no limit", ModuleRulesTest::isUntimedWait))

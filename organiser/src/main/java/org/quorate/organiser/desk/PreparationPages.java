@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.quorate.base.Require;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.prepare.DeskJob;
@@ -127,14 +128,14 @@ final class PreparationPages {
               call.files().get("file"),
               choices(call),
               new ListColumns(call.field("section_column"), call.field("weight_column")));
-      case MAKE_PREVIEW -> work.makePreview();
+      case MAKE_PREVIEW -> work.makePreview(addressLines(call));
       case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER ->
           work.setUp(call.field("reset").lines().toList(), isTicked(call, "officer"));
       case ISSUE_CODES -> work.issueCodes();
       case SEND_TRIAL -> work.sendTrial(call.field("email"));
       case SEND_CODES -> work.sendCodes(number(call, "rate"));
       case SEND_REMINDERS -> work.sendReminders(number(call, "rate"), number(call, "round"));
-      case WRITE_LETTERS -> work.writeLetters(isTicked(call, "everyone"));
+      case WRITE_LETTERS -> work.writeLetters(isTicked(call, "everyone"), addressLines(call));
       case DELETE_CODES -> whenSure(call, work::deleteCodes);
       case CLOSE_EARLY -> whenSure(call, work::closeEarly);
       case PUBLISH_RESULT -> work.publishResult();
@@ -148,6 +149,10 @@ final class PreparationPages {
         call.field("email_column"),
         call.field("sheet"),
         call.field("keep_line"));
+  }
+
+  private static List<String> addressLines(PageCall call) {
+    return Stream.of(call.field("address").split(",")).filter(line -> !line.isBlank()).toList();
   }
 
   private static boolean isTicked(PageCall call, String box) {

@@ -16,6 +16,7 @@ import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
 import org.quorate.election.SafeText;
+import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.PostalColumns;
 import org.quorate.protocol.definition.Parameters;
@@ -69,7 +70,15 @@ public final class Letters {
           "Writing the letters",
           progress,
           member -> {
-            if (isDue(member, everyone)) {
+            // A row with an e-mail address counts too, since she may have lost that one.
+            Use use = merge.use(member);
+            if (use == Use.MISADDRESSED) {
+              throw new IllegalArgumentException(
+                  member.about(
+                      "has an address that has since been corrected. Run `quorate roll correct --codes %s`, and then this again."
+                          .formatted(merge.list.file())));
+            }
+            if (isDue(member, everyone) && !letters.leftOut.add(member, use)) {
               letters.add(member);
             }
           });
@@ -119,9 +128,6 @@ public final class Letters {
   }
 
   private void add(Member member) throws IOException {
-    if (leftOut.add(member, merge.use(member))) {
-      return;
-    }
     if (postal.of(member).isEmpty()) {
       unaddressed.add(member);
     } else if (!postal.isWhole(member)) {

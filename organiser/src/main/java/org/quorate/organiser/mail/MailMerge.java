@@ -25,6 +25,7 @@ import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.SteadyList;
 import org.quorate.organiser.registrar.AddressCheck;
+import org.quorate.organiser.registrar.CorrectedAddresses;
 import org.quorate.organiser.registrar.Details;
 import org.quorate.organiser.registrar.LaterList;
 import org.quorate.organiser.registrar.Links;
@@ -38,8 +39,13 @@ public final class MailMerge {
   enum Use {
     LIVE,
     REVOKED,
-    VOTED
+    VOTED,
+    /** The code is good, but the register has another address for it. */
+    MISADDRESSED
   }
+
+  /** A code, with its place in the roll and its row's {@link AddressCheck}. */
+  record Issued(int index, String code, String check) {}
 
   final MemberList list;
   final Manifest manifest;
@@ -51,6 +57,7 @@ public final class MailMerge {
   private @Nullable Set<String> only;
   private @Nullable Links links;
   private @Nullable ReminderCodes reminderCodes;
+  private @Nullable CorrectedAddresses corrections;
   private @Nullable Member first;
   private String registrar = "";
 
@@ -112,6 +119,11 @@ public final class MailMerge {
         !messages.subjectAsksFor("site"),
         "with --codes, no subject may have {{site}}, which then holds her code.");
     reminderCodes = new ReminderCodes(files, manifest, state());
+  }
+
+  /** From now on no code goes to an address that the register has corrected. */
+  public void follow(CorrectedAddresses corrected) {
+    corrections = corrected;
   }
 
   /** Which of two registrars sends these, for a list that does not say. */
@@ -240,16 +252,27 @@ public final class MailMerge {
     return state().whyOver(definition());
   }
 
-  Use use(Member member) {
+  Use use(Member member) throws IOException {
     VotingState state = state();
-    if (!hasCodes() || (state.revoked().isEmpty() && state.voted().isEmpty())) {
-      return Use.LIVE;
+    if (!hasCodes()) {
+      Optional<Issued> linked =
+          reminderCodes == null ? Optional.empty() : reminderCodes.of(member, state);
+      return linked.isEmpty() ? Use.LIVE : byAddress(linked.get());
     }
     int index = index(member);
     if (state.revoked().get(index)) {
       return Use.REVOKED;
     }
-    return state.voted().get(index) ? Use.VOTED : Use.LIVE;
+    return state.voted().get(index)
+        ? Use.VOTED
+        : byAddress(new Issued(index, cell(member, "code"), cell(member, AddressCheck.KEY)));
+  }
+
+  private Use byAddress(Issued row) throws IOException {
+    return corrections != null
+            && corrections.outdate(row.index(), row.code(), row.check(), kind() == Kind.LETTER)
+        ? Use.MISADDRESSED
+        : Use.LIVE;
   }
 
   /** Her code's place in the roll. */
@@ -298,7 +321,7 @@ public final class MailMerge {
     Optional<String> own =
         reminderCodes == null || code.equals(Messages.SAMPLE_CODE)
             ? Optional.empty()
-            : reminderCodes.of(member, state());
+            : reminderCodes.of(member, state()).map(Issued::code);
     return messages.words(
         version,
         state().deadline(),

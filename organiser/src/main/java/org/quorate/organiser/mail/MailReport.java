@@ -20,6 +20,9 @@ public final class MailReport {
   private static final String UNKNOWN =
       "may have been sent, since the server's answer was lost; --resend-unknown sends it again";
 
+  private static final String MISADDRESSED =
+      "her address has been corrected since this list was made; `quorate roll correct --codes FILE` brings a file of codes up to date";
+
   /** When a run sends nothing, fewer new refusals than this may well be bad addresses. */
   private static final int REFUSALS_BY_CHANCE = 3;
 
@@ -59,6 +62,8 @@ public final class MailReport {
     if (before == State.SENT) {
       sentBefore++;
       failures.settle(member);
+    } else if (use == Use.MISADDRESSED) {
+      miss(member, MISADDRESSED);
     } else if (leftOut.add(member, use)) {
       failures.settle(member);
     } else if (before == State.UNKNOWN) {

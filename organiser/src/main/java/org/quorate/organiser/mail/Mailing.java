@@ -135,7 +135,7 @@ public final class Mailing {
     }
   }
 
-  private boolean isDue(Member member, MessageKeys keys) {
+  private boolean isDue(Member member, MessageKeys keys) throws IOException {
     boolean wanted =
         switch (keys.before(member)) {
           case UNSENT, FAILED -> true;

@@ -9,6 +9,7 @@ import java.util.Optional;
 import org.quorate.base.Require;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.mail.MailMerge.Issued;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.registrar.AddressCheck;
@@ -20,14 +21,10 @@ import org.quorate.protocol.roll.Credential;
  * neither an old file nor an id that a spreadsheet has changed can send it astray.
  */
 final class ReminderCodes {
-  private record Issued(String code, String check) {}
-
-  private final Manifest manifest;
   private final Map<String, Issued> byId = new HashMap<>();
 
   /** Of a member's codes in these files, it keeps the one that has not been revoked. */
   ReminderCodes(List<Path> files, Manifest manifest, VotingState state) throws IOException {
-    this.manifest = manifest;
     for (Path file : files) {
       MemberList list = MemberList.of(file);
       Columns columns = new Columns(list.headings());
@@ -38,8 +35,12 @@ final class ReminderCodes {
           "",
           Progress.NONE,
           row -> {
+            String code = columns.value(row, "code");
             Issued issued =
-                new Issued(columns.value(row, "code"), columns.value(row, AddressCheck.KEY));
+                new Issued(
+                    Credential.parse(manifest, code).member(),
+                    code,
+                    columns.value(row, AddressCheck.KEY));
             if (stands(issued, state)) {
               byId.put(columns.value(row, "memberid"), issued);
             }
@@ -47,17 +48,16 @@ final class ReminderCodes {
     }
   }
 
-  Optional<String> of(Member member, VotingState state) {
+  Optional<Issued> of(Member member, VotingState state) {
     String email = DisplayText.fromCell(member.email());
     return Optional.ofNullable(byId.get(DisplayText.fromCell(member.id())))
         .filter(
             hers ->
                 stands(hers, state)
-                    && hers.check.startsWith(AddressCheck.ofEmail(hers.code, email)))
-        .map(Issued::code);
+                    && hers.check().startsWith(AddressCheck.ofEmail(hers.code(), email)));
   }
 
-  private boolean stands(Issued issued, VotingState state) {
-    return !state.revoked().get(Credential.parse(manifest, issued.code).member());
+  private static boolean stands(Issued issued, VotingState state) {
+    return !state.revoked().get(issued.index());
   }
 }

@@ -165,14 +165,15 @@ public final class OrganiserSteps implements AutoCloseable {
         });
   }
 
-  public synchronized void makePreview() throws IOException {
+  /** {@code address} has the headings of the postal address, or none for the usual ones. */
+  public synchronized void makePreview(List<String> address) throws IOException {
     requireSoundFile();
     var preview =
         new PreviewFolder(
             folder.electionFile,
             settings.site,
             folder.members().orElse(null),
-            List.of(),
+            address,
             settings.templates,
             "",
             List.of());
@@ -290,8 +291,8 @@ public final class OrganiserSteps implements AutoCloseable {
     start(Step.SEND_REMINDERS, job -> signed().send(Kind.REMINDER, perSecond, round, job));
   }
 
-  public void writeLetters(boolean everyone) {
-    start(Step.WRITE_LETTERS, job -> signed().writeLetters(everyone, job));
+  public void writeLetters(boolean everyone, List<String> address) {
+    start(Step.WRITE_LETTERS, job -> signed().writeLetters(everyone, address, job));
   }
 
   public void deleteCodes() {

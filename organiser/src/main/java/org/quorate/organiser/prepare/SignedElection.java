@@ -37,6 +37,7 @@ import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.operators.Backup;
 import org.quorate.organiser.operators.WaitForMembers;
+import org.quorate.organiser.registrar.CorrectedAddresses;
 import org.quorate.organiser.registrar.Corrector;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Registrar;
@@ -93,11 +94,11 @@ record SignedElection(
     if (helpDesk == null || !Files.exists(folder.codes)) {
       throw new IllegalStateException("there is no file of codes.");
     }
-    // Otherwise a code would go to an address that the help desk has since corrected.
     new Corrector(helpDesk, folder.codes).catchUp();
     try (Network network = Directory.open(manifest, folder.election);
         VotingWatch watch = VotingWatch.start(new BoardQuery(manifest, network), job::say)) {
       MailMerge merge = new MailMerge(MemberList.of(folder.codes), manifest, messages(kind), watch);
+      merge.follow(new CorrectedAddresses(helpDesk));
       merge.requireAddressChecks();
       merge.check(job.progress()).forEach(job::say);
       work.on(merge);
@@ -143,13 +144,13 @@ record SignedElection(
         });
   }
 
-  void writeLetters(boolean everyone, DeskJob job) throws IOException {
+  void writeLetters(boolean everyone, List<String> address, DeskJob job) throws IOException {
     merge(
         Kind.LETTER,
         job,
         merge -> {
           deleteLetters();
-          job.say(Letters.write(merge, everyone, List.of(), folder.letters, job.progress()));
+          job.say(Letters.write(merge, everyone, address, folder.letters, job.progress()));
         });
   }
 

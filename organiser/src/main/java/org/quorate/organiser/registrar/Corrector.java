@@ -132,11 +132,8 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       written.add(AddressCheck.HEADING);
     } else {
       // Earlier corrections, such as the help desk's, may not have reached this file. A file
-      // without
-      // checks is left as it is, since its own address may be the newer one.
-      for (String id : register.journal().corrected()) {
-        register.find(id).ifPresent(member -> byCode.putIfAbsent(member.index(), member));
-      }
+      // without checks is left as it is, since its own address may be the newer one.
+      register.correctedByIndex().forEach(byCode::putIfAbsent);
     }
     Csv out = new Csv(draft.stream(), Csv.Reader.MAILER, written.toArray(String[]::new));
     list.forEach(

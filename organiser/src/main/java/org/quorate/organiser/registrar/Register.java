@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -155,6 +156,15 @@ final class Register implements AutoCloseable {
   /** The member with exactly this id. */
   Optional<Holder> find(String id) {
     return with(Likeness.idTerm(id)).filter(one -> one.id().equals(id)).findFirst();
+  }
+
+  /** The members whose details were ever corrected, by their codes' places in the roll. */
+  Map<Integer, Holder> correctedByIndex() {
+    Map<Integer, Holder> members = new HashMap<>();
+    for (String id : journal.corrected()) {
+      find(id).ifPresent(member -> members.put(member.index(), member));
+    }
+    return members;
   }
 
   /** Empty if nobody has this id. */

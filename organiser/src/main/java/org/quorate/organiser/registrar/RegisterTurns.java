@@ -118,7 +118,7 @@ public final class RegisterTurns {
     return List.of(touched(), tables.journalLength());
   }
 
-  private Map<String, Object> touched() throws IOException {
+  Map<String, Object> touched() throws IOException {
     return Files.readAttributes(path, "unix:ino,ctime");
   }
 }
