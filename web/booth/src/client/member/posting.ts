@@ -31,6 +31,7 @@ export class Posting extends Errand {
   private replicaSearchAt = NEVER;
   private authorities: Turns | undefined;
   private hasSpentATry = false;
+  private hasSearched = false;
   private sealer: Peer | undefined;
   private readonly roundTrip: number = 0;
   private readonly beatsWithin: number = 0;
@@ -75,7 +76,14 @@ export class Posting extends Errand {
     }
     const [older] = this.places;
     if (older) this.probed(older);
-    this.askNextReplica(true);
+    // A search that has found a node to hold her request has done this try's work.
+    const isDone = this.hasSearched && this.places.some((place) => this.holdsHer(place));
+    this.hasSearched = false;
+    if (!isDone) this.askNextReplica(true);
+  }
+
+  private holdsHer(place: Place): boolean {
+    return place.heldSince !== NEVER && this.world.now() < this.doubtAt(place);
   }
 
   /**
@@ -136,6 +144,7 @@ export class Posting extends Errand {
       this.connect();
       return;
     }
+    this.hasSearched = true;
     if (now >= this.replicaSearchAt) {
       this.replicaSearchAt = now + SEARCH_GAP;
       this.askNextReplica(false);
