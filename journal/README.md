@@ -54,6 +54,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [the-nearest-replica](the-nearest-replica.md) | Why a sealer pings its workers and posts to the nearest, and what that costs in CPU |
 | [a-sealers-posts](a-sealers-posts.md) | Why a sealer carries a post to its end, over one link to each replica |
 | [server-cost](server-cost.md) | What a server's arithmetic costs, step by step, and what made it cheaper |
+| [arithmetic-near-its-floor](arithmetic-near-its-floor.md) | A ballot's roofline, cheaper scalars and verifying, and a stock that full servers did not spend |
 | [cpu-for-a-ballot](cpu-for-a-ballot.md) | Cheaper arithmetic for version 3, a counter that falls behind, and why the CPU did not halve |
 | [prepared-sessions](prepared-sessions.md) | What a seal costs, what can be done before she arrives, and what a restored snapshot would leak |
 | [counting-and-opening](counting-and-opening.md) | Counting each ballot once, and opening only one log |

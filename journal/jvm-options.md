@@ -13,7 +13,7 @@ options would slow every restart.
 | option | why |
 |---|---|
 | Collector, heap and young generation | The rules that the runs of 0.2.0 had arrived at. |
-| No `AlwaysPreTouch` | It was recommended. But it touches gigabytes before a restarted node listens, and nodes that share a laptop would each take their whole heap. Not measured. |
+| No `AlwaysPreTouch` | It was recommended. But it touches gigabytes before a restarted node listens, and nodes that share a laptop would each take their whole heap. It was [measured later](arithmetic-near-its-floor.md#pauses), and is now on where a node has the machine. |
 | Tenuring after one collection; compact headers | A connection or a session lives for many collections, and would be copied at every collection. Chosen by reasoning, and not measured apart. |
 | The same for every role | We had no figure that told the roles apart. Commands differ: brief ones get the serial collector, and bulk ones half the memory. |
 

@@ -55,7 +55,7 @@ The stock held 192 sessions, so the peak paid for all of its own. Now an idle se
 A session is one array of 800 bytes, where it was some 40 objects. Its open decodes four points again.
 
 A stock that filled only while idle would drain on the long ramp before the peak. One that grew whenever CPU was spare would charge a moderate load for sessions that nobody may take. So it grows when idle,
-is replaced while the process uses under half of its cores, and is spent above that.
+is replaced while CPU is spare, and is spent otherwise. At first that meant under half of the cores, [which was wrong](arithmetic-near-its-floor.md#a-full-server-did-not-know-it).
 
 In one drill with JVMs sized for one core, it grew to its limit of 12,500 in 45 s. Under load its thread then took no CPU, and it was full again 10 s after. A drill that starts at once has next to no stock.
 

@@ -62,6 +62,7 @@ choose_jvm_options() {
       heap=("-Xmx${mib}m" "-Xms$((mib / 2))m" "-Xmn$((young < mib / 3 ? young : mib / 3))m")
       # Touching new pages was two fifths of a busy server's pauses. Doing it at the start takes the
       # memory at once, so it is off unless QUORATE_NODES says that few nodes share the machine.
+      # See journal/arithmetic-near-its-floor.md.
       [[ -z ${QUORATE_NODES:-} ]] || ((nodes > 4)) || heap+=(-XX:+AlwaysPreTouch)
       jvm_options+=(-XX:MetaspaceSize=128m)
       # A node compiles while it serves. Inlining less saves a third of that, for 1% of warm speed.
