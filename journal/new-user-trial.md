@@ -2,6 +2,43 @@
 
 **These trials are model-run. No person took part.** Each time, a model that had written none of the code followed the manual and played every party on one machine.
 
+## After 0.5.0: the desk, paper and presentation
+
+A model followed the guides in Chromium and a terminal, on one machine, with three authorities and four replicas. Every total and decision agreed with one worked out from the ballots.
+
+| election | what it had |
+|---|---|
+| 8 members, by `desk prepare` | A Windows-1252 list with a title, a row of totals and sections in mixed case; a lost code, a late member, a move, a corrected address. A clerk, an officer and a signed-out visitor were refused each page and form that was tried beyond their role. |
+| 13 members, by commands | Regions, weights, Borda, an unopposed candidate, pictures, a random order, and the device check in two profiles at 360 px. One member voted both ways, two had replaced codes, and a second count had a pile of one, which was withheld. |
+| 100,000 members, by `desk prepare` | 37 sections, three weights, 10,000 paper ballots in 111 piles, one online ballot, and a correction during the mailing. |
+| The walk-through | As written, with `election new --like`: 7 min 44 s, of which it waits seven. |
+
+| found | what became of it |
+|---|---|
+| A code could go to a corrected address. | [B741](bugs/B741.md) |
+| The desk could make no preview or letters from a common list. | [B742](bugs/B742.md) |
+| A paper ranking had to be inverted by whoever typed it. | [B730](bugs/B730.md) |
+| Withheld questions showed online figures under "In total". | Their rows are marked. |
+| A mailing's report names 20 members, and those with no e-mail address crowded out the failures. | Failures come first. |
+
+Seconds on three cores of a busy machine, which the nodes shared. Each is one run, and a page's is good to a second.
+
+| step | small | 100,000 members |
+|---|---|---|
+| Check the list: page; command | under 1 | 3.6; 3.2 |
+| Set-up, from Yes to signed: page | 6 | 23 |
+| Make the codes: page | 8 | 17 |
+| 10,000 letters with ballot papers: page | | 16 |
+| The same by command, in turn before and after B741's fix | | 19.8, 18.6, 19.4; 19.9, 18.4, 21.3 |
+| `paper sort`; `paper sign` | 2.3 for an empty list; 2.9 | 4.8; 5.0 |
+| Publish the result: page | under 1 | 1.3 |
+
+Left as it is:
+
+- The desk's messages are the commands', so they name options and commands to someone who has only a browser.
+- A column of sections or weights beside a street is taken for a possible part of the address, so she must name the postal columns. The desk asks for them at each preview and each run of letters.
+- Letters only for those whose mail was refused need the command.
+
 ## 0.4.0, from the Debian package
 
 The model read the manual, the casting specification and the authors' notes on what they had changed. It opened the source only to mend what it had found.

@@ -243,6 +243,17 @@ class CorrectedAddressTest extends DeskFixture {
   }
 
   @Test
+  void aFailureIsShownBeforeTheMembersWhoNeedALetter() throws Exception {
+    StringBuilder list = new StringBuilder("id,name,email\n");
+    for (int id = 1; id <= 4; id++) {
+      list.append(id).append(",Member ").append(id).append(",\n");
+    }
+    open(1, 10, list + "5,Ed,e@x.org\n");
+    roll(0, 1, "correct", "5", "--email=e@y.org");
+    assertHolds("no usable address.\n  \"5\": her address", mail(1, dir.resolve("codes-1")));
+  }
+
+  @Test
   void aCorrectionCountsForAChangeThatIsUnderWay() throws Exception {
     open(2, 10, "");
     Object[] replace = {"replace", "01", SITE, "--request", dir.resolve("request")};

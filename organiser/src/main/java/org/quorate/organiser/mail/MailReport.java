@@ -3,8 +3,12 @@ package org.quorate.organiser.mail;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.quorate.organiser.DisplayText;
@@ -29,10 +33,10 @@ public final class MailReport {
   private final FailureList failures;
   private final boolean serverHasWorked;
   private final SortedMap<Long, FailureList.Row> missed = new TreeMap<>();
+  private final Set<Long> withoutAddress = new HashSet<>();
   private final LeftOut leftOut = new LeftOut();
   private long sent;
   private long sentBefore;
-  private long withoutAddress;
   private long newRefusals;
   private long toGo;
   private boolean cutShort;
@@ -69,7 +73,7 @@ public final class MailReport {
     } else if (before == State.UNKNOWN) {
       miss(member, UNKNOWN);
     } else {
-      withoutAddress++;
+      withoutAddress.add(member.line());
       miss(member, MailServer.fault(member.email()).orElse(""));
     }
   }
@@ -100,7 +104,7 @@ public final class MailReport {
 
   /** Whether everyone with an address and a live code has had her message. */
   public synchronized boolean isComplete() {
-    return !cutShort && toGo == 0 && missed.size() == withoutAddress;
+    return !cutShort && toGo == 0 && missed.size() == withoutAddress.size();
   }
 
   /** Brings the list of failures up to date, and returns the report on this list in words. */
@@ -112,11 +116,15 @@ public final class MailReport {
             .formatted(
                 DisplayText.count(sent),
                 DisplayText.count(sentBefore),
-                DisplayText.count(missed.size() - withoutAddress),
-                DisplayText.count(withoutAddress)));
+                DisplayText.count(missed.size() - withoutAddress.size()),
+                DisplayText.count(withoutAddress.size())));
     if (!missed.isEmpty()) {
       Problems first = new Problems();
-      missed.values().forEach(row -> first.add(DisplayText.quoted(row.id()) + ": " + row.reason()));
+      // Only the first few are shown, and many members may need a letter.
+      missed.entrySet().stream()
+          .sorted(Comparator.comparing(entry -> withoutAddress.contains(entry.getKey())))
+          .map(Map.Entry::getValue)
+          .forEach(row -> first.add(DisplayText.quoted(row.id()) + ": " + row.reason()));
       first.lines().forEach(line -> lines.add("  " + line));
       lines.add("They are listed in %s. %s".formatted(failures.file, advice(list)));
     }
