@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -74,6 +76,29 @@ class DeviceMarkTest {
       var tested = CompletableFuture.supplyAsync(() -> test(sitting).ok());
       assertNotEquals(sitting.sendResponse(response).ok(), tested.join());
     }
+  }
+
+  /** An exception that is no refusal would fail every request in its round. */
+  @Test
+  void aDamagedCommitFailsNoOtherRequestAndNeverLeadsToBothATestAndASeal() {
+    Random random = new Random(3);
+    Set<Boolean> tested = new HashSet<>();
+    for (int round = 0; round < 60; round++) {
+      Sitting sitting = new Sitting(CHECKED, 1, Sitting.outages().get(round % 3), random);
+      byte[] body = Sitting.body(sitting.commit());
+      int at = random.nextInt(body.length);
+      if (random.nextBoolean()) {
+        body[at] ^= (byte) (1 << random.nextInt(8));
+      } else {
+        Arrays.fill(body, at, Math.min(body.length, at + 100), (byte) 0);
+      }
+      var reply = sitting.sendCommit(sitting.request(CastingRequest.Step.COMMIT, body));
+      boolean goesOn = reply.ok() && reply.value() instanceof EscrowCommitReply;
+      assertEquals(goesOn, test(sitting).ok());
+      assertEquals(Refusal.WRONG_STEP, sitting.sendResponse(sitting.request(CastingRequest.Step.RESPOND, body)).refusal());
+      tested.add(goesOn);
+    }
+    assertEquals(Set.of(true, false), tested);
   }
 
   @Test
