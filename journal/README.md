@@ -171,3 +171,4 @@ The line replaced these three designs. They show what it had to avoid.
 | [second-verifier](second-verifier.md) | What a verifier written from the specification found missing in it |
 | [independent-check](independent-check.md) | The promises, checked by a harness that shares no code with the drills |
 | [review-of-version-2](review-of-version-2.md) | The faults and weakened tests that a model's review found, and what it left unread |
+| [review-before-the-freeze](review-before-the-freeze.md) | What a model found in paper ballots, the device check, the changed fault tests and the riskiest fixes |

@@ -95,7 +95,9 @@ class DeviceMarkTest {
       var reply = sitting.sendCommit(sitting.request(CastingRequest.Step.COMMIT, body));
       boolean goesOn = reply.ok() && reply.value() instanceof EscrowCommitReply;
       assertEquals(goesOn, test(sitting).ok());
-      assertEquals(Refusal.WRONG_STEP, sitting.sendResponse(sitting.request(CastingRequest.Step.RESPOND, body)).refusal());
+      assertEquals(
+          Refusal.WRONG_STEP,
+          sitting.sendResponse(sitting.request(CastingRequest.Step.RESPOND, body)).refusal());
       tested.add(goesOn);
     }
     assertEquals(Set.of(true, false), tested);
