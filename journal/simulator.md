@@ -1,7 +1,7 @@
 # What the simulator found
 
 > The board has two simulators. The quick one runs the sequencer and the workers' acks. The other runs [whole replicas](#whole-replicas).
-> Casting has [a simulator of its own](crowd-in-virtual-time.md).
+> It also runs [whole elections](#whole-elections). Casting has [a simulator of its own](crowd-in-virtual-time.md).
 
 ## Why it runs the files too
 
@@ -143,3 +143,19 @@ Seeds 0 to 599 **all passed** at `86902d8`, at the first try. So it has found no
 
 **It does not cover** a thread that is interrupted between two blocking calls, so no data race. Nor a lost name in a folder, a torn write, damage to a record's frame, a segment that fills, the close,
 or more than four replicas.
+
+## Whole elections
+
+Most bugs of 0.5.0 were in the close, in `status` and in restoring, and nothing simulated those. `SimLoader` now also loads the authorities, the audit and the operators' code, so the product needed no new seam.
+It took stand-ins for four more of the JDK's calls, and links that carry beats. A seed is about six simulated minutes, and takes 8 s.
+
+It has found no bug in the product. Seeds 0 to 23 passed, and 133 of the seeds 100 to 249. The other 17 were the checker's mistake, and passed once that was mended:
+
+| our wrong guess | what the product did |
+|---|---|
+| `status` passes exactly when a member is served | If one authority is down and another can only be called, members vote, but the count is held up. `status` rightly fails, and the checker now requires that |
+| Two of four replicas on empty disks need a restore | They rebuilt from the others, and `restore` refused |
+| Three can lose their disks just after a receipt | The fourth did not have that ballot. `restore` refused, since an authority remembered the head |
+| Without its probe of the board, `status` would pass a stopped board | That planted fault showed in none of 26 seeds. We take it that the servers' own reports fail it too |
+
+It has no liars, lost packets, wrong clocks or amendments. Servers draw on real entropy, so a seed does not fix every step.

@@ -106,10 +106,10 @@ public final class SessionTable {
     return null;
   }
 
-  /** Whether the session's open came on this connection. */
-  synchronized boolean beganOn(long connection, int member, byte[] id) {
+  /** Whether the session is live, and its open came on another connection than this. */
+  synchronized boolean beganElsewhere(long connection, int member, byte[] id) {
     return of(member).stream()
-        .anyMatch(live -> live.connection == connection && Arrays.equals(live.session.id(), id));
+        .anyMatch(live -> live.connection != connection && Arrays.equals(live.session.id(), id));
   }
 
   synchronized void releaseIfEnded(SealerSession session) {
