@@ -21,8 +21,8 @@ final class BatchWriter implements AutoCloseable {
   /** Above what the bounds on own and on peers' batches let through at once. */
   private static final int CAPACITY = 1 << 14;
 
-  /** Under load, the least time between two syncs. A beat's batches then need two or three. */
-  private static final Duration BETWEEN_SYNCS = Duration.ofNanos(1_500_000);
+  /** Under load, the least time between two syncs. A beat's batches then need one or two. */
+  private static final Duration BETWEEN_SYNCS = Duration.ofMillis(4);
 
   private enum Signing {
     VERIFIED,
