@@ -59,9 +59,13 @@ final class BatchPace {
   /** A beat with no more ballots than this on the whole board is one short run for a verifier. */
   private static final int LIGHT_BEAT = 48;
 
+  /** A worker that rests sees the log grow in jumps, so a pause shorter than this says nothing. */
+  private static final long STILL_NANOS = 350_000_000;
+
   private final boolean oneCore;
   private long lastSize;
   private long lastNanos;
+  private long grewAt;
   private double rate;
   private volatile int periodMs;
   private volatile boolean light;
@@ -78,8 +82,12 @@ final class BatchPace {
    * @param certifyMs the usual wait for a certificate; what it has above {@code bestMs} is queueing
    */
   void update(long logSize, long nanos, double certifyMs, double bestMs) {
+    if (logSize == lastSize && nanos - grewAt < STILL_NANOS) {
+      return;
+    }
     double entriesPerSecond =
         lastSize == 0 ? 0 : (logSize - lastSize) * 1e9 / Math.max(1, nanos - lastNanos);
+    grewAt = logSize > lastSize ? nanos : grewAt;
     lastSize = logSize;
     lastNanos = nanos;
     rate += SMOOTHING * (entriesPerSecond - rate);

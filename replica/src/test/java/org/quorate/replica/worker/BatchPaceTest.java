@@ -44,6 +44,18 @@ class BatchPaceTest {
   }
 
   @Test
+  void aLogThatIsFollowedOnlyNowAndThenGivesASteadyBeat() {
+    for (int tick = 0; tick < 60; tick++) {
+      size += tick % 3 == 0 ? 1000 : 0;
+      nanos += 100_000_000;
+      beat.update(size, nanos, 5, 5);
+      if (tick > 30) {
+        assertEquals(32, beat.periodMs());
+      }
+    }
+  }
+
+  @Test
   void distanceIsNotTakenForQueueing() {
     bestMs = 65;
     assertEquals(16, periodAfterTwoSeconds(9000, 70));
