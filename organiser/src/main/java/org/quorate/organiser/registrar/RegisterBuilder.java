@@ -40,6 +40,8 @@ final class RegisterBuilder implements AutoCloseable {
   /** SQLite stores one batch of members while the caller reads the next. */
   private CompletableFuture<Void> storing = CompletableFuture.allOf();
 
+  private boolean merged;
+
   /** {@code target} is where the register is to go. */
   RegisterBuilder(Path target, List<String> head, @Nullable String passphrase) throws IOException {
     Path scratch = Path.of(target + ".building");
@@ -57,6 +59,15 @@ final class RegisterBuilder implements AutoCloseable {
     database.run("PRAGMA secure_delete = ON");
     database.run("BEGIN");
     tables = RegisterTables.create(target, database, RegisterKey.generate(passphrase), head);
+    // Small pieces of the index are sorted within the core's cache, and merged before its first use.
+    mergeIndexAt(0, 256);
+  }
+
+  /** Sets the numbers of pieces from which SQLite merges them bit by bit, and all at once. */
+  private void mergeIndexAt(int gradually, int atOnce) throws IOException {
+    String setting = "INSERT INTO terms (terms, rank) VALUES (?, ?)";
+    tables.database.run(setting, "automerge", gradually);
+    tables.database.run(setting, "crisismerge", atOnce);
   }
 
   void spare(int index, String secret) throws IOException {
@@ -100,6 +111,11 @@ final class RegisterBuilder implements AutoCloseable {
       handOver();
     }
     Futures.awaitIo(storing, BATCH_LIMIT);
+    if (!merged) {
+      tables.database.run("INSERT INTO terms (terms) VALUES ('optimize')");
+      mergeIndexAt(4, 16); // SQLite's defaults
+      merged = true;
+    }
   }
 
   /** Returns whether the line is of a known kind. */

@@ -29,8 +29,7 @@ final class RegisterTables implements AutoCloseable {
           "CREATE TABLE members (place INTEGER PRIMARY KEY, line BLOB NOT NULL)",
           "CREATE TABLE journal (number INTEGER PRIMARY KEY, line BLOB NOT NULL)",
           "CREATE VIRTUAL TABLE terms USING fts5"
-              + " (tokens, content='', contentless_delete=1, detail=none, tokenize=ascii)",
-          "INSERT INTO terms (terms, rank) VALUES ('hashsize', 67108864)");
+              + " (tokens, content='', contentless_delete=1, detail=none, tokenize=ascii)");
 
   /** Takes a member, and returns whether it wants the next. */
   interface Members {
