@@ -59,6 +59,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [prepared-sessions](prepared-sessions.md) | What a seal costs, what can be done before she arrives, and what a restored snapshot would leak |
 | [counting-and-opening](counting-and-opening.md) | Counting each ballot once, and opening only one log |
 | [opening-by-groups](opening-by-groups.md) | Sums by band, openings in parts, what the tally takes, and the faults that its tests caught |
+| [counting-at-scale](counting-at-scale.md) | Why shards stood idle, and servers that count after the close |
 | [counting-cost](counting-cost.md) | Why larger batches do not help a counter, and skipping proofs does |
 
 The line replaced these three designs. They show what it had to avoid.
@@ -93,12 +94,13 @@ The line replaced these three designs. They show what it had to avoid.
 |---|---|
 | [record-and-receipts](record-and-receipts.md) | The tree, heads, receipts and fork evidence |
 | [one-rule-for-heads](one-rule-for-heads.md) | Making four readers accept the same signatures |
+| [forty-million](forty-million.md) | The order stored once, and what a roll of 40 million costs |
 | [settled-history](settled-history.md) | Stretches and bundles, so that a long election stays small |
 | [bit-rot](bit-rot.md) | Finding and repairing damage without cutting a log |
 | [roll-and-tables](roll-and-tables.md) | Holding the roll and tables of millions of members |
 | [reading-the-log](reading-the-log.md) | Following the log from replicas that may lie |
 | [slow-links](slow-links.md) | Downloads that fill a thin link and do not time out on it |
-| [audit](audit.md) | Streaming a whole audit, and records spoiled to test it |
+| [audit](audit.md) | Streaming a whole audit, auditing in parts, and records spoiled to test it |
 
 ## Running nodes
 

@@ -32,6 +32,30 @@ on one thread; this was not profiled.
 The first version never started the group's vector back end, and a profile showed the scalar field's
 multiplication on top. Only the servers had been calling the warm-up.
 
+## In parts
+
+Verifying a range needs no other range, so machines can share it. The question was what a part hands to the merge.
+
+| option | verdict |
+|---|---|
+| Sums, subtree roots and a bitmap of members | The merge could not tell whether a ballot came before its spare's activation, and would need a second statement of the rule |
+| **Sums, each ballot's member in order, and the other entries whole** | Chosen. It has 4 bytes a ballot, and the merge is the whole audit's own walk, so their reports are the same |
+
+A part's range follows from its number and the head's size, so a gap or an overlap cannot be written down. The merge verifies what follows that head, so parts can be made while voting is open.
+
+`LargeRecord` wrote 4.2M ballots of version 3, of 2,878 bytes each, with the close and four openings and no file `result`. So these times include the search for the counts.
+The machine had 32 AMD EPYC cores without AVX-512, and ran nothing else. The record was in its page cache, and the runs alternated.
+
+| | before | after |
+|---|---|---|
+| The whole audit | 30.9, 29.2, 31.9 s | 29.9, 27.4, 30.0 s |
+| Of that, the entries | 26, 24, 27 s | 24, 23, 25 s |
+| Four parts at once, each a process on eight of the cores | | 33.2, 27.0, 29.7 s |
+| Their merge, on eight cores | | 5.5, 5.8, 5.8 s |
+
+The whole audit was already spread over threads. Its ranges overlap, and any gain is from cheaper arithmetic that came between the two commits. Parts gain nothing on one machine, and were not run on several.
+Each part hashes the whole roll. The merge checks the roll's keys and finds the counts, which more parts do not shorten.
+
 ## Spoiled records
 
 Changing a byte of a record tests SHA-256 and nothing else. So `SpoiledRecords` holds all the keys,

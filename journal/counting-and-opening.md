@@ -13,7 +13,7 @@ Rejected, on paper: giving each shard a fixed slice of the members and its own c
 then read the whole log, and a dead one would block the opening. Shards that keep nothing can die at
 any time, and the counter redoes their ranges.
 
-`RebuildBench` times a wiped counter with 8 threads on 100,000 ballots of 18 questions, from a mock board over
+`RebuildBench`, which `CounterBenchmark` has since replaced, timed a wiped counter with 8 threads on 100,000 ballots of 18 questions, from a mock board over
 loopback TLS in the same process, on a busy 32-core AVX-512 machine. The first run made 52,500 ballots a
 second and the next three 75,900 to 77,100, at 115 to 134 µs of CPU each, board included. Of the counting
 threads' samples, 89% were in ballot verification and 6% in the public sums. At that rate 4.2M ballots
