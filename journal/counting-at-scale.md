@@ -34,6 +34,7 @@ Of that gain, 30 s is the gap alone. The first two rows are the first two change
 | Close to opening | 35.9, 26.6, 21.1 s | 10.7, 8.7, 10.9 s |
 
 Repeating late ranges and the lower priority have no figure of their own. In one run with eight shards, four shared their cores with other work, got 30% of them, and the result took 14.7 s.
+In another, all eight were 86 to 97% busy, the counter was 158,000 behind at the close, and the result took 7.0 s. **So no run here has shown a counter level with 30,000 a second.** That needs a longer run, with warm processes.
 
 **The counter itself is not the limit.** It takes 36 bytes a ballot from a shard, and reads no ballot. In one profile, handing out, decoding, the log's rule and checkpoints took about 3 µs a ballot, which is a tenth of a core at 30,000 a second.
 Verifying is the limit: a shard did 5,500 to 8,000 a second.

@@ -36,7 +36,7 @@ The commands of `scripts/measure-set-up`, on three cores with a heap of 8 GiB, a
 | Organiser | `assemble` | 33 s |
 | A node | opening the election with its cache; without | 2.2 s; 13 s |
 | Registrar | `roll check`; `roll publish` | 72 s; 182 s |
-| Registrar | `roll issue` | ISSUE |
+| Registrar | `roll issue` | 1,026 s, while other work shared its cores for the first 6 minutes. The codes have 7.8 GB, and the register 7.3 |
 
 With a heap of 2 GiB `roll check` ran out of memory. **The registrar misses the target.** `roll issue` first reads the list twice and checks every code, which took 212 s. Then one thread feeds SQLite's index of words.
 
@@ -47,6 +47,8 @@ That index was built in pieces of 64 MB, on the guess that fewer pieces mean les
 | 64 MB | gradual | 22.1 |
 | 1 MB | at 32 pieces, which leaves many for each search to read | 11.8 |
 | **1 MB** | **at 256 pieces, and all into one at the end** | 14.8 |
+
+That row for `roll issue` has the last setting. For 500,000 members the whole command took 24.5, 24.8 and 29.2 s before, and 19.1, 22.8 and 21.5 s after, in turn. The later build also has cheaper arithmetic.
 
 To go much lower, the index would have to be split over several files, or built after the codes have gone out.
 

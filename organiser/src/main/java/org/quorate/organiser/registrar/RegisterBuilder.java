@@ -59,7 +59,8 @@ final class RegisterBuilder implements AutoCloseable {
     database.run("PRAGMA secure_delete = ON");
     database.run("BEGIN");
     tables = RegisterTables.create(target, database, RegisterKey.generate(passphrase), head);
-    // Small pieces of the index are sorted within the core's cache, and merged before its first use.
+    // Small pieces of the index are sorted within the core's cache, and merged before its first
+    // use.
     mergeIndexAt(0, 256);
   }
 
