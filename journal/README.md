@@ -157,6 +157,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [overload-rig](overload-rig.md) | Overloading real servers on one machine, and 0.3.0's collapse there |
 | [sites-fail-on-many-machines](sites-fail-on-many-machines.md) | Who waits when far sites fail at the peak, and what bounds each miss |
 | [cheaper-generators](cheaper-generators.md) | What a played voter costs, and how long a drill holds its machines |
+| [a-thousand-machines](a-thousand-machines.md) | Whether eight times the small machines add up, and why a thousand were not run |
 | [distance-in-drills](distance-in-drills.md) | Far sites and bad disks on one machine, and the worst five seconds |
 
 ## Structure and checks

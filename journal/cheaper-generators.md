@@ -44,6 +44,8 @@ The two changes were not run apart. By the first profile, the sample can account
 Those generators also had fewer loops: one for each 125 voters a second. In the next drill, at 225 a second each, one whose host took a fifth of its cores filled both its loops when three sites failed. Its voters timed out and connected again, and it never recovered, though its machine had idle time.
 There is a loop for each core again, so the figures above may flatter today's generator.
 
+"Let a generator of one core rest its loop too" is reverted. In one drill, at 23 voters a second each, 77 generators that rested used a median of 0.24 cores, and 26 that did not used 0.23. At 34 a second both used 0.30.
+
 ## Not built
 
 | option | most that it could gain | why not |

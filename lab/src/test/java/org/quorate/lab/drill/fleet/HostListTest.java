@@ -40,7 +40,12 @@ class HostListTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"kestrel-evening, 82", "kestrel-evening-third, 25", "thousand-machines, 1000"})
+  @CsvSource({
+    "kestrel-evening, 82",
+    "kestrel-evening-third, 25",
+    "eight-times, 264",
+    "thousand-machines, 1000"
+  })
   void eachExampleFitsItsWorkload(String name, int hosts) throws IOException {
     int replicas = WorkloadFile.read(Path.of("../workloads", name + ".json")).replicas();
     String list = Files.readString(Path.of("../workloads", name + ".hosts"));
