@@ -196,7 +196,7 @@ public final class BatchCertifier<B> {
     Flight<B> flight = ask.flight;
     boolean signed = signature != null && signature.length == Signatures.BYTES;
     if (signed && ask.verify && flight.ballots) {
-      record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt - (long) patience.roundTripMs());
+      record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt);
     }
     if (!signed || now - ask.sentAt > patience.lateMs()) {
       blame(ask, now);

@@ -18,8 +18,8 @@ final class WorkerRecord {
   /** This many prompt verifications in a row cancel one strike. */
   private static final int ANSWERS_PER_STRIKE = 32;
 
-  /** Without this in every turn, all origins rush to whoever was quickest a moment ago. */
-  private static final double LEAST_TURN_MS = 60;
+  /** Workers whose verified acks come within this are equally good. */
+  private static final double LEAST_TURN_MS = 8;
 
   private static final double MOST_VERIFY_MS = 2000;
 
@@ -30,14 +30,17 @@ final class WorkerRecord {
   private boolean wasSlow;
   private long struckAt = Long.MIN_VALUE;
 
-  /** Takes how much longer than the best certificate a verified ack took. */
-  void verifiedIn(long extraMs) {
-    verifyMs.add(extraMs);
+  /**
+   * Takes the wait for a verified ack. Its round trip is left in, or all origins would rush to
+   * whoever was quickest a moment ago.
+   */
+  void verifiedIn(long millis) {
+    verifyMs.add(millis);
   }
 
   /** How long its turn as a verifier lasts, so that a busy or far worker gets fewer. */
   double turnLength() {
-    return LEAST_TURN_MS + verifyMs.value();
+    return Math.max(LEAST_TURN_MS, verifyMs.value());
   }
 
   boolean isQuick() {
