@@ -25,6 +25,10 @@ Seeds 1 to 3, with this change alone. Servers with a short line give 92% of the 
 
 By the first slope a member earned 1.5 turns at 4 s of line. With three sites down a ballot needs up to two, so members went to the kernel's lottery while the line had room. That case is the main one, so she now earns three there.
 A line that settles at 12 s gave 83 to 84%, since its members probe.
+The wait for masks was later added to the line's. In version 2, with three authorities 6.9 s late, members had probed in a line of 8 s: 3.0 handshakes a ballot, and then 1.5.
+
+**Real processes have not confirmed this.** One drill of each, with servers on four cores and 4,000 arrivals a second for 12 s, gave a best 20 s of 483 before and 434 with the first slope. Their worst 5 s were 61% and 56% of that, both at the burst's start.
+Opens for a ballot fell from 1.45 to 1.22. But replicas and generators also took 15 to 19% more CPU in the second, so the host differed by more than the rule could gain. `workloads/rig-10x-short.json` is a like workload for a quiet machine.
 
 ## Windows
 

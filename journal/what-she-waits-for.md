@@ -68,3 +68,13 @@ These are from before she renewed only in a proven line.
 
 The misses are the hasty, who pay the delay at each step. Those who review stay under 750. At 950 ms one member waited 5.6 s.
 `far-rolling-restarts` gives 2,851. It restarts all seven authorities in 26 s, and we take the cause to be that all are then cold. Three sites at a tenth of their speed still give over 10 s.
+
+## How long a post's first beat may take
+
+On separate machines three sites gave a p99 of 1,586 ms for exactly one review's length, while the hasty waited 745. By our reading the missed beat cost far more than the table's 110 ms. She allowed twice her slowest step,
+and a reviewer's commit takes 140 to 350 ms, since servers gather those on purpose. So she waited 220 ms at the median, and often her whole patience of 390.
+
+A commit or a respond now counts only if even its beat was late. In return a post's beat always has 300 ms less two round trips: 180 ms at this distance, and 296 on a local link, where full one-core servers had been driven to three handshakes a ballot.
+**Neither gain has been measured by itself.** Our one pair of drills was starved before any fault.
+
+A search that finds a holder now replaces her next paced try. In `OrElseTest`'s ten minutes with no quorum and 150 sockets, the most connections passed 73 in 6 of 16 seeds before, and in one after, with 76. Her search is outside her pace, so 73 is no bound by construction.

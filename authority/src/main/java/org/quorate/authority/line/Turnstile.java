@@ -45,10 +45,11 @@ public final class Turnstile {
     return true;
   }
 
-  /** {@code back} is what a member at the back of the line is told. */
-  synchronized void follow(boolean hasBacklog, Beat back) {
+  /** {@code back} is what a member at the back of the line is told. She waits for masks too. */
+  synchronized void follow(boolean hasBacklog, Beat back, long masksTake) {
     limits = hasBacklog;
-    double earned = back.isMoving() ? 1 + (SETTLES_AT - back.quote()) / TURN_FOR_EACH : 0;
+    double earned =
+        back.isMoving() ? 1 + (SETTLES_AT - back.quote() - masksTake) / TURN_FOR_EACH : 0;
     earnedByEach = Math.clamp(earned, LEAST_EARNED, MOST_EARNED);
   }
 

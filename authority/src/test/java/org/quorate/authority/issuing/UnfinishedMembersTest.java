@@ -65,11 +65,21 @@ final class UnfinishedMembersTest {
     now = 11_999;
     assertTrue(members.status().longestWaitMs() > now);
     now = 12_000;
-    members.tidy(5, false);
+    members.tidy(5, false, 0);
     assertEquals(UnfinishedStatus.NONE, members.status());
-    members.tidy(6, true);
+    members.tidy(6, true, 0);
     now += 11_999;
     assertTrue(members.status().longestWaitMs() >= 11_999);
+    now++;
+    assertEquals(UnfinishedStatus.NONE, members.status());
+  }
+
+  @Test
+  void withThreeSitesSilentTheyHaveFiveGaps() {
+    now = 20_000;
+    members.tidy(1, true, 3);
+    now += 59_999;
+    assertTrue(members.status().longestWaitMs() >= 59_999);
     now++;
     assertEquals(UnfinishedStatus.NONE, members.status());
   }
@@ -86,6 +96,6 @@ final class UnfinishedMembersTest {
 
   private void pass(long time) {
     now += time;
-    members.tidy(0, false);
+    members.tidy(0, false, 0);
   }
 }

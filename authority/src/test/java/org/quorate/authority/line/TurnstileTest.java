@@ -16,7 +16,7 @@ final class TurnstileTest {
   @ParameterizedTest
   @CsvSource({"0, 120", "0.75, 80", "1, 40", "1.5, 20", "100, 20"})
   void theLongerTheLineTheFewerHandshakesFortyMembersEarn(double length, int handshakes) {
-    turnstile.follow(true, new Beat(Beat.Cause.CROWD, (int) (length * Turnstile.SETTLES_AT)));
+    turnstile.follow(true, new Beat(Beat.Cause.CROWD, (int) (length * Turnstile.SETTLES_AT)), 0);
     turnstile.admitted(40);
     assertEquals(handshakes, letIn());
   }
@@ -24,10 +24,10 @@ final class TurnstileTest {
   @Test
   void aCalmEveningSavesUpFewTurnsAndTheLimitEndsWithTheBacklog() {
     turnstile.admitted(100_000);
-    turnstile.follow(true, new Beat(Beat.Cause.CROWD, Turnstile.SETTLES_AT));
+    turnstile.follow(true, new Beat(Beat.Cause.CROWD, Turnstile.SETTLES_AT), 0);
     assertEquals(128, letIn());
 
-    turnstile.follow(false, Beat.WORKING);
+    turnstile.follow(false, Beat.WORKING, 0);
     assertEquals(CROWD, letIn());
   }
 
