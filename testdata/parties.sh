@@ -68,15 +68,16 @@ make_keys() {
   done
 }
 
-# Takes election.toml to a signed election of twelve members, and gives each her code.
+# set_up [STEP]   Takes election.toml to a signed election of twelve members, and gives each her code.
+# STEP is what each authority adds: its table, or in version 3 its escrow-key.
 set_up() {
-  {
+  [[ -f registrar/members.csv ]] || {
     echo "Member ID,E-mail"
     for m in {1..12}; do echo "$m,member$m@example.org"; done
   } >registrar/members.csv
   "$quorate" election define election.toml --election election
   "$quorate" roll publish registrar/members.csv --election election --secret registrar/roll.secret
-  for keys in authority-*/secret.key; do "$quorate" election table --election election --keys "$keys"; done
+  for keys in authority-*/secret.key; do "$quorate" election "${1:-table}" --election election --keys "$keys"; done
   for keys in authority-*/secret.key; do "$quorate" election sign --election election --keys "$keys" --yes; done
   "$quorate" election assemble --election election | sed -n 's/^Election id //p' >id
   cp -p registrar/roll.secret registrar/unissued.secret
@@ -87,6 +88,21 @@ set_up() {
     grep "member$m@" registrar/codes.csv | first_code >members/$m/code
   done
   for party in authority-* replica-*; do cp -R election "$party/"; done
+}
+
+# start_late REPLICA...   Returns once members can vote.
+start_late() {
+  for party in "$@"; do
+    await "$quorate" replica start-late --election "$party/election" --keys "$party/secret.key" --yes
+  done
+  await "$quorate" status --election election
+}
+
+# extend TIME AUTHORITY...
+extend() {
+  for party in "${@:2}"; do
+    "$quorate" election extend --election "$party/election" --keys "$party/secret.key" --closes "$1" --yes
+  done
 }
 
 pack() {
@@ -128,6 +144,21 @@ exits_with() {
   ((status == $1))
 }
 
+# replace_code MEMBER
+replace_code() {
+  "$quorate" roll replace "$1" --election election --secret registrar/roll.secret --site https://vote.example.org/ |
+    first_code >"members/$1/code"
+}
+
+# Nodes rebuild what they cannot read, which would hide a format that has changed.
+check_nothing_was_rebuilt() {
+  for j in 1 2; do grep -q "resuming from the checkpoint" authority-$j/node.log; done
+  exits_with 1 grep -E "cannot use|is damaged|torn tail" ./*/node.log
+}
+
+# An election with paper ballots has its own.
+add_paper() { :; }
+
 # close_and_check YES_COUNTS MEMBER...   The members are those who have voted.
 close_and_check() {
   local id authorities=(authority-*) checks=()
@@ -142,6 +173,7 @@ close_and_check() {
   done
   for check in "${checks[@]}"; do wait "$check"; done
   for m in "${@:2}"; do grep "In the count: yes" "members/$m/check"; done
+  add_paper
   "$quorate" result record --election "$id" --out result
   "$quorate" audit record --election "$id" --json | tee audit.json
   tr -d ' \n' <audit.json | grep -qF "\"yes\":[$1]"

@@ -6,6 +6,7 @@ const ELECTIONS = [
   { name: "version-2", members: [1, 2, 3, 5, 6, 7, 101, 102], yes: [5, 3, 5] },
   { name: "version-2-release-0.4.0", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [5, 7] },
   { name: "version-2-release-0.5.0", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [4, 6] },
+  { name: "version-3", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [12, 12, 10, 14, 0, 15] },
 ];
 
 for (const { name, members, yes } of ELECTIONS) {
