@@ -21,12 +21,12 @@ By its rates, a server's 40 ms of gathering holds 17 to 30 commits and over 100 
 ## The roofline
 
 A product of eight lanes takes 31 ns at the least on the Xeon, and 38 in a loop of nothing else. A square takes about 22. These floors count only products and squares:
-1.4 µs for a fixed-base term, 11 for a variable base, 0.75 for a square root, and 0.9 for a full term of a large sum. The JDK's ML-KEM is taken as it is, at 33.
+1.4 µs for a fixed-base term, 8 for a variable base, 0.75 for a square root, and 0.9 for a full term of a large sum. The JDK's ML-KEM is taken as it is, at 33.
 
 | µs, in batches of 18 | work | floor | measured, about |
 |---|---|---|---|
 | Preparing | 86 terms | 120 | 250 |
-| One mask | 11 terms, 2 variable bases, ML-KEM | 72 | 114 |
+| One mask | 11 terms, 2 variable bases, ML-KEM | 64 | 114 |
 | Commit, no escrow | 17 terms, 9 roots | 31 | 150 |
 | Commit, three escrow slots | 105 terms, 82 roots | 210 | 450 |
 | Verifying, no escrow | 21 roots, 18 full terms | 32 | 120 |
