@@ -375,6 +375,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B741](B741.md) | A code is mailed to an address that has been corrected | fixed |
 | [B742](B742.md) | The organiser's pages can make no preview and no letters from a common list | fixed |
 | [B670](B670.md) | A member who passes over slow sealers sleeps through the officer's close | fixed |
+| [B671](B671.md) | Receipts fall when the servers are past capacity | open |
 | [B680](B680.md) | A member with a saved ballot sleeps through the board's return | fixed |
 | [B681](B681.md) | An officer's close refuses members who pressed Cast well before it | fixed |
 | [B682](B682.md) | A drill counts a member's reading as a wait for the close | fixed |
