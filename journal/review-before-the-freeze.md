@@ -23,7 +23,7 @@ A model that wrote none of the code read the new formats, the changed fault test
 | B680, the search | Nothing, by reading. |
 | B681, waiting for members | B733. |
 | `audit --merge` | Sound if the parts are hers. Its help said so, and its output did not. It now does. |
-| `/count` | It gives one authority's secret sums, to that authority's own TLS key alone. It answers before the close too, but four authorities would have to pool those, as they could their keys. A stolen TLS key now yields its authority's shares from a public port, where before it needed a shard's. |
+| `/count` | It gives one authority's secret sums, to that authority's own TLS key alone. It answers before the close too, but four authorities would have to pool those, as they could their keys. The TLS key is in the same file as the seed. |
 | `Malformed` | No decoder on these paths was seen to throw a plain `IllegalArgumentException`. The fuzzer takes one for a finding, and signs its mutants of ballots and openings. |
 
 ## Changed fault tests
@@ -38,6 +38,8 @@ A model that wrote none of the code read the new formats, the changed fault test
 | `WholeElectionTest`'s planted fault in `status` | Weaker. It shows that a `status` which never complains is caught, and not that the loss of one check is. |
 | `SnapshotGuardTest`, from 20,000 lost frames to 16,000 | The product changed: after 16,384 marks with no answer it drops its sessions, and a new case requires that. |
 | `DamagedScratchTest`, deleted | Its files are gone. The tree is in memory, and no test damages that. A member still verifies her receipt. |
+| `UnfinishedMembersTest`, `TurnstileTest`, `LevelReceiptsTest` | Their cases are kept, and two are added. |
+| `ModuleRulesTest` | It exempts two more classes of the desk. |
 | B682 | Honest. It moves only repeats, only in `after_close`, and the first visit's wait still counts. |
 | B683 | Honest. The wait is still taken from Cast, and now includes any sealing. But it changed the voter and not the product, so longest waits from before and after it cannot be compared. |
 
