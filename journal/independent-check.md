@@ -17,6 +17,7 @@ passed, again with no wrong tally, lost ballot or fork.
 An [eleventh pass](#the-eleventh-pass) tightened two checks that the tenth had loosened, and added members in Chromium.
 A [twelfth pass](#the-twelfth-pass) passed all 17 scenarios and two with browsers at `d420fbc1`. It found two faults by reading, both fixed.
 A [thirteenth pass](#the-thirteenth-pass) passed all 17 at `4838204f`, and found one small fault in the browser by reading.
+A [check of version 3](#version-3-liars-and-an-upgrade), with liars and an upgrade, ended at `f57515be`. It found two faults in a full service, of which one is open, and no wrong tally, lost receipt or fork.
 
 ## Method
 
@@ -614,6 +615,40 @@ but `tooLateAt` compares it with `now()`, which can stand still while a device s
 
 The code fits the explanation of that test's one timeout in CI, whose log was not read. A server polls for the close once a second, and greets her until it knows.
 Her page then shows the ballot and asks again after 120 s, while the test waits 60 s by default.
+
+## Version 3, liars and an upgrade
+
+Another model that wrote none of Quorate listed the documents' promises, and extended an earlier model's harness and Python judge, which are not in this repository. This too is model-run and model-reviewed.
+Each run had 7 authorities and 10 replicas on seven shared cores, with uneven arrivals of about 20 a second. The times are no measure of speed.
+**In all six runs, with 25,647 ballots and 417,767 recorded requests, the log held exactly the receipted ballots, there was one history, and the tally was the members' answers.**
+
+A *full close* puts the authorities on one core, adds a crowd of 400 to 900, and runs `quorate close`. The last column counts members at home who had pressed Cast and were waiting when that command began.
+
+| commit | faults | ballots | refused by the close |
+|---|---|---|---|
+| `63fd38cb` | Begun on 0.5.0 and upgraded under load, with amendments and saved ballots from before. Three sites killed and put on empty or old disks, then three paused, then three cut off. The board down for 15 s just before the close | 3,547 | 0 of 337 |
+| `63fd38cb` | Sections and weights. Seven moves: one had no spare, two lost to her own ballot, and one was killed with no quorum and run again. Replicas restart while three are down. A full service loses two sites. A full close with three sites down | 6,504 | **52 of 805** |
+| `63fd38cb` | Three authorities and three replicas tell the drills' 16 lies in turn. Equivocators reach both halves of a split. A full close. The audit excluded exactly the three liars | 3,055 | **19 of 320**, at the limit |
+| `f4fc382e` | Sites 60 ms apart. Three sites killed, paused and cut off. The board restarts, then every node. No quorum, too few authorities, and many short faults. A full close with three sites down | 5,879 | **1 of 672** |
+| `f57515be` | Sections and weights. Replicas restart while three are down. A full close with three sites down | 4,744 | 0 of 800 |
+| `f57515be` | The upgrade again, and the board down for 15 s just before the close | 1,918 | 0 of 214 |
+
+### Findings
+
+1. **The officer's close refused members who had pressed Cast and had reached live servers**, after 82 s of its 300 and with no warning. A starved server's greeting named itself as slow, so she left it and slept for 11 s, and no server counted her.
+   Of 33 such greetings long after Cast she left 31. After the fix of [B670](bugs/B670.md) she left none of 198, and nobody was refused. That is one run, whose close took 129 s.
+2. **Open: a full service with three lying authorities did not serve the longest wait first.** Nineteen members waited 305 s, until the command's limit, while 186 who came at least a minute later got receipts. The command did warn.
+   Receipts fell to 10 in 30 s, and then ran at about five a second. In the three traces that were read, hellos timed out at 3 s. After 15 s or more in a line, her commit timed out at 8 s, at honest servers too, and she began again.
+   Seven authorities on one core is extreme. It was run once, before B670's fix, and the liars' share in it is not known.
+3. A member with no ballot yet is slow to find a service that has returned with only four authorities. One tried the three dead ones in turn, which cost her 35 s. She got her receipt.
+
+### The judge can fail
+
+Seventeen faults were planted in the second record, one at a time. Among them were a missing signature, a changed answer, a ballot with no receipt, a fork, a false refusal, a ballot in the wrong section, and a member whom the close cut off.
+The judge found 16. **It missed an early result**, since it did not check the time after an officer's close. With that check added it found that one too, and the earlier records were judged again, with the same outcome.
+
+Not tried: browsers and the upgrade's steps for pages, paper, the desk, the device check, memory snapshots, power loss, slow or full disks, wrong clocks, a deadline's close, a restore, organisations of several processes,
+more than f liars, the cryptography, and high rates.
 
 ## Not covered
 
