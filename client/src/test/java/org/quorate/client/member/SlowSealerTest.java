@@ -1,9 +1,11 @@
 package org.quorate.client.member;
 
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.protocol.line.Ticket;
 
 /** B670: leaving a sealer that is only slow must never cost her a long gap. */
@@ -25,6 +27,21 @@ final class SlowSealerTest {
     int own = sealer();
     greet(List.of(own, own % 7 + 1, (own + 1) % 7 + 1, (own + 2) % 7 + 1));
     assertInstanceOf(Ask.Open.class, world.asks.getLast().question);
+  }
+
+  @Test
+  @KnownBug(id = "B751", failsWith = "she has dropped her only session")
+  void sheKeepsHerOnlySessionThoughItsCommitTakesNineSeconds() {
+    maker.cast(new boolean[] {true});
+    greet(List.of());
+    world.answer(maker, ScriptedWorld.notes(1, 2, 3, 4, 5, 6, 7));
+    Ask commit = world.asks.getLast();
+    assertInstanceOf(Ask.Commit.class, commit.question);
+    for (int second = 1; second <= 9; second++) {
+      assertTrue(commit.isAwaited(), "second " + second);
+      world.pass(second == 8 ? 999 : 1_000, maker);
+    }
+    assertTrue(commit.isAwaited(), "she has dropped her only session");
   }
 
   private int sealer() {
