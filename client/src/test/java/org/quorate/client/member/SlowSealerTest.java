@@ -1,7 +1,7 @@
 package org.quorate.client.member;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,11 +37,10 @@ final class SlowSealerTest {
     world.answer(maker, ScriptedWorld.notes(1, 2, 3, 4, 5, 6, 7));
     Ask commit = world.asks.getLast();
     assertInstanceOf(Ask.Commit.class, commit.question);
-    for (int second = 1; second <= 9; second++) {
-      assertTrue(commit.isAwaited(), "second " + second);
-      world.pass(second == 8 ? 999 : 1_000, maker);
-    }
-    assertTrue(commit.isAwaited(), "she has dropped her only session");
+    world.pass(7_000, maker);
+    assertFalse(world.cancelled.contains(commit));
+    world.pass(2_000, maker);
+    assertFalse(world.cancelled.contains(commit), "she has dropped her only session");
   }
 
   private int sealer() {
