@@ -60,6 +60,7 @@ Of 100,000 from 9,000,000 on, one failed at `93dfcc83`, which was [B401](bugs/B4
 1,000 seeds of whole replicas, from 60,000 on, passed at `0956f9ad`. That simulator now also empties files and puts back snapshots, and finds its 16 planted bugs.
 With [overlapping rounds](overlapping-rounds.md) and five more lies, the first seeds from 20,000,000 on found [B600](bugs/B600.md). With that and B408 fixed, all 12,500 from 23,000,000 on passed, and 200 of whole replicas from 70,000 on.
 A reviewer ran 5,535 from 77,000,000 on, and found [B662](bugs/B662.md) and a false alarm of the checker. With the checker mended, all 75,000 from 31,000,000 on passed, a third of them with short stretches.
+With B662 fixed, all 50,000 from 82,000,000 on passed. After a last change to the choice of verifiers, so did 10,000 from 83,000,000 on, and 316 of whole replicas from 90,000 and 90,500 on. Two in five of the quick ones had short stretches, and all 42 planted bugs were found.
 
 ## Faults found
 
