@@ -120,3 +120,5 @@ With three replicas down a quorum needs all the rest, so we take the added 150 m
 A third of the peak loads a server fully, and a replica only in part. **Do the replicas and counters of the 128 cores keep up at 9,000 a second?**
 
 That run drew slower processors, and was full before any fault. **What size serves the peak with three sites down, with slack?**
+
+**Does the last build meet the targets on 128 cores?**
