@@ -54,4 +54,4 @@ So 30,000 a second would take 490 servers with one site down, before any slack, 
 ## Starting many machines
 
 Every host polled the first generator for the start, and every generator polled the first node for the manifest: 2,000 and 860 requests a second with a thousand, at a cold machine of one core. The start also needed all to answer within one second.
-Both now go through other hosts, and each need be ready only once. That was worked out, and not seen to fail. With 264 hosts the load began about 75 s after the scripts did.
+Both now go through other hosts, and each need be ready only once. That was worked out, and not seen to fail. It has run with 264 hosts.

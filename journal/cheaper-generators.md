@@ -39,6 +39,9 @@ In one drill at 3,000 a second, eight generators had both changes and eight had 
 **That is 77% over all, and the aim is missed.** The second row overstates the gain, since the first machine's host took 18% of its cores and the second's 8%. In overload most of the cost is handshakes, which did not change.
 The two changes were not run apart. By the first profile, the sample can account for at most 8 points.
 
+Later, at 9,000 a second on 128 server cores, a voter cost 5.3 ms with the faults and 4.4 when calm, against 0.5.0's 9.7 with the faults. **That is 55%**, though not side by side.
+The generator itself had not changed again: she now makes fewer connections and requests, and each generator played 250 a second in place of 180.
+
 ## What failed
 
 Those generators also had fewer loops: one for each 125 voters a second. In the next drill, at 225 a second each, one whose host took a fifth of its cores filled both its loops when three sites failed. Its voters timed out and connected again, and it never recovered, though its machine had idle time.

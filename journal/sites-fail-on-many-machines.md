@@ -113,12 +113,47 @@ It ran once, on f169283d, at 1,500 a second with 226,414 ballots. Each site had 
 
 With three replicas down a quorum needs all the rest, so we take the added 150 ms to be lost packets, each of which is then on everyone's path. The tunnel took 0.7 cores of a site, against Java's 2.1.
 
-## After fewer handshakes and cheaper arithmetic
+## The peak again
 
-**On B's rig, who still waits, and where does the CPU go now?**
+These runs followed fewer handshakes, cheaper arithmetic and counters that yield. Each had its question:
 
-A third of the peak loads a server fully, and a replica only in part. **Do the replicas and counters of the 128 cores keep up at 9,000 a second?**
+- F: **on B's rig, who still waits, and where does the CPU go now?** Its workload was a minute shorter.
+- G: a third of the peak loads a server fully, and a replica only in part. **Do the replicas and counters of the 128 cores keep up at 9,000 a second?**
+- H: G drew slower processors, and was full before any fault. **What size serves the peak with three sites down, with slack?**
+- I: **does the last build meet the targets on 128 cores?**
 
-That run drew slower processors, and was full before any fault. **What size serves the peak with three sites down, with slack?**
+Each ran once, with `--warm-up`, and kept every promise. Servers had no idle time to stock sessions beyond the start and the ramp. No process was given a priority from outside.
+*Healthy* is the report's figure, which includes the ramp. CPU is in ms for a receipt.
 
-**Does the last build meet the targets on 128 cores?**
+| | F | G | H | I |
+|---|---|---|---|---|
+| Commit | acdd9189 | de45df40 | 8d78fce4 | 7b4fb987 |
+| Members a second | 3,000 | 9,000 | 9,000 | **9,000** |
+| Server cores; each authority's | 52; 1 × 4 | 128; 3 × 4 | 221; 3 × 7 | **128**; 3 × 4 |
+| Processors | AVX-512 | **AVX2** | AVX-512 | AVX-512 |
+| Ballots | 437,562 | 1,083,710 | 1,723,787 | 1,723,692 |
+| Healthy | 353 / 441 | 759 / 101,069 | 338 / 452 | 369 / 663 |
+| One site: first 5 s | 388 / 764 | 19,000 / 95,774 | 348 / 697 | 371 / 763 |
+| One site: the rest | 376 / 475 | 18,133 / 86,654 | 344 / 425 | 396 / 578 |
+| Three sites: first 5 s | 567 / 1,586 | 18,714 / 47,903 | 421 / 895 | 853 / 1,990 |
+| Three sites: the rest | 403 / 632 | 17,711 / 41,575 | 401 / 514 | 729 / 1,360 |
+| p99 of the worst 5 s | 1.6 s | 156 s | **0.91 s** | **2.0 s** |
+| Longest wait | 3.0 s | 167 s | 2.0 s | 11.7 s |
+| Cast over 2 s before the close, and refused | 0 | 622,982 | 0 | 0 |
+| Calm CPU: servers, replicas, counters | 3.3, 2.5, 0.8 | 5.9, 2.4, 1.1 | 3.3, 1.8, 0.6 | 3.0, 1.5, 0.8 |
+| Warmed CPU, with the faults | 3.7, 2.6, 1.1 | 10.9, 4.2, 1.7 | 4.0, 1.9, 0.8 | 3.7, 1.6, 0.9 |
+| A server's tunnel, in cores: calm, and three down | 0.33, 0.43 | 0.46, 0.60 | 0.38, 0.48 | 0.35, 0.49 |
+
+I's 6.2 ms is 72% of 0.5.0's 8.6 on the same layout, though not side by side. The aim was half, and at most 60%.
+
+### What bounds each miss now
+
+| target | I | the bound |
+|---|---|---|
+| Healthy: 330 / 400 | 369 / 663 | Slow machines, we think. One replica shared its machine with a counter and lost 29% to its host, so it was 97% busy. In H a usual second at the peak gave 340 / 410 |
+| One site: p99 500 | 763 | Not CPU: H gave 697. The p99 is flat for exactly the 5 s of a review, so these are members who were sealed by the dead site, and learn of it only at Cast. They pay a missed beat and a new connection |
+| Three sites: p99 1 s, and nobody over 5 s | 2.0 s; 11.7 s | **The surviving servers' CPU.** A profiled one used 2.4 cores, of which members' loops took 1.07 and casting 0.95. It made up to 1,300 handshakes a second for 780 ballots. Its line stayed nearly empty, so the longest waits are probably before the handshake |
+
+- **G is the warning.** Its servers filled at 8,000 a second, and within 20 s receipts had fallen to 4,800 (B671). A profiled server then spent 55% of its CPU on masks, and 22% in ML-KEM, which ran as plain Java there.
+- **We never tried 2 × 6 cores at the full rate.** The run on sizes showed no gain from larger machines, and one process holds the sockets of only about 670 members a second, so an authority needs three.
+- **No size between 128 and 221 cores has run.** H's servers were about half busy with three sites down, so less may do.
