@@ -1,7 +1,7 @@
 # Version 3 against 0.5.0
 
 In 0.5.0 a silent authority stopped nearly all casting for some seconds. These runs ask whether version 3 ends that, and what it costs.
-They compare 87a59de0, which is 0.5.0, with 5d9345c2. That commit has many fixes besides version 3, and the runs cannot tell their shares apart.
+The first compare 87a59de0, which is 0.5.0, with 5d9345c2. That commit has many fixes besides version 3, and the runs cannot tell their shares apart.
 
 ## Sites fail, with no distance
 
@@ -134,6 +134,41 @@ and many other changes, some in the drill itself. The runs cannot tell their sha
 
 By the medians, the worst 5 s are half as long and the healthy wait is 79 ms shorter. **The replicas use 14% more CPU**, and a member makes 4% more connections. The authorities' CPU did not move beyond its range.
 The hasty still wait over 1 s in their worst 5 s, and one attempt that got no receipt waited 6.2 s for its answer. The last answer still comes 5.0 s after the close.
+
+## Sites fail, with no distance: after hedging
+
+The first section's workload and method, on 87a59de0 and f57515be in turn, 0.5.0 first, on another such machine without AVX-512. Every promise held in all six runs, and nobody was lost.
+No first attempt reviewed for under a second, so there is no row for the hasty. Waits are in ms.
+
+| in the order of the runs | 0.5.0 | f57515be |
+|---|---|---|
+| Ballots | 59,340; 59,432; 59,334 | 59,343; 59,347; 59,407 |
+| Healthy p50 / p99 | 50 / 84; 51 / 78; 49 / 75 | 53 / 150; 49 / 96; 67 / 281 |
+| p99 while one site is paused | 7,602; 7,258; 7,201 | 359; 357; 401 |
+| The same, after its first 5 s | 4,964; 4,792; 4,591 | 79; 85; 100 |
+| p99 while three are cut off | 7,018; 6,641; 6,681 | 425; 423; 439 |
+| The same, after its first 5 s | 4,125; 3,874; 3,745 | 93; 94; 102 |
+| p99 of the worst 5 s | 8,123; 8,054; 7,811 | 483; 453; 505 |
+| Longest wait | 10,026; 9,010; 9,273 | 702; 629; 971 |
+| The same, of members who race two ballots | 6,791; 5,465; 6,029 | 620; 612; 613 |
+| The same, for a malformed ballot | 15,499; 8,427; 14,763 | 1,070; 1,671; 1,350 |
+| Receipts in the worst second from 40 to 117 s | 1; 0; 1 | 513; 514; 516 |
+| Slots that were not fresh | 36,232; 36,212; 36,263 | 37,873; 37,397; 37,424 |
+| Connections a member | 1.39; 1.39; 1.38 | 1.27; 1.27; 1.28 |
+| Warmed CPU a ballot, ms: authorities | 12.0; 12.0; 11.3 | 12.8; 12.8; 13.3 |
+| Replicas | 11.3; 11.5; 10.7 | 9.9; 9.9; 10.5 |
+| Generators | 9.3; 9.3; 8.5 | 9.2; 9.1; 9.7 |
+| CPU a ballot over the whole run, ms: authorities | 12.8; 12.8; 12.0 | 15.0; 14.8; 15.7 |
+| Replicas | 12.7; 12.6; 11.9 | 12.8; 12.5; 13.3 |
+| Generators | 10.6; 10.3; 9.6 | 11.0; 10.8; 11.6 |
+| Close to tally, s | 0.53; 0.81; 0.55 | 0.98; 0.95; 1.08 |
+| CPU seconds that the host took | 31; 27; 5 | 142; 104; 288 |
+
+By the medians, the worst 5 s fell from 8.1 to 0.48 s. **The healthy p99 is worse in every run.** The host also took more in each of f57515be's runs, and that p99 rises with what it took, so these runs cannot tell the code's share from the host's.
+The servers' warmed CPU is level: the authorities use 7% more and the replicas 12% less. **Over the whole run the servers use 9% more**, and the authorities 17%.
+
+[B682](bugs/B682.md) and [B683](bugs/B683.md) changed how drills measure the longest waits: the last answer after the close, and a racer's. Those do not compare across the two fixes. First attempts are timed as before.
+Repeats are left out, since the history dates them from their scheduled time, when the member may still be reading. So dated, the longest took 30 s with 0.5.0 and 28 s with f57515be.
 
 ## One ballot's arithmetic
 
