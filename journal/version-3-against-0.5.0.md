@@ -170,6 +170,41 @@ The servers' warmed CPU is level: the authorities use 7% more and the replicas 1
 [B682](bugs/B682.md) and [B683](bugs/B683.md) changed how drills measure the longest waits: the last answer after the close, and a racer's. Those do not compare across the two fixes. First attempts are timed as before.
 Repeats are left out, since the history dates them from their scheduled time, when the member may still be reading. So dated, the longest took 30 s with 0.5.0 and 28 s with f57515be.
 
+## Sites fail, 60 ms apart: the later changes
+
+`far-sites-fail` ran on 4adc9c48 and 75b85d0b in turn, the older first, on another such machine without AVX-512. Both hedge. Every promise held in all six runs, and nobody was lost. Waits are in ms.
+[B682](bugs/B682.md) and [B683](bugs/B683.md) lie between them and changed the drill, so **the two rows that name them show no gain of the product's**.
+
+| in the order of the runs | 4adc9c48 | 75b85d0b |
+|---|---|---|
+| Ballots | 59,376; 59,404; 59,362 | 59,374; 59,383; 59,367 |
+| Healthy p50 / p99 | 340 / 613; 567 / 1,118; 343 / 620 | 336 / 615; 333 / 597; 345 / 633 |
+| One site paused: p99 of the first 5 s | 661; 1,246; 652 | 665; 661; 724 |
+| The rest of that fault | 618; 948; 629 | 603; 617; 617 |
+| Three cut off: p99 of the first 5 s | 826; 988; 820 | 820; 814; 824 |
+| The rest of that fault | 807; 841; 693 | 771; 773; 748 |
+| p99 of the worst 5 s: all | 959; 1,640; 920 | 839; 827; 884 |
+| The hasty | 1,315; 1,839; 1,264 | 1,277; 1,231; 1,050 |
+| Those who reviewed | 792; 1,458; 788 | 790; 784; 808 |
+| Longest wait for a receipt | 2,238; 2,360; 1,450 | 1,436; 1,282; 1,366 |
+| Longest wait for any answer, with members who race (B683) | 5,917; 6,147; 9,206 | 1,436; 1,282; 1,366 |
+| Longest wait for a malformed ballot, from the history | 3,006; 3,943; 2,663 | 3,177; 3,069; 3,242 |
+| Cast before the close and refused; none over 2 s before | 17; 2; 33 | 19; 10; 26 |
+| From the close to the last answer, s (B682) | 4.99; 5.01; 4.98 | 0.99; 0.93; 0.91 |
+| Close to tally, s | 2.1; 2.8; 2.1 | 2.0; 1.8; 1.8 |
+| Connections a member | 1.35; 1.40; 1.34 | 1.27; 1.27; 1.27 |
+| Warmed CPU a ballot, ms: authorities | 12.9; 17.3; 12.6 | 12.8; 11.1; 12.5 |
+| Replicas | 11.4; 15.3; 11.4 | 10.8; 9.2; 10.5 |
+| Generators | 9.8; 14.0; 9.5 | 9.4; 8.0; 9.0 |
+| CPU a ballot over the whole run, ms: authorities | 14.5; 19.0; 14.3 | 14.1; 13.5; 15.1 |
+| Replicas | 14.1; 18.1; 14.1 | 13.0; 12.4; 14.3 |
+| Generators | 11.3; 15.9; 11.1 | 10.6; 9.9; 11.3 |
+| CPU seconds that the host took | 15; 9; 24 | 23; 2; 3 |
+
+In 4adc9c48's second run every role used about a third more CPU or worse, and generators were short of it for 5 to 10 s, though the host took little. The cause is not known.
+By the medians, the replicas' warmed CPU and the worst 5 s fell by 9% and 13%, and a member makes 6% fewer connections.
+The healthy wait, the worst 5 s of those who reviewed and the authorities' CPU hardly moved. Over the whole run the ranges of CPU overlap. The hasty still wait over 1 s in their worst 5 s.
+
 ## One ballot's arithmetic
 
 `./quorate bench --json --ballot-version V --absent N` ran three times in turn, after that drill and on its machine. Times are µs, in the order of the runs.
