@@ -385,3 +385,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B732](B732.md) | Signing again with one more envelope publishes that paper | fixed |
 | [B733](B733.md) | One false ballot every few seconds holds up the officer's close | fixed |
 | [B751](B751.md) | At starved servers a member can lose her turn again and again | open |
+| [B752](B752.md) | A starting replica can be ready with less than the certified log | open |
