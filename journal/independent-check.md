@@ -670,3 +670,5 @@ At `26d671d`, which shortened her longest gap, the code's author ran `deadline`,
 At `8f13bab2`, with hedging and overlapping rounds, 17 of 18 scenarios passed, four at a time on 20 cores. `greedy-liars` failed with a false alarm, which is not mended.
 The harness copies the "final" log once the honest authorities have opened, and here two more openings came seconds later. Every complaint is of those two heads, and the roots of
 sizes 3,387 to 3,389, recomputed from the saved tiles, are one history. `ScenarioRun.finish` should copy the logs after the last head that it judges. Run alone on an earlier commit, the scenario had passed.
+
+`greedy-liars` now waits for the liars' own openings before it copies the log. It then passed at `2a7553f4`, in one run with 4,066 receipts.
