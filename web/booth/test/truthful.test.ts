@@ -84,8 +84,12 @@ test("the receipt page knows of an extension, and so does the device with the no
     return true;
   });
   const checker = await newDevice(browser, PHONE);
-  await checker.goto(`${cluster.site}receipt.html`);
   const line = checker.getByText(EXTENDED);
+  // This page asks one server, once, and a server learns of an extension a moment after the board.
+  await eventually("a server that knows of it", async () => {
+    await checker.goto(`${cluster.site}receipt.html`);
+    return line.innerText({ timeout: 5000 });
+  });
   assert.match(await line.innerText(), new RegExp(` ${lastDay.getUTCDate()}, `));
   await checker.route(NODES, (route) => route.abort());
   await checker.goto(`${cluster.site}status.html`);
