@@ -1,13 +1,10 @@
 package org.quorate.base;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
@@ -15,24 +12,20 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node's private data folder, which one process at a time may hold. */
 public final class DataFolder implements AutoCloseable {
-  /** Closing any descriptor of a file drops the process's lock, so a second open is never tried. */
-  private static final Set<Path> HELD = ConcurrentHashMap.newKeySet();
 
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final String OWNER = "owner";
 
   private final Path path;
-  private final FileChannel lock;
+  private final LockFile lock;
   private final Map<String, byte[]> known = new HashMap<>();
 
-  private DataFolder(Path path, FileChannel lock) {
+  private DataFolder(Path path, LockFile lock) {
     this.path = path;
     this.lock = lock;
   }
@@ -41,28 +34,20 @@ public final class DataFolder implements AutoCloseable {
   public static DataFolder open(Path folder) throws IOException {
     PendingFile.createFolder(folder, permissions("rwx------"));
     Path path = folder.toRealPath();
-    if (HELD.add(path)) {
-      DataFolder opened = null;
-      try {
-        FileChannel lock = FileChannel.open(path.resolve("lock"), CREATE, WRITE);
-        if (lock.tryLock() != null) {
-          PendingFile.sweep(path);
-          // Its last holder may have been killed between a rename and this sync.
-          PendingFile.syncFolder(path);
-          opened = new DataFolder(path, lock);
-          return opened;
-        }
-        lock.close();
-      } finally {
-        if (opened == null) {
-          HELD.remove(path);
-        }
-      }
+    LockFile lock =
+        LockFile.take(
+            path.resolve("lock"),
+            "another process is using the data folder %s. Stop it, or choose another folder."
+                .formatted(folder));
+    try {
+      PendingFile.sweep(path);
+      // Its last holder may have been killed between a rename and this sync.
+      PendingFile.syncFolder(path);
+      return new DataFolder(path, lock);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
     }
-    throw new IOException(
-        "another process is using the data folder "
-            + folder
-            + ". Stop it, or choose another folder.");
   }
 
   private static FileAttribute<?> permissions(String mode) {
@@ -165,6 +150,5 @@ public final class DataFolder implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lock.close();
-    HELD.remove(path);
   }
 }

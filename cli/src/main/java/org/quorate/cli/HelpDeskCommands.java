@@ -47,7 +47,7 @@ final class HelpDeskCommands {
         names = "--wait",
         paramLabel = "SECONDS",
         defaultValue = "30",
-        description = "How long to wait for the board. Default: 30.")
+        description = "How long to wait for the board, or for another command. Default: 30.")
     private int seconds;
 
     abstract int run(HelpDesk desk) throws IOException;

@@ -131,7 +131,7 @@ final class RegisterCommands {
 
     @Override
     public Integer call() throws IOException {
-      RegisterBackup.make(secret, out);
+      RegisterBackup.make(secret, out, text -> System.err.println("note: " + text));
       System.out.println("Copied to " + out + ".");
       return 0;
     }

@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -97,6 +98,10 @@ final class DeskVisitor {
       URI next = answer.uri().resolve(answer.headers().firstValue("Location").orElseThrow());
       // It goes to no other host, and says where it was sent instead.
       return desk.getHost().equals(next.getHost()) ? get(next.toString()) : next.toString();
+    }
+    Optional<String> onward = answer.headers().firstValue("Refresh");
+    if (onward.isPresent()) {
+      return onward.get().substring("0; url=".length());
     }
     at = answer.uri();
     page = answer.body().replace("&#x3D;", "=");

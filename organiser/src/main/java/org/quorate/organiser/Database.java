@@ -47,6 +47,7 @@ public final class Database implements AutoCloseable {
   /** The file must exist. */
   public Database(Path file) throws IOException {
     this.file = file;
+    SqliteLibrary.load(file);
     SQLiteConfig config = new SQLiteConfig();
     config.resetOpenMode(SQLiteOpenMode.CREATE);
     config.setBusyTimeout(BUSY_MILLIS);

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 
 class TemporaryFolderTest {
   static final class Opener {
@@ -21,7 +20,6 @@ class TemporaryFolderTest {
 
   /** A missing folder stands for one mounted noexec: no library can be loaded from either. */
   @Test
-  @KnownBug(id = "B921", failsWith = "NativeLibraryNotFoundException")
   void aDatabaseOpensThoughNothingCanRunFromTheTemporaryFolder(@TempDir Path dir) throws Exception {
     Path file = Files.createFile(dir.resolve("register"));
     assertHolds(

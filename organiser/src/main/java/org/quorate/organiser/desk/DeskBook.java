@@ -96,7 +96,9 @@ public final class DeskBook implements AutoCloseable {
     }
     KeyFile.requirePrivate(file, "the help desk's file");
     database = new Database(file);
-    database.run("PRAGMA journal_mode = WAL");
+    // After a kill, a write-ahead log would keep part of the book in a file of its own.
+    database.run("PRAGMA journal_mode = DELETE");
+    database.run("PRAGMA synchronous = EXTRA");
     database.transaction(
         () -> {
           long version = database.number("PRAGMA user_version");
@@ -108,17 +110,10 @@ public final class DeskBook implements AutoCloseable {
             database.run(statement);
           }
         });
-    database.run("PRAGMA synchronous = NORMAL");
   }
 
-  /** A power cut may take the last searches from the log, but nothing that was written so. */
   private void durably(Database.Work work) throws IOException {
-    database.run("PRAGMA synchronous = FULL");
-    try {
-      database.transaction(work);
-    } finally {
-      database.run("PRAGMA synchronous = NORMAL");
-    }
+    database.transaction(work);
   }
 
   /** It takes the place of anyone with her name. */

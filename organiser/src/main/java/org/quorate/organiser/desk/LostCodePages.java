@@ -188,7 +188,7 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     }
     call.model.put("votes", byPortal.issue(member));
     call.model.put("heading", member.name().isEmpty() ? member.id() : member.name());
-    call.letFormsLeadTo(work.mails().site);
+
     call.show("lost_code");
   }
 
@@ -198,7 +198,10 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     if (member == null) {
       say(call, 403, "portal_failed");
     } else if (replace(call, Act.PORTAL_CODE, member, () -> link.add(newLink(member)))) {
-      call.redirect(link.getFirst());
+      call.leadOnTo(link.getFirst());
+      call.model.put("ballot", link.getFirst());
+      call.model.put("heading", call.words.get("to_ballot"));
+      call.show("lost_code");
     }
   }
 

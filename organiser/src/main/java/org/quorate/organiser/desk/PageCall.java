@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringReader;
 import java.net.InetAddress;
-import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -152,8 +151,9 @@ final class PageCall {
         .orElse("");
   }
 
-  void letFormsLeadTo(URI site) {
-    WebFront.setPolicy(exchange, site.getScheme() + "://" + site.getRawAuthority());
+  /** Has the browser go on from the next page. A form's policy would block a site's redirects. */
+  void leadOnTo(String link) {
+    exchange.getResponseHeaders().set("Refresh", "0; url=" + link);
   }
 
   void setCookie(String name, String value) {

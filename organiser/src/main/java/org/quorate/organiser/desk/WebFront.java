@@ -110,7 +110,7 @@ final class WebFront implements AutoCloseable {
   private void handle(HttpExchange exchange, Pages pages) throws IOException {
     try (exchange) {
       Headers answer = exchange.getResponseHeaders();
-      setPolicy(exchange, "");
+      setPolicy(exchange);
       answer.set("X-Content-Type-Options", "nosniff");
       answer.set("Referrer-Policy", "same-origin");
       answer.set("Cache-Control", "no-store");
@@ -154,14 +154,12 @@ final class WebFront implements AutoCloseable {
     }
   }
 
-  /** {@code other} is an origin to which a form may lead besides this one, or empty. */
-  static void setPolicy(HttpExchange exchange, String other) {
+  private static void setPolicy(HttpExchange exchange) {
     exchange
         .getResponseHeaders()
         .set(
             "Content-Security-Policy",
-            "default-src 'none'; style-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self' "
-                + other);
+            "default-src 'none'; style-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self'");
   }
 
   static void send(HttpExchange exchange, int status, String type, String text) throws IOException {

@@ -2,9 +2,7 @@ package org.quorate.organiser.mail;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -14,18 +12,19 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.LockFile;
 import org.quorate.base.PendingFile;
+import org.quorate.organiser.Database;
 import org.quorate.tlog.Sha256;
 
 /**
@@ -51,6 +50,13 @@ public final class SentLog implements AutoCloseable {
       Pattern.compile("(UNSENT|FAILED|UNKNOWN|SENT) ([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})");
 
   private final FileChannel channel;
+
+  /** A log that is only read has none. */
+  private final @Nullable LockFile lock;
+
+  /** Where the last whole line ends. */
+  private long length;
+
   private final Map<UUID, State> before = new HashMap<>();
 
   /** For each message that has failed, how many lines of messages came before its last failure. */
@@ -60,27 +66,30 @@ public final class SentLog implements AutoCloseable {
   private boolean hasVersion1Keys;
   private String site = "";
 
-  private SentLog(FileChannel channel) {
+  private SentLog(FileChannel channel, @Nullable LockFile lock) {
+    this.lock = lock;
     this.channel = channel;
   }
 
   static SentLog open(Path file) throws IOException {
-    FileChannel channel =
-        FileChannel.open(
-            file,
-            Set.of(CREATE, READ, WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    FileChannel channel = Database.openPrivate(file);
+    LockFile lock = null;
     try {
-      if (channel.tryLock() == null) {
-        throw new IOException("another command is sending these messages, and holds " + file + ".");
-      }
-      SentLog log = new SentLog(channel);
+      lock =
+          LockFile.take(
+              Path.of(file.toRealPath() + ".lock"),
+              "another command is sending these messages, and holds "
+                  + file
+                  + ". To send another file beside it, give that its own --log.");
+      SentLog log = new SentLog(channel, lock);
       log.load(file);
       PendingFile.syncFolder(Objects.requireNonNull(file.toAbsolutePath().getParent()));
       return log;
     } catch (IOException | RuntimeException e) {
-      channel.close();
-      throw e;
+      try (var _ = lock;
+          channel) {
+        throw e;
+      }
     }
   }
 
@@ -95,7 +104,7 @@ public final class SentLog implements AutoCloseable {
       return Optional.empty();
     }
     try (FileChannel channel = FileChannel.open(file, READ)) {
-      SentLog log = new SentLog(channel);
+      SentLog log = new SentLog(channel, null);
       var _ = log.read(file, (_, _) -> {});
       return Optional.of(log.site).filter(site -> !site.isEmpty());
     }
@@ -109,7 +118,7 @@ public final class SentLog implements AutoCloseable {
     Map<UUID, State> last = new HashMap<>();
     if (Files.isRegularFile(file)) {
       try (FileChannel channel = FileChannel.open(file, READ)) {
-        var _ = new SentLog(channel).read(file, last::put);
+        var _ = new SentLog(channel, null).read(file, last::put);
       }
     }
     return new Counts(
@@ -122,7 +131,8 @@ public final class SentLog implements AutoCloseable {
 
   private void load(Path file) throws IOException {
     End end = read(file, this::remember);
-    channel.truncate(end.bytes).position(end.bytes);
+    length = end.bytes;
+    channel.truncate(length);
     if (!end.version.equals(VERSION_2)) {
       append(VERSION_2);
     }
@@ -214,15 +224,21 @@ public final class SentLog implements AutoCloseable {
     }
   }
 
+  /**
+   * A failed write leaves no line break, so its rest is a torn last line, which the next covers.
+   */
   private synchronized void append(String line) throws IOException {
-    for (ByteBuffer bytes = ISO_8859_1.encode(line + "\n"); bytes.hasRemaining(); ) {
-      channel.write(bytes);
+    ByteBuffer bytes = ISO_8859_1.encode(line + "\n");
+    while (bytes.hasRemaining()) {
+      channel.write(bytes, length + bytes.position());
     }
+    length += bytes.limit();
   }
 
   @Override
   public void close() throws IOException {
-    try (channel) {
+    try (lock;
+        channel) {
       channel.force(false);
     }
   }

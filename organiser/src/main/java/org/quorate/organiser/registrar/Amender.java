@@ -136,7 +136,7 @@ public final class Amender {
 
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
-    try (Register register = desk.open()) {
+    try (Register register = desk.openToAmend()) {
       return run(register, desk.catchUp(register), members, delivery, null);
     }
   }
@@ -144,7 +144,7 @@ public final class Amender {
   /** Replaces the code of the member who has had this id, and gives her the id and details here. */
   public Report rename(String former, Holder member, Delivery delivery) throws IOException {
     Holder before = Holder.named(former, "", "");
-    try (Register register = desk.open()) {
+    try (Register register = desk.openToAmend()) {
       IdChange change = new IdChange(before.id(), member.id());
       return run(register, desk.catchUp(register), List.of(member), delivery, change);
     }
@@ -152,7 +152,7 @@ public final class Amender {
 
   /** The same for a {@link LaterList}. */
   public Report run(MemberList list, Delivery delivery) throws IOException {
-    try (Register register = desk.open()) {
+    try (Register register = desk.openToAmend()) {
       LaterList later = new LaterList(list, desk.warn());
       if (action != Action.ADD) {
         later.requireSameMembers(register::nameOf);
@@ -196,7 +196,7 @@ public final class Amender {
       ElectionFolder election = ElectionFolder.open(desk.election());
       requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
     }
-    ChangePlan plan = new ChangePlan(desk, register, states, action, permit, requests, toMake);
+    ChangePlan plan = new ChangePlan(desk, register, view, action, permit, requests, toMake);
     List<String> refusals = plan.begin(asKnown, delivery.file().isPresent());
     Map<String, Change> pending = register.journal().pending();
     List<Change> changes =
@@ -207,7 +207,7 @@ public final class Amender {
     int barred = refusals.size();
     new ChangePoster(desk).post(register, changes, plan, refusals);
     if (refusals.size() > barred) {
-      states = CredentialStates.ask(desk.board(), desk.patience());
+      states = register.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
     }
     List<Holder> done =
         action == Action.REVOKE
@@ -251,8 +251,16 @@ public final class Amender {
       codes.add(new NewCode(holder, spare.code(manifest), registrar));
     }
     warnOfEmptyColumns(codes);
-    delivery.deliver(codes, () -> register.handing(members));
+    delivery.deliver(
+        codes,
+        () -> {
+          register.handing(members);
+          if (delivery.isFinal()) {
+            register.letGo();
+          }
+        });
     if (delivery.isFinal()) {
+      register.resume();
       register.erase(members.stream().map(Holder::index).toList());
     }
     return members;

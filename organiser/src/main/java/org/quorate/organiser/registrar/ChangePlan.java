@@ -56,15 +56,15 @@ final class ChangePlan {
   ChangePlan(
       HelpDesk desk,
       Register register,
-      CredentialStates states,
+      HelpDesk.View view,
       Action action,
       Amender.Permit permit,
       @Nullable Requests requests,
       @Nullable IdChange idChange) {
     this.desk = desk;
-    time = new TimeToVote(desk);
+    time = view.time();
     this.register = register;
-    this.states = states;
+    states = view.states();
     this.action = action;
     banding = Banding.of(desk.board().manifest().definition());
     anotherPerson = permit.anotherPerson();

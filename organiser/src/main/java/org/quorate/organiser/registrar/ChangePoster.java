@@ -86,7 +86,7 @@ record ChangePoster(HelpDesk desk) {
     }
     Iterator<Change> each = spareTaken.iterator();
     for (Future<Boolean> answer :
-        askAll(spareTaken.stream().map(change -> isOwn(register, change)).toList())) {
+        askAll(register, spareTaken.stream().map(change -> isOwn(register, change)).toList())) {
       if (answer.state() != Future.State.SUCCESS) {
         throw new IOException(
             "the board did not show an earlier change in time. Run the same command again.",
@@ -99,11 +99,13 @@ record ChangePoster(HelpDesk desk) {
   }
 
   private Callable<Boolean> isOwn(Register register, Change change) {
+    byte[] own = register.signature(change);
+    int registrar = register.number();
     return () ->
         Arrays.equals(
-            register.signature(change),
+            own,
             Amendment.signatureIn(
-                desk.board().activation(change.activate(), desk.patience()), register.number()));
+                desk.board().activation(change.activate(), desk.patience()), registrar));
   }
 
   void post(Register register, List<Change> changes, ChangePlan plan, List<String> refusals)
@@ -120,7 +122,7 @@ record ChangePoster(HelpDesk desk) {
     List<Change> cutShort = new ArrayList<>();
 
     Iterator<Change> each = changes.iterator();
-    for (Future<Boolean> answer : askAll(posts)) {
+    for (Future<Boolean> answer : askAll(register, posts)) {
       Change change = each.next();
       if (answer.state() == Future.State.SUCCESS) {
         (answer.resultNow() ? logged : refused).add(change);
@@ -152,7 +154,8 @@ record ChangePoster(HelpDesk desk) {
               + " again: it finishes this one, and makes no second code.");
     }
     if (!refused.isEmpty() || !cutShort.isEmpty()) {
-      CredentialStates now = CredentialStates.ask(desk.board(), desk.patience());
+      CredentialStates now =
+          register.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
       settle(register, now);
       for (Change change : cutShort) {
         if (register.journal().pending(change.holder().id()).isPresent()) {
@@ -192,15 +195,20 @@ record ChangePoster(HelpDesk desk) {
     }
   }
 
+  private static <T> List<Future<T>> askAll(Register register, List<Callable<T>> questions)
+      throws IOException {
+    return questions.isEmpty() ? List.of() : register.aside(() -> askAll(questions));
+  }
+
   /** Asks several questions at a time, and no more once one has gone unanswered. */
-  private static List<Future<Boolean>> askAll(List<Callable<Boolean>> questions)
+  private static <T> List<Future<T>> askAll(List<Callable<T>> questions)
       throws InterruptedIOException {
     AtomicBoolean boardIsDown = new AtomicBoolean();
     try (ExecutorService pool =
         Executors.newFixedThreadPool(POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
       return pool.invokeAll(
           questions.stream()
-              .<Callable<Boolean>>map(question -> () -> ask(question, boardIsDown))
+              .<Callable<T>>map(question -> () -> ask(question, boardIsDown))
               .toList());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -208,8 +216,7 @@ record ChangePoster(HelpDesk desk) {
     }
   }
 
-  private static boolean ask(Callable<Boolean> question, AtomicBoolean boardIsDown)
-      throws Exception {
+  private static <T> T ask(Callable<T> question, AtomicBoolean boardIsDown) throws Exception {
     if (boardIsDown.get()) {
       throw new IOException("an earlier question got no answer");
     }

@@ -20,7 +20,7 @@ public final class CorrectedAddresses {
 
   private synchronized Map<Integer, Holder> current() throws IOException {
     if (!readAt.equals(turns.touched())) {
-      try (Register register = turns.open()) {
+      try (Register register = turns.openPatiently()) {
         byIndex = register.correctedByIndex();
         readAt = turns.touched();
       }

@@ -1,6 +1,9 @@
 package org.quorate.organiser.registrar;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +13,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
@@ -38,7 +44,7 @@ public record HelpDesk(
   static final int SHOWN = 20;
 
   /** What the board shows, and which of the register's changes it lacks. */
-  record View(CredentialStates states, LostChanges lost) {}
+  record View(CredentialStates states, LostChanges lost, TimeToVote time) {}
 
   public static HelpDesk of(
       Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
@@ -49,12 +55,13 @@ public record HelpDesk(
           "this election was defined by release 0.2.0, so its registrar has kept no list of"
               + " members' places, and its roll cannot be amended.");
     }
+    RegisterTurns turns = new RegisterTurns(secret, manifest, patience, warn);
     return new HelpDesk(
         new BoardQuery(manifest, network),
         election,
-        new RegisterTurns(secret, manifest, warn),
+        turns,
         patience,
-        warn,
+        turns.tell,
         InstantSource.system());
   }
 
@@ -64,7 +71,19 @@ public record HelpDesk(
 
   /** Prints the current members who have not voted as CSV, and returns how many they are. */
   public int printWaiting(OutputStream out) throws IOException {
-    return writeWaiting(out, Csv.Reader.PROGRAM);
+    // The reader may pause, so the list is made first. Millions of rows fit in memory if packed.
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    int count;
+    try (Deflater quick = new Deflater(Deflater.BEST_SPEED);
+        OutputStream packing = new DeflaterOutputStream(packed, quick)) {
+      count = writeWaiting(packing, Csv.Reader.PROGRAM);
+    }
+    try (InputStream rows =
+        new InflaterInputStream(new ByteArrayInputStream(packed.toByteArray()))) {
+      rows.transferTo(out);
+    }
+    out.flush();
+    return count;
   }
 
   /** The same, in a new private file that a spreadsheet can open. */
@@ -169,6 +188,10 @@ public record HelpDesk(
     return turns.open();
   }
 
+  Register openToAmend() throws IOException {
+    return turns.openToAmend();
+  }
+
   static Holder require(Register register, String id) {
     return register
         .find(id)
@@ -190,10 +213,22 @@ public record HelpDesk(
 
   /** Asks the board, and records what it shows of any changes that were interrupted. */
   View catchUp(Register register) throws IOException {
-    // The states name no election, and a rehearsal's replicas may have these keys. A head does.
-    var _ = board.highestHead(patience);
-    // A replica gives its states only once it has every entry with a receipt.
-    CredentialStates states = CredentialStates.ask(board, patience);
+    TimeToVote time = new TimeToVote(this);
+    int seen = register.journal().logged().size();
+    CredentialStates states =
+        register.aside(
+            () -> {
+              // The states name no election, and a rehearsal's replicas may have these keys. A head
+              // does.
+              var _ = board.highestHead(patience);
+              if (register.isAmending()) {
+                time.learnDeadline();
+              }
+              // A replica gives its states only once it has every entry with a receipt.
+              return CredentialStates.ask(board, patience);
+            });
+    // What another command saw logged meanwhile is newer than the answer, and was not lost.
+    register.journal().logged().stream().skip(seen).forEach(change -> change.markIn(states));
     register.noteIfCopy();
     new ChangePoster(this).settle(register, states);
     LostChanges lost = LostChanges.in(register, states);
@@ -206,7 +241,7 @@ public record HelpDesk(
                   + " those members out. Use the newest copy.")
               .formatted(turns.path, missed));
     }
-    return new View(states, lost);
+    return new View(states, lost, time);
   }
 
   void requireRequestFits(@Nullable Path request) {

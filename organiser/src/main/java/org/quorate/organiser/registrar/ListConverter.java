@@ -52,6 +52,7 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
       desk.warn().accept("these columns are left out: " + DisplayText.quoted(unread) + ".");
     }
     int[] known = {0};
+    List<String> lines = new ArrayList<>();
     try (Register register = desk.open();
         SecretDraft file = SecretDraft.open(out)) {
       String[] own =
@@ -65,7 +66,7 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
             var asked =
                 new Holder(Amendment.NONE, row.id(), row.cell(name), row.cell(email), "", cells);
             known[0] += register.find(row.id()).isPresent() ? 1 : 0;
-            show.accept("line " + row.line() + ": " + match(asked, register));
+            lines.add("line " + row.line() + ": " + match(asked, register));
             csv.row(
                 Stream.concat(
                         Stream.of(asked.id(), asked.name(), asked.email()), cells.cells().stream())
@@ -74,6 +75,7 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
       csv.flush();
       file.commitNew();
     }
+    lines.forEach(show);
     return known[0];
   }
 

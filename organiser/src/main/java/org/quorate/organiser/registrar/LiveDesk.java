@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -82,6 +83,7 @@ public final class LiveDesk implements AutoCloseable {
   private final Set<Integer> onTheirWay = ConcurrentHashMap.newKeySet();
 
   private final ExecutorService amending = Executors.newSingleThreadExecutor();
+  private final AtomicLong snapshots = new AtomicLong();
   private volatile @Nullable Snapshot snapshot;
   private volatile List<DeskProposal> proposals = List.of();
 
@@ -97,8 +99,14 @@ public final class LiveDesk implements AutoCloseable {
   }
 
   private void turn(Step step) throws IOException {
-    try (Register register = desk.open()) {
-      register.erase(List.copyOf(mailed));
+    turn(false, step);
+  }
+
+  private void turn(boolean amends, Step step) throws IOException {
+    try (Register register = amends ? desk.openToAmend() : desk.open()) {
+      List<Integer> sent = List.copyOf(mailed);
+      register.erase(sent);
+      sent.forEach(mailed::remove);
       step.take(register);
       proposals = List.copyOf(register.journal().proposals().values());
     }
@@ -107,12 +115,19 @@ public final class LiveDesk implements AutoCloseable {
   /** Asks the board afresh, and takes in what commands have done. */
   public void refresh() throws IOException {
     turn(_ -> {});
-    // Outside a turn, so that a board that is down keeps nobody from the register.
-    var _ = desk.board().highestHead(desk.patience());
-    turn(register -> remember(register, desk.catchUp(register)));
+    turn(
+        register -> {
+          long before = snapshots.get();
+          HelpDesk.View view = desk.catchUp(register);
+          // Another turn may have had a later answer meanwhile.
+          if (snapshots.get() == before) {
+            remember(register, view);
+          }
+        });
   }
 
   private void remember(Register register, HelpDesk.View view) {
+    snapshots.incrementAndGet();
     Set<String> changing = new HashSet<>(register.journal().pending().keySet());
     changing.addAll(view.lost().openIds());
     BitSet unsent = register.unsentSpares();
@@ -127,7 +142,6 @@ public final class LiveDesk implements AutoCloseable {
             register.olderCodes(),
             HelpDesk.sparesLeft(register, view.states()));
     onTheirWay.removeIf(index -> !register.isUnsent(index));
-    mailed.removeIf(index -> !register.isUnsent(index));
   }
 
   /** What the board last showed. */
@@ -186,9 +200,14 @@ public final class LiveDesk implements AutoCloseable {
     }
   }
 
-  /** Call it once a new code has gone out. */
+  /** Erases a new code that has gone out. If it cannot, the next turn does. */
   public void mailed(Amender.NewCode code) {
     mailed.add(code.holder().index());
+    try {
+      turn(_ -> {});
+    } catch (IOException e) {
+      desk.warn().accept("a code that was sent is not erased yet: " + e.getMessage());
+    }
   }
 
   /** Call it if a new code may not have gone out. */
@@ -209,6 +228,7 @@ public final class LiveDesk implements AutoCloseable {
   public Optional<Amender.NewCode> handAgain(String id) throws IOException {
     Collected again = new Collected();
     turn(
+        true,
         register -> {
           register.noteIfCopy();
           Holder now = HelpDesk.require(register, id);
@@ -232,6 +252,7 @@ public final class LiveDesk implements AutoCloseable {
     List<Order> taken = new ArrayList<>();
     try {
       turn(
+          true,
           register -> {
             HelpDesk.View view = desk.catchUp(register);
             takeOrders(taken);
@@ -438,6 +459,7 @@ public final class LiveDesk implements AutoCloseable {
   private void decide(DeskProposal proposal, Step carryOut) throws IOException {
     String id = proposal.member().id();
     turn(
+        proposal.kind() != DeskProposal.Kind.CORRECTION,
         register -> {
           DeskRefusal.unless(
               proposal.equals(register.journal().proposals().get(id)), Reason.CHANGED_MEANWHILE);

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.LockFile;
 import org.quorate.client.orders.AmendmentList;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.RollColumns;
@@ -24,7 +27,7 @@ import org.quorate.tlog.TreeHead;
 /**
  * The registrar's private file once the codes are out: her signing key, the unsent spares, each
  * member's row and place in the roll, and a journal of amendments. No sent code follows from it. It
- * is locked while open, and every change is on disk when its method returns.
+ * is locked while open, except {@link #aside}, and every change is on disk when its method returns.
  *
  * <p>A member's row alone has her details. A pending change gives her no more than a code, its
  * section and weight, and perhaps an id, and only once the log has it.
@@ -43,23 +46,40 @@ final class Register implements AutoCloseable {
     Amendment amendment() {
       return new Amendment(holder.index(), activate);
     }
+
+    void markIn(CredentialStates states) {
+      if (holder.hasCode()) {
+        states.revoked().set(holder.index());
+      }
+      if (activate != Amendment.NONE) {
+        states.activated().set(activate);
+      }
+    }
   }
 
   interface Visitor {
     void visit(Holder holder) throws IOException;
   }
 
+  interface Wait<T> {
+    T get() throws IOException;
+  }
+
   private final RegisterTurns turns;
-  private final RegisterLock lock;
-  private final RegisterTables tables;
+  private final @Nullable LockFile amending;
+
+  /** Null while others may use the file. */
+  private @Nullable LockFile lock;
+
+  private RegisterTables tables;
   private final RegisterStamp stamp;
   private final Manifest manifest;
   private final Credential key;
   private final MemberKey signer;
-  private final ChangeJournal journal;
+  private ChangeJournal journal;
 
   /** The spares whose secrets the file still has. */
-  private final BitSet unsent;
+  private BitSet unsent;
 
   final Banding banding;
 
@@ -74,24 +94,63 @@ final class Register implements AutoCloseable {
   /** Whether a transaction failed, so that memory is ahead of the file. */
   private boolean failed;
 
-  Register(
-      RegisterTurns turns,
-      RegisterLock lock,
-      RegisterTables tables,
-      ChangeJournal journal,
-      BitSet unsent)
+  Register(RegisterTurns turns, @Nullable LockFile amending, RegisterTurns.Turn turn)
       throws IOException {
     this.turns = turns;
-    this.lock = lock;
-    this.tables = tables;
-    this.journal = journal;
-    this.unsent = unsent;
+    this.amending = amending;
+    stamp = new RegisterStamp(turns.path);
+    enter(turn);
     manifest = turns.manifest;
     banding = Banding.of(manifest.definition());
     key = RegisterFormat.key(tables.head, manifest);
     signer = MemberKey.derive(manifest, List.of(key)).getFirst();
-    stamp = new RegisterStamp(turns.path);
+  }
+
+  private void enter(RegisterTurns.Turn turn) throws IOException {
+    lock = turn.lock();
+    tables = turn.tables();
+    journal = turn.journal();
+    unsent = turn.unsent();
     mayBeCopy = journal.hasChangeUnderWay() && !stamp.isCurrent(tables.journalLength());
+  }
+
+  /**
+   * Lets others use the file during a wait. They may correct members, and record what became of
+   * pending changes, so anything that was read before must be read again. If the wait fails, this
+   * can only be closed.
+   */
+  <T> T aside(Wait<T> wait) throws IOException {
+    letGo();
+    T answer = wait.get();
+    resume();
+    return answer;
+  }
+
+  /** Gives up the file until {@link #resume}. */
+  void letGo() throws IOException {
+    LockFile held = lock;
+    if (held == null) {
+      return;
+    }
+    lock = null;
+    try (held;
+        var _ = tables) {
+      if (!failed) {
+        RegisterFiles.eraseRollbackFile(turns.path);
+        turns.keep(tables, journal, unsent);
+      }
+    }
+  }
+
+  void resume() throws IOException {
+    if (lock == null) {
+      enter(turns.take());
+    }
+  }
+
+  /** Whether no other can begin, post or hand out a change of code while this is open. */
+  boolean isAmending() {
+    return amending != null;
   }
 
   /** The credential whose key signs amendments. */
@@ -358,7 +417,20 @@ final class Register implements AutoCloseable {
     atOnce(() -> appendLine(ChangeJournal.DECIDED, List.of(id)));
   }
 
-  void logged(List<Change> changes) throws IOException {
+  /** Those of these whose fate is still not recorded, each as it stands now. */
+  private List<Change> stillPending(List<Change> changes) {
+    return changes.stream()
+        .flatMap(
+            one ->
+                journal
+                    .pending(one.holder().id())
+                    .filter(now -> now.amendment().equals(one.amendment()))
+                    .stream())
+        .toList();
+  }
+
+  void logged(List<Change> posted) throws IOException {
+    List<Change> changes = stillPending(posted);
     if (!changes.isEmpty()) {
       atOnce(
           () -> {
@@ -398,7 +470,7 @@ final class Register implements AutoCloseable {
   }
 
   void refused(List<Change> changes) throws IOException {
-    append("refused", changes);
+    append("refused", stillPending(changes));
   }
 
   private void append(String kind, List<Change> changes) throws IOException {
@@ -470,12 +542,10 @@ final class Register implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (lock;
-        tables) {
-      if (!failed) {
-        RegisterFiles.eraseRollbackFile(turns.path);
-        turns.keep(tables, journal, unsent);
-      }
+    try (amending) {
+      letGo();
+    } finally {
+      turns.tell.release();
     }
   }
 }

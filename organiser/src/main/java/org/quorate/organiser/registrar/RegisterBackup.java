@@ -14,6 +14,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quorate.base.Require;
 import org.quorate.base.SecretDraft;
@@ -106,7 +107,7 @@ public final class RegisterBackup {
   private RegisterBackup() {}
 
   /** A link at {@code out} stays, and the file that it names is replaced. */
-  public static void make(Path path, Path out) throws IOException {
+  public static void make(Path path, Path out, Consumer<String> tell) throws IOException {
     RegisterFiles.requireRegister(path);
     boolean replaces = Files.exists(out, LinkOption.NOFOLLOW_LINKS);
     Path target = replaces ? out.toRealPath() : out;
@@ -117,9 +118,9 @@ public final class RegisterBackup {
             || isInUse(target))) {
       throw new FileAlreadyExistsException(out.toString());
     }
-    try (var _ = RegisterLock.awaitBackups(path);
+    try (var _ = RegisterLock.BACKUPS.await(path, RegisterLock.PATIENCE, tell);
         SecretDraft draft = SecretDraft.open(target)) {
-      try (var _ = RegisterLock.await(path)) {
+      try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
         Copy source = Copy.at(path);
         if (replaces) {
           requireOlderCopy(Copy.at(target), source);

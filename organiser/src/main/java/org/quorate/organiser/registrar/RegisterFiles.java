@@ -70,7 +70,7 @@ public final class RegisterFiles {
   /** Stores the file under another passphrase, or under none, with new keys. */
   public static void relock(Path path, Supplier<@Nullable String> passphrase, Consumer<String> tell)
       throws IOException {
-    try (var _ = RegisterLock.await(path)) {
+    try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
       if (isText(path)) {
         replace(
             path,

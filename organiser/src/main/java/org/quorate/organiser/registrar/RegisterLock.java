@@ -1,64 +1,39 @@
 package org.quorate.organiser.registrar;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.quorate.base.LockFile;
 import org.quorate.election.KeyFile;
-import org.quorate.organiser.Database;
 
 /**
- * One command's turn at a register, among all processes and threads. It locks a file beside the
- * register, since SQLite's own locks last for one transaction, and a command makes several.
+ * The locks on a register, each a file beside it. SQLite's own last for one transaction, and a
+ * command makes several. {@link #FILE} is always taken last.
  */
-final class RegisterLock implements AutoCloseable {
-  /** A process has one lock on a file, so its threads queue here first. */
-  private static final Map<Path, Semaphore> THREADS = new ConcurrentHashMap<>();
+enum RegisterLock {
+  /** Held from a change of codes' first look at the board to its end, so that no two overlap. */
+  AMENDMENTS(".amendments.lock"),
+  /** Lasts while a backup checks its copy. */
+  BACKUPS(".backups.lock"),
+  /** For reading and writing the file. It is never held during output or a wait for the board. */
+  FILE(".lock");
 
-  private final Semaphore thread;
-  private final FileChannel file;
+  /** For a command that has no {@code --wait}. Migrating millions of members takes minutes. */
+  static final Duration PATIENCE = Duration.ofMinutes(10);
 
-  private RegisterLock(Semaphore thread, FileChannel file) {
-    this.thread = thread;
-    this.file = file;
+  private final String suffix;
+
+  RegisterLock(String suffix) {
+    this.suffix = suffix;
   }
 
-  static RegisterLock await(Path register) throws IOException {
-    return await(register, ".lock");
+  Path beside(Path register) throws IOException {
+    return Path.of(register.toRealPath() + suffix);
   }
 
-  private static RegisterLock await(Path register, String suffix) throws IOException {
+  LockFile await(Path register, Duration patience, Consumer<String> tell) throws IOException {
     KeyFile.requirePrivate(register, "the registrar's secret");
-    Path path = Path.of(register.toRealPath() + suffix);
-    Semaphore thread = THREADS.computeIfAbsent(path, _ -> new Semaphore(1, true));
-    thread.acquireUninterruptibly();
-    FileChannel file = null;
-    try {
-      file = Database.openPrivate(path);
-      file.lock();
-      return new RegisterLock(thread, file);
-    } catch (IOException | RuntimeException e) {
-      try (var _ = file) {
-        throw e;
-      } finally {
-        thread.release();
-      }
-    }
-  }
-
-  /** A turn among backups alone, which lasts while one checks its copy. */
-  static RegisterLock awaitBackups(Path register) throws IOException {
-    return await(register, ".backups.lock");
-  }
-
-  @Override
-  public void close() throws IOException {
-    try {
-      file.close();
-    } finally {
-      thread.release();
-    }
+    return LockFile.await(beside(register), register.toString(), patience, tell);
   }
 }

@@ -3,6 +3,7 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.LockFile;
 import org.quorate.protocol.definition.Manifest;
 
 /**
@@ -21,9 +23,13 @@ public final class RegisterTurns {
   /** What a turn left, and the state of the file that it is true of. */
   private record Kept(List<Object> fileState, ChangeJournal journal, BitSet unsent) {}
 
+  /** The file, while its lock is held. */
+  record Turn(LockFile lock, RegisterTables tables, ChangeJournal journal, BitSet unsent) {}
+
   final Path path;
   final Manifest manifest;
-  private final Consumer<String> tell;
+  final HeldNotes tell;
+  private final Duration patience;
 
   /**
    * Closing any handle on a file drops all of the process's locks on it, and SQLite's too. So
@@ -38,17 +44,60 @@ public final class RegisterTurns {
   private final AtomicInteger generation = new AtomicInteger();
 
   RegisterTurns(Path path, Manifest manifest, Consumer<String> tell) {
+    this(path, manifest, RegisterLock.PATIENCE, tell);
+  }
+
+  RegisterTurns(Path path, Manifest manifest, Duration patience, Consumer<String> tell) {
     this.path = path;
     this.manifest = manifest;
-    this.tell = tell;
+    this.patience = patience;
+    this.tell = new HeldNotes(tell);
   }
 
   /** Waits for any other command that has it open. It migrates a file of an earlier release. */
   Register open() throws IOException {
+    return open(false, patience);
+  }
+
+  /** The same, and waits first for any other change of codes to end. */
+  Register openToAmend() throws IOException {
+    return open(true, patience);
+  }
+
+  /** For a mailing, which should outlast another command's long turn. */
+  Register openPatiently() throws IOException {
+    return open(false, RegisterLock.PATIENCE);
+  }
+
+  private Register open(boolean amends, Duration wait) throws IOException {
     if (generation.get() == 0) {
       RegisterFiles.requireRegister(path);
     }
-    RegisterLock lock = RegisterLock.await(path);
+    LockFile amending = amends ? RegisterLock.AMENDMENTS.await(path, wait, tell.reader) : null;
+    Turn turn = null;
+    tell.hold();
+    try {
+      turn = take(wait);
+      Register register = new Register(this, amending, turn);
+      register.takeCarriedDetails();
+      return register;
+    } catch (IOException | RuntimeException e) {
+      try (amending;
+          var _ = turn == null ? null : turn.lock;
+          var _ = turn == null ? null : turn.tables) {
+        throw e;
+      } finally {
+        tell.release();
+      }
+    }
+  }
+
+  Turn take() throws IOException {
+    return take(patience);
+  }
+
+  private Turn take(Duration wait) throws IOException {
+    LockFile lock = RegisterLock.FILE.await(path, wait, tell.reader);
     RegisterTables tables = null;
     try {
       Kept last = kept;
@@ -61,9 +110,7 @@ public final class RegisterTurns {
         last = new Kept(List.of(), replay(tables), tables.spares());
         generation.incrementAndGet();
       }
-      Register register = new Register(this, lock, tables, last.journal, last.unsent);
-      register.takeCarriedDetails();
-      return register;
+      return new Turn(lock, tables, last.journal, last.unsent);
     } catch (IOException | RuntimeException e) {
       try (lock;
           var _ = tables) {

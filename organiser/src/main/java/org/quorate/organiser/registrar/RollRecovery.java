@@ -57,11 +57,11 @@ public record RollRecovery(HelpDesk desk) {
    */
   public Exported export(PublicRecord copy, Path out) throws IOException {
     TreeHead head = new HeadTracker(copy, manifest(), _ -> {}).refresh().head().head();
-    try (Register register = desk.open()) {
+    try (Register register = desk.openToAmend()) {
       // This waits for the connections, so that a board is not taken for stopped while they are
       // made.
-      List<Long> marks = marks();
-      if (boardRuns()) {
+      List<Long> marks = register.aside(this::marks);
+      if (register.aside(this::boardRuns)) {
         throw new IllegalStateException(
             "the board can still take amendments, and a list would lack the later ones. Run this once its operators are ready to restore it. If they have restored it already, use `quorate roll repost`.");
       }
@@ -124,7 +124,7 @@ public record RollRecovery(HelpDesk desk) {
   public Reposted repost(Collection<String> otherPeople, @Nullable Path request)
       throws IOException {
     desk.requireRequestFits(request);
-    try (Register register = desk.open()) {
+    try (Register register = desk.openToAmend()) {
       HelpDesk.View view = desk.catchUp(register);
       CredentialStates states = view.states();
       if (states.closed()) {
@@ -144,6 +144,7 @@ public record RollRecovery(HelpDesk desk) {
               .map(id -> view.lost().additionOf(Holder.named(id, "", "").id()))
               .collect(Collectors.toSet());
       SignedAmendments signed = new SignedAmendments(lists.size(), lists);
+      register.letGo();
       return post(signed, new LostAmendments(signed.history(states), states), vouchedFor);
     }
   }

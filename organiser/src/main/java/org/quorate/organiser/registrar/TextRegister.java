@@ -2,8 +2,6 @@ package org.quorate.organiser.registrar;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.LockFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.Passphrase;
 import org.quorate.election.PassphraseKey;
@@ -55,10 +54,16 @@ final class TextRegister implements AutoCloseable {
       Supplier<@Nullable String> newPassphrase,
       Consumer<String> tell)
       throws IOException {
-    try (FileChannel file = FileChannel.open(path, READ, WRITE);
+    // The earlier releases' commands lock the file itself.
+    try (var _ =
+            LockFile.take(
+                path,
+                "a command of an earlier release is using "
+                    + path
+                    + ". Let it finish, and try again.");
+        FileChannel file = FileChannel.open(path);
         TextRegister old = new TextRegister(path, manifest, newPassphrase)) {
-      // The earlier releases' commands lock the file itself.
-      file.lock();
+
       var _ = CheckedLines.read(file, old::take);
       old.finish(out, tell);
     }

@@ -38,6 +38,11 @@ final class TimeToVote {
     return inForce;
   }
 
+  /** Asks the board for any extension that matters by now, so that no later step waits for it. */
+  void learnDeadline() throws IOException {
+    var _ = left();
+  }
+
   void require() throws IOException {
     if (!left().isPositive()) {
       throw new IllegalStateException(hasPassed() + " Nothing was changed.");

@@ -296,8 +296,8 @@ class FrozenRegistrarTest {
     try (Register register = turns.open()) {
       assertEquals(Set.of("007"), register.journal().doubted().keySet());
       assertEquals("", register.find("007").orElseThrow().email());
-      assertTrue(notes.getFirst().contains("\"007\""), notes.toString());
     }
+    assertTrue(notes.getFirst().contains("\"007\""), notes.toString());
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.Proven;
 import org.quorate.lab.fixture.LocalElection;
@@ -43,9 +44,19 @@ public final class MemoryBoard implements Network {
   public volatile Posts posts = Posts.TAKEN;
   public volatile Runnable afterPost = () -> {};
 
+  /** Unlike {@link #afterPost}, it may use the board. */
+  volatile Runnable beforeReceipt = () -> {};
+
+  /** Runs once, when the next states have been read and are not yet sent. */
+  public final AtomicReference<Runnable> afterStates = new AtomicReference<>(() -> {});
+
   private final LocalElection parties;
   private final CredentialStates states =
       new CredentialStates(false, new BitSet(), new BitSet(), new BitSet());
+
+  /** What it gives as its states. */
+  volatile CredentialStates shown = states;
+
   private final List<byte[]> log = new ArrayList<>();
   private final byte[] head;
   private final Map<String, byte[]> receipts = new HashMap<>();
@@ -74,21 +85,30 @@ public final class MemoryBoard implements Network {
   }
 
   @Override
-  public synchronized CompletableFuture<Response> send(
-      Endpoint to, Request request, Duration timeout) {
-    Response answer =
-        switch (request.path()) {
-          case "/checkpoint" -> Response.ok(head);
-          case CredentialStates.PATH -> Response.ok(states.encode(parties.folder().definition()));
-          case "/amendments" -> post(request.body());
-          case String path ->
-              log.stream()
-                  .filter(entry -> path.equals("/spares/" + Amendment.claimed(entry).activate()))
-                  .map(entry -> Response.ok(new Proven(entry, receipt(entry)).encode()))
-                  .findFirst()
-                  .orElse(Response.text(404, "none"));
-        };
-    return answer.now();
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    try {
+      return answer(request).now();
+    } finally {
+      if (request.path().equals(CredentialStates.PATH)) {
+        afterStates.getAndSet(() -> {}).run();
+      } else if (request.path().equals("/amendments")) {
+        beforeReceipt.run();
+      }
+    }
+  }
+
+  private synchronized Response answer(Request request) {
+    return switch (request.path()) {
+      case "/checkpoint" -> Response.ok(head);
+      case CredentialStates.PATH -> Response.ok(shown.encode(parties.folder().definition()));
+      case "/amendments" -> post(request.body());
+      case String path ->
+          log.stream()
+              .filter(entry -> path.equals("/spares/" + Amendment.claimed(entry).activate()))
+              .map(entry -> Response.ok(new Proven(entry, receipt(entry)).encode()))
+              .findFirst()
+              .orElse(Response.text(404, "none"));
+    };
   }
 
   /** An answer that is lost fails at once, so that no test waits for it. */

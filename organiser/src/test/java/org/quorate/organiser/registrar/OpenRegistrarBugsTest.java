@@ -1,14 +1,11 @@
 package org.quorate.organiser.registrar;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,7 +14,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.KnownBug;
-import org.quorate.organiser.Database;
 
 /** What the registrar should do, and does not yet. */
 class OpenRegistrarBugsTest {
@@ -35,22 +31,6 @@ class OpenRegistrarBugsTest {
           .run(List.of(M1.with(Map.of("Branch", "South"))), roll.handed::addAll);
     }
     assertEquals(1, roll.amend(Amender.Action.REVOKE, M1).requested().size());
-  }
-
-  @Test
-  @KnownBug(id = "B920", failsWith = "locked during output")
-  void theListOfThoseWaitingIsPrintedOutsideATurn() throws IOException {
-    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
-    roll.desk(1)
-        .printWaiting(
-            new OutputStream() {
-              @Override
-              public void write(int b) throws IOException {
-                try (FileChannel lock = Database.openPrivate(Path.of(roll.secret(1) + ".lock"))) {
-                  assertDoesNotThrow(() -> lock.tryLock(), "locked during output");
-                }
-              }
-            });
   }
 
   private OpenRoll restoredAfterHerNewCode() throws IOException {
@@ -78,7 +58,6 @@ class OpenRegistrarBugsTest {
   }
 
   @Test
-  @KnownBug(id = "B926", failsWith = "still in the file")
   void aCodeIsErasedOnceItIsMailed() throws IOException {
     OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
     try (LiveDesk desk = new LiveDesk(roll.desk(1))) {

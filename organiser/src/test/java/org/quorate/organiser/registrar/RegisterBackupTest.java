@@ -30,12 +30,12 @@ class RegisterBackupTest {
   void backUp() throws IOException {
     roll = new OpenRoll(dir, 2, 6, 1);
     backup = dir.resolve("backup");
-    RegisterBackup.make(roll.secret(1), backup);
+    RegisterBackup.make(roll.secret(1), backup, _ -> {});
   }
 
   private static void assertKept(String why, Path source, Path out) throws IOException {
     byte[] before = Files.readAllBytes(out);
-    assertRefused(why, () -> RegisterBackup.make(source, out));
+    assertRefused(why, () -> RegisterBackup.make(source, out, _ -> {}));
     assertArrayEquals(before, Files.readAllBytes(out));
   }
 
@@ -49,11 +49,11 @@ class RegisterBackupTest {
     Path live =
         Files.setPosixFilePermissions(
             Files.copy(theirs, dir.resolve("live")), PosixFilePermissions.fromString("rw-------"));
-    RegisterBackup.make(live, theirs);
+    RegisterBackup.make(live, theirs, _ -> {});
     new RegisterTurns(live, ElectionFolder.readManifest(frozen.resolve("election")), _ -> {})
         .open()
         .close();
-    RegisterBackup.make(live, theirs);
+    RegisterBackup.make(live, theirs, _ -> {});
     assertEquals(-1, Files.mismatch(live, theirs));
   }
 
@@ -66,7 +66,7 @@ class RegisterBackupTest {
   void aNewerBackupIsKeptEvenOnceTheOldCopyHasGrownLonger() throws IOException {
     byte[] old = Files.readAllBytes(roll.secret(1));
     roll.correct(Holder.named("M1", "Only In The Backup", ""));
-    RegisterBackup.make(roll.secret(1), backup);
+    RegisterBackup.make(roll.secret(1), backup, _ -> {});
     Files.write(roll.secret(1), old);
     for (String name : List.of("Al", "Bo", "Cy")) {
       assertKept("has changes", roll.secret(1), backup);
@@ -78,7 +78,7 @@ class RegisterBackupTest {
   void aLinkLeadsToTheBackupAndANewPassphraseIsNotNeeded() throws IOException {
     Path link = Files.createSymbolicLink(dir.resolve("latest"), backup);
     RegisterFiles.relock(roll.secret(1), () -> "for tests only", _ -> {});
-    RegisterBackup.make(roll.secret(1), link);
+    RegisterBackup.make(roll.secret(1), link, _ -> {});
     assertTrue(Files.isSymbolicLink(link));
     assertEquals(-1, Files.mismatch(roll.secret(1), backup));
   }
@@ -135,7 +135,7 @@ class RegisterBackupTest {
   void aNewerBackupIsKeptThoughTheOldCopyHasANewPassphrase() throws IOException {
     byte[] old = Files.readAllBytes(roll.secret(1));
     roll.correct(Holder.named("M1", "Only In The Backup", ""));
-    RegisterBackup.make(roll.secret(1), backup);
+    RegisterBackup.make(roll.secret(1), backup, _ -> {});
     Files.write(roll.secret(1), old);
     roll.correct(Holder.named("M2", "Al", ""));
     RegisterFiles.relock(roll.secret(1), () -> "a new passphrase", _ -> {});

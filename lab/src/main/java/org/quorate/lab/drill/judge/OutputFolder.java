@@ -1,12 +1,11 @@
 package org.quorate.lab.drill.judge;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.quorate.base.LockFile;
 import org.quorate.lab.drill.Folders;
 
 /** A drill's output folder. It replaces an earlier drill's files, and touches nobody else's. */
@@ -23,9 +22,9 @@ public final class OutputFolder implements AutoCloseable {
           "report.json",
           "report.html");
 
-  private final FileChannel lock;
+  private final LockFile lock;
 
-  private OutputFolder(FileChannel lock) {
+  private OutputFolder(LockFile lock) {
     this.lock = lock;
   }
 
@@ -40,12 +39,10 @@ public final class OutputFolder implements AutoCloseable {
             root.resolve(name) + " exists and is not from a drill; give --out another folder");
       }
     }
-    FileChannel lock =
-        FileChannel.open(root.resolve(MARKER), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lock.tryLock() == null) {
-      lock.close();
-      throw new IOException("another drill is writing to " + root + "; give --out another folder");
-    }
+    LockFile lock =
+        LockFile.take(
+            root.resolve(MARKER),
+            "another drill is writing to " + root + "; give --out another folder");
     for (String name : NAMES) {
       Folders.delete(root.resolve(name));
     }

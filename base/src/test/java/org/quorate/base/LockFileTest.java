@@ -1,0 +1,75 @@
+package org.quorate.base;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LockFileTest {
+  @TempDir Path dir;
+
+  /** Holds the lock until its input ends. */
+  static final class LockHolder {
+    private LockHolder() {}
+
+    public static void main(String[] args) throws IOException {
+      try (var _ = LockFile.await(Path.of(args[2]), "it", Duration.ofMinutes(1), _ -> {})) {
+        System.out.println("held");
+        System.in.transferTo(OutputStream.nullOutputStream());
+      }
+    }
+  }
+
+  @Test
+  void aWaitNamesTheHolderAndEnds() throws Exception {
+    Path file = dir.resolve("lock");
+    Process other =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                LockHolder.class.getName(),
+                "roll",
+                "waiting",
+                file.toString())
+            .start();
+    try {
+      assertTrue(other.inputReader(UTF_8).lines().anyMatch("held"::equals));
+      List<String> told = new ArrayList<>();
+      IOException end =
+          assertThrows(
+              IOException.class,
+              () -> LockFile.await(file, "it", Duration.ofMillis(2100), told::add));
+      String holder = "process " + other.pid() + " (`quorate roll waiting`)";
+      assertEquals(List.of("waiting up to 2 s for " + holder + ", which is using it."), told);
+      assertTrue(end.toString().contains(holder), end::toString);
+      assertThrows(IOException.class, () -> LockFile.take(file, "held"));
+      LockFile.await(file, "it", Duration.ofMinutes(1), _ -> other.destroyForcibly()).close();
+    } finally {
+      other.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aSecondThreadIsKeptOutUnderAnyNameOfTheFolder() throws IOException {
+    Path alias = Files.createSymbolicLink(dir.resolve("alias"), dir).resolve("lock");
+    try (var _ = LockFile.take(dir.resolve("lock"), "held")) {
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertEquals(
+            "held",
+            assertThrows(IOException.class, () -> LockFile.take(alias, "held")).getMessage());
+      }
+    }
+    LockFile.take(alias, "held").close();
+  }
+}
