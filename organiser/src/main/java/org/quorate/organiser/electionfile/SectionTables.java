@@ -12,7 +12,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.members.Placing;
+import org.quorate.organiser.members.SectionNames;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Sections.Band;
@@ -75,7 +75,7 @@ final class SectionTables {
     List<Band> all = new ArrayList<>();
     for (TomlTable table : tables) {
       int number = numbers.size();
-      if (numbers.put(Placing.key(table.text("name")), number) != null) {
+      if (numbers.put(SectionNames.key(table.text("name")), number) != null) {
         throw table.wrong("name", "is another section's too.");
       }
       if (top.has("spare_codes") && table.has("spare_codes")) {
@@ -193,7 +193,7 @@ final class SectionTables {
     }
     Set<Integer> asked = new TreeSet<>();
     for (String name : question.texts("sections")) {
-      Integer number = numbers.get(Placing.key(name));
+      Integer number = numbers.get(SectionNames.key(name));
       if (number == null) {
         throw question.wrong(
             "sections",

@@ -23,16 +23,16 @@ public final class Banding {
   private final Parameters parameters;
   private final Sections sections;
   private final ListColumns columns;
-  private final Map<String, Integer> sectionsByKey = new HashMap<>();
+  private final SectionNames names;
   private final Map<Key, Integer> bands = new HashMap<>();
 
   private Banding(Definition definition) {
     parameters = definition.parameters();
     sections = parameters.sections();
     columns = definition.terms().get(Term.LIST_COLUMNS).orElse(ListColumns.NONE);
-    for (int s = 0; s < sections.sections().size(); s++) {
-      sectionsByKey.put(Placing.key(sections.name(s)), s);
-    }
+    names =
+        new SectionNames(
+            IntStream.range(0, sections.sections().size()).mapToObj(sections::name).toList());
     for (int b = 0; b < sections.bands().size(); b++) {
       Sections.Band band = sections.bands().get(b);
       bands.put(new Key(band.section(), band.weight()), b);
@@ -71,14 +71,7 @@ public final class Banding {
   }
 
   private int find(Placing placing) {
-    Integer section =
-        columns.section().isEmpty()
-            ? Integer.valueOf(0)
-            : sectionsByKey.get(Placing.key(placing.section()));
-    if (section == null) {
-      throw new IllegalArgumentException(
-          "is in no section: the election has none named " + DisplayText.quoted(placing.section()));
-    }
+    int section = columns.section().isEmpty() ? 0 : names.numberOf(placing.section());
     Integer band = bands.get(new Key(section, placing.weight()));
     if (band == null) {
       throw new IllegalArgumentException(

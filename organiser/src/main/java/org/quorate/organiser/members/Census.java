@@ -57,7 +57,13 @@ public final class Census {
   }
 
   private void add(Placing member) {
-    String key = Placing.key(member.section());
+    if (RowChecks.MISSING.matcher(member.section()).matches()) {
+      throw new IllegalArgumentException(
+          "is in no section: "
+              + DisplayText.quoted(member.section())
+              + " stands for a missing value");
+    }
+    String key = SectionNames.key(member.section());
     if (sections.size() == Sections.MAX_SECTIONS && !sections.containsKey(key)) {
       throw new IllegalArgumentException(
           "is in a section past the %d that an election can have".formatted(Sections.MAX_SECTIONS));

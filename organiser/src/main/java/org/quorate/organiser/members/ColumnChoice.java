@@ -13,10 +13,7 @@ record ColumnChoice(String id, String email, boolean isLater) {
     return id.isEmpty() ? Headings.ID : Headings.exactly(id);
   }
 
-  List<Pattern> emailPatterns() {
-    if (!email.isEmpty()) {
-      return Headings.exactly(email);
-    }
+  List<Pattern> usualEmailPatterns() {
     return isLater ? Headings.exactly("email") : Headings.EMAIL;
   }
 }

@@ -34,14 +34,17 @@ public final class Header {
     this.source = source;
     this.row = row;
     isOwnFile = OWN_FILE.matcher(String.join("\t", row.texts())).matches();
-    id = isOwnFile() && choice.id().isEmpty() ? 0 : only(columns(idHeading), "--id-column");
+    List<Integer> ids =
+        choice.id().isEmpty() ? columns(idHeading) : Headings.named(choice.id(), row.texts());
+    id = isOwnFile() && choice.id().isEmpty() ? 0 : only(ids, "--id-column");
     name = first(Headings.NAME);
     firstName = first(Headings.FIRST_NAME);
     lastName = first(Headings.LAST_NAME);
     language = first(Headings.LANGUAGE);
     String emailHeading = choice.email();
+    List<Integer> usual = isOwnFile() ? List.of(2) : best(choice.usualEmailPatterns());
     List<Integer> headed =
-        isOwnFile() && emailHeading.isEmpty() ? List.of(2) : best(choice.emailPatterns());
+        emailHeading.isEmpty() ? usual : Headings.named(emailHeading, row.texts());
     if (headed.isEmpty() && !emailHeading.isEmpty()) {
       throw new IllegalArgumentException(
           "no column is headed %s. The headings are %s."

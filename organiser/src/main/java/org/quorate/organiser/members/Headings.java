@@ -3,6 +3,7 @@ package org.quorate.organiser.members;
 import java.text.Normalizer;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,6 +49,21 @@ public final class Headings {
   public static String key(String heading) {
     String plain = Normalizer.normalize(heading, Normalizer.Form.NFKD).toLowerCase(Locale.ROOT);
     return NOT_WORD.matcher(plain).replaceAll("");
+  }
+
+  /** The columns that a typed heading names: those that it matches most closely. */
+  public static List<Integer> named(String typed, List<String> headings) {
+    return Stream.<Predicate<String>>of(
+            typed::equals, typed::equalsIgnoreCase, one -> key(one).equals(key(typed)))
+        .map(
+            matches ->
+                IntStream.range(0, headings.size())
+                    .filter(c -> matches.test(headings.get(c)))
+                    .boxed()
+                    .toList())
+        .filter(columns -> !typed.isEmpty() && !columns.isEmpty())
+        .findFirst()
+        .orElse(List.of());
   }
 
   static List<Pattern> exactly(String heading) {

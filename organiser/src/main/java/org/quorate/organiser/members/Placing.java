@@ -1,9 +1,7 @@
 package org.quorate.organiser.members;
 
 import java.io.IOException;
-import java.text.Normalizer;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -17,25 +15,12 @@ import org.quorate.protocol.definition.ListColumns;
  *
  * @param section empty if no column of sections is read
  */
-public record Placing(String section, int weight) {
-  /** A spreadsheet may write 5 as 5.00. Three zeros could be a thousand, so they are refused. */
-  private static final Pattern WEIGHT = Pattern.compile("0*([1-9][0-9]{0,8})(?:[.,]00?)?");
+record Placing(String section, int weight) {
+  /** A spreadsheet or a database may write 5 as 5.00. But 5.000 could be five thousand. */
+  private static final Pattern WEIGHT =
+      Pattern.compile("0*+(?!\\d{1,3}[.,]000$)([1-9][0-9]{0,8})(?:[.,]0+)?");
 
-  private static final Pattern SPACES = Pattern.compile("(?U)\\s+");
-
-  /** Not all of a name, which would then pass for none. */
-  private static final Pattern ENDS = Pattern.compile("^ |(?<=[^ .,;:])[ .,;:]+$| $");
-
-  /**
-   * Two names of sections with one key are the same: case, width, spacing and a final stop do not
-   * matter.
-   */
-  public static String key(String section) {
-    String composed = Normalizer.normalize(section, Normalizer.Form.NFKC);
-    return ENDS.matcher(SPACES.matcher(composed).replaceAll(" "))
-        .replaceAll("")
-        .toLowerCase(Locale.ROOT);
-  }
+  private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
 
   /** Throws with words that can follow a member's id. */
   static Placing of(ListColumns columns, UnaryOperator<String> cellByHeading) {
@@ -71,6 +56,7 @@ public record Placing(String section, int weight) {
         progress,
         row -> {
           try {
+            requireOneReading(row, weight);
             visitor.accept(
                 of(
                     columns,
@@ -83,22 +69,36 @@ public record Placing(String section, int weight) {
     findings.requireNoProblem(list.file());
   }
 
+  /**
+   * A row with cells to spare may have a stray separator, which moves her weight to the right or
+   * splits it.
+   */
+  private static void requireOneReading(Member row, int weight) {
+    int spare = row.cells.texts().size() - row.header.width();
+    for (int next = weight + 1; weight >= 0 && next <= weight + spare; next++) {
+      if (row.header.source.separator().isPresent() && NUMBER.matcher(row.cell(next)).matches()) {
+        throw new IllegalArgumentException(
+            "has more cells than the header, so %s may not be her weight. Write a weight in digits alone, quote a cell that holds the separator, or add a heading"
+                .formatted(DisplayText.quoted(row.cell(weight))));
+      }
+    }
+  }
+
   private static int column(MemberList list, String heading) throws IOException {
     if (heading.isEmpty()) {
       return -1;
     }
     List<String> headings = list.headings();
-    List<String> keys = headings.stream().map(Headings::key).toList();
-    int column = keys.indexOf(Headings.key(heading));
-    if (column < 0 || column != keys.lastIndexOf(Headings.key(heading))) {
+    List<Integer> columns = Headings.named(heading, headings);
+    if (columns.size() != 1) {
       throw new IllegalArgumentException(
           "%s: %s column is headed %s. The headings are %s."
               .formatted(
                   list.file(),
-                  column < 0 ? "no" : "more than one",
+                  columns.isEmpty() ? "no" : "more than one",
                   DisplayText.quoted(heading),
                   DisplayText.quoted(headings)));
     }
-    return column;
+    return columns.getFirst();
   }
 }

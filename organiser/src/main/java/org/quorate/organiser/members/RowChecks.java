@@ -21,9 +21,12 @@ final class RowChecks {
   private static final Pattern NUMBER = Pattern.compile("[\\d\\s.,]+");
 
   /** What spreadsheets, in any language, and databases write where a value is missing. */
-  private static final Pattern NO_VALUE =
+  static final Pattern MISSING =
       Pattern.compile(
-          "#[¡¿]?\\p{Lu}[\\p{Lu}/_.]+0?[!?]?|Err:\\d{3}|\\\\N|(?i:n/a|\\(?(null|blank|empty)\\)?|undefined)|NaN|None|NA");
+          "#[¡¿]?\\p{Lu}[\\p{Lu}/_.]+0?[!?]?|Err:\\d{3}|\\\\N|(?i:n/a|\\(?(null|blank|empty)\\)?|undefined)|NaN");
+
+  /** With two more, which could name a region but not a member. */
+  private static final Pattern NO_VALUE = Pattern.compile(MISSING.pattern() + "|None|NA");
 
   private final Header header;
   private final Findings findings;

@@ -9,7 +9,7 @@ import java.util.Map;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.organiser.electionfile.StandIns;
-import org.quorate.organiser.members.Placing;
+import org.quorate.organiser.members.SectionNames;
 import org.quorate.protocol.definition.ListColumns;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -142,7 +142,7 @@ public final class ElectionDraft {
     Map<String, ObjectNode> earlier = new LinkedHashMap<>();
     for (JsonNode section : top.path("section")) {
       if (section instanceof ObjectNode table) {
-        earlier.put(Placing.key(nameOf(table)), table);
+        earlier.put(SectionNames.key(nameOf(table)), table);
       }
     }
     boolean isDivided = counted.has("section_column");
@@ -155,7 +155,7 @@ public final class ElectionDraft {
     ArrayNode sections = top.arrayNode();
     int members = 0;
     for (JsonNode found : counted.path("section")) {
-      ObjectNode section = isDivided ? earlier.remove(Placing.key(nameOf(found))) : only;
+      ObjectNode section = isDivided ? earlier.remove(SectionNames.key(nameOf(found))) : only;
       if (section == null) {
         section = top.objectNode().put("name", nameOf(found));
         if (isDivided && hadSections) {

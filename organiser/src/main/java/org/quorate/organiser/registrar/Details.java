@@ -61,11 +61,20 @@ public record Details(List<String> headings, List<String> cells) {
               .toList();
       List<String> headings = new ArrayList<>();
       Set<String> taken = new HashSet<>(CodesFile.OWN_KEYS);
+      // The election finds these by their headings, so any like them give way.
+      Set<Integer> fixed = new HashSet<>();
+      for (String heading : List.of(named.section(), named.weight())) {
+        for (int column : Headings.named(heading, header.row.texts())) {
+          if (taken.add(Headings.key(heading))) {
+            fixed.add(column);
+          }
+        }
+      }
       for (int column : places) {
         String heading =
             header.row.get(column).isEmpty() ? "column " + (column + 1) : header.row.get(column);
         String unique = heading;
-        for (int n = 2; !taken.add(Headings.key(unique)); n++) {
+        for (int n = 2; !fixed.contains(column) && !taken.add(Headings.key(unique)); n++) {
           unique = heading + " " + n;
         }
         headings.add(unique);

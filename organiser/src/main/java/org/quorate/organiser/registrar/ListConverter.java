@@ -3,7 +3,6 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -95,13 +94,13 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
     if (heading.isEmpty()) {
       return -1;
     }
-    List<String> keys = headings.stream().map(Headings::key).toList();
-    int count = Collections.frequency(keys, Headings.key(heading));
+    List<Integer> columns = Headings.named(heading, headings);
+    int count = columns.size();
     Require.that(
         count == 1,
         "%s has %d columns headed %s. Its headings are %s."
             .formatted(
                 list.file(), count, DisplayText.quoted(heading), DisplayText.quoted(headings)));
-    return keys.indexOf(Headings.key(heading));
+    return columns.getFirst();
   }
 }

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +93,21 @@ class SectionTablesTest {
         definition.sections());
     int[] bands = Banding.of(definition).bandsOfRows(list(LIST), Progress.NONE);
     assertEquals(List.of(0, 1, 1, 0, 1), IntStream.of(bands).boxed().toList());
+  }
+
+  @Test
+  void tooManyWeightsAreNamedAsTheCause() {
+    String weights =
+        IntStream.rangeClosed(2, 5001)
+            .mapToObj(weight -> weight + " = 1")
+            .collect(Collectors.joining(", "));
+    String text =
+        "questions = ['Merge?']\nweight_column = 'Votes'\n[[section]]\nname = 'All'\npublic = true\nmembers = 5000\nweights = {"
+            + weights
+            + "}";
+    String said =
+        String.valueOf(assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage());
+    assertTrue(said.contains("fewer different weights"), said);
   }
 
   @Test

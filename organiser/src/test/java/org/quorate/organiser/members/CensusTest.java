@@ -1,13 +1,18 @@
 package org.quorate.organiser.members;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.Progress;
 import org.quorate.protocol.definition.ListColumns;
 
@@ -15,28 +20,101 @@ import org.quorate.protocol.definition.ListColumns;
 class CensusTest {
   @TempDir Path dir;
 
+  private Path file(String list) throws IOException {
+    return Files.writeString(dir.resolve("members.csv"), list);
+  }
+
+  private String count(String list, String section, String weight) throws IOException {
+    return Census.tables(
+        MemberList.of(file(list)), new ListColumns(section, weight), Progress.NONE);
+  }
+
   private void assertCounted(String wanted, String list, String section, String weight)
       throws IOException {
-    MemberList members = MemberList.of(Files.writeString(dir.resolve("members.csv"), list));
-    String tables = Census.tables(members, new ListColumns(section, weight), Progress.NONE);
+    String tables = count(list, section, weight);
     assertTrue(tables.contains(wanted), tables);
   }
 
-  @Test
-  @KnownBug(id = "B1120", failsWith = "name = \"GIESSEN\"")
-  void aRegionInCapitalsIsTheSameSection() throws IOException {
-    assertCounted("members = 2", "id,Region\n1,Gießen\n2,GIESSEN\n", "Region", "");
+  private void assertRefused(String cause, String list, String section, String weight) {
+    String said =
+        String.valueOf(
+            assertThrows(IllegalArgumentException.class, () -> count(list, section, weight))
+                .getMessage());
+    assertTrue(said.contains(cause), said);
+  }
+
+  private static String regions(String two) {
+    return "id,Region\n1," + two.replace("|", "\n2,") + "\n";
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Gießen|GIESSEN",
+        "İzmir|İZMİR",
+        "İzmir|izmir",
+        "Diyarbakır|DİYARBAKIR",
+        "Αθήνα|ΑΘΗΝΑ",
+        "Κως|ΚΩΣ",
+        "St John's|St John’s",
+        "Hawaiʻi|Hawai'i",
+        "O´Hare|O`Hare",
+        "Nord\u00adost|Nordost",
+        "Nord\u200bost|nordost.",
+        "North–East|North-East"
+      })
+  void twoSpellingsAreOneSection(String two) throws IOException {
+    assertCounted("members = 2", regions(two), "Region", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Münster|Munster", "A+|A-", "1.2|12", "NA|None"})
+  void twoNamesAreTwoSections(String two) throws IOException {
+    assertCounted("members = 1", regions(two), "Region", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#N/A", "NULL", "#REF!", "\\N"})
+  void aMissingValueIsNoSection(String cell) {
+    assertRefused("stands for a missing value", regions("North|" + cell), "Region", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Shares", "shares"})
+  void anExactHeadingIsTheOneMeant(String typed) throws IOException {
+    assertCounted("3 = 1", "id,Shares,% Shares\n1,3,100\n", "", typed);
+    assertCounted("3 = 1", "id,% Shares,Shares\n1,100,3\n", "", typed);
   }
 
   @Test
-  @KnownBug(id = "B1127", failsWith = "more than one column")
-  void anExactHeadingIsTheOneMeant() throws IOException {
-    assertCounted("3 = 1", "id,Shares,% Shares\n1,3,100\n", "", "Shares");
+  void soItIsForIdsAndAddresses() throws IOException {
+    Path list = file("Ref #,Ref,Mail?,Mail\n7,1,yes,al@example.org\n");
+    Header header =
+        new MemberList(list, StandardCharsets.UTF_8, "Ref", "Mail", "", Set.of()).header();
+    assertEquals("Ref Mail", header.idHeading() + " " + header.emailHeading());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1003.000000", "1003.0000", "1003.000", "1003.0"})
+  void aWholeWeightMayHaveDecimals(String cell) throws IOException {
+    assertCounted("1003 = 1", "id,Shares\n1," + cell + "\n", "", "Shares");
   }
 
   @Test
-  @KnownBug(id = "B1127", failsWith = "A weight is a whole number")
-  void aWholeWeightMayHaveSixDecimals() throws IOException {
-    assertCounted("3 = 1", "id,Shares\n1,3.000000\n", "", "Shares");
+  void threeZerosCouldBeThousands() {
+    assertRefused("digits alone", "id,Shares\n1,3.000\n", "", "Shares");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"2,Bo,45,1,200,", "2,Bo,45,1,000,000,", "2,Bo,45,1,5,", "2,Dale, Bo,45,3,"})
+  void aStraySeparatorGivesNobodyAnotherWeight(String row) {
+    assertRefused(
+        "line 3", "id,name,Age,Shares,Notes,More\n1,Al,30,5,,\n" + row + ",\n", "", "Shares");
+  }
+
+  @Test
+  void aSeparatorAtTheEndOfEachRowChangesNoWeight() throws IOException {
+    assertCounted("5 = 1", "id,Shares,name\n1,5,Al,\n", "", "Shares");
   }
 }

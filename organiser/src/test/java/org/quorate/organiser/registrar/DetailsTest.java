@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.dhatim.fastexcel.Workbook;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,16 @@ class DetailsTest {
         assertThrows(IllegalArgumentException.class, () -> details(headings, cells).over(EARLIER))
             .getMessage();
     assertTrue(refusal.contains("\"Address 1\""), refusal);
+  }
+
+  @Test
+  void theColumnOfWeightsKeepsItsHeadingBesideOneLikeIt(@TempDir Path dir) throws IOException {
+    MemberList list =
+        MemberList.of(Files.writeString(dir.resolve("list.csv"), "id,% Shares,Shares\n1,100,3\n"));
+    var columns = Details.Columns.of(list.header(), new BitSet(), new ListColumns("", "shares"));
+    List<String> weights = new ArrayList<>();
+    list.forEach("", Progress.NONE, row -> weights.add(columns.apply(row).get("shares")));
+    assertEquals(List.of("3"), weights);
   }
 
   @Test

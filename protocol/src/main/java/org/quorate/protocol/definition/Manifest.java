@@ -162,25 +162,34 @@ public final class Manifest {
   public static void requireRoomFor(Definition definition) {
     int perAuthority = partBytes(definition) + Sizes.SIGNATURE;
     int fixed = Sizes.HEADER + Integer.BYTES + Sizes.HASH;
+    int bytes = fixed + definition.encode().length + definition.authorities().size() * perAuthority;
+    int bands = definition.sections().bands().size();
     requireFits(
-        fixed + definition.encode().length + definition.authorities().size() * perAuthority);
+        bytes,
+        2 * bands * Sections.BAND_BYTES > bytes
+            ? ("its "
+                + bands
+                + " different pairs of a section and a weight take "
+                + bands * Sections.BAND_BYTES
+                + ". Use fewer different weights")
+            : "shorten the questions");
   }
 
   private static int partBytes(Definition definition) {
     return Scheme.of(definition.version()).partBytes();
   }
 
-  private static void requireFits(int bytes) {
+  private static void requireFits(int bytes, String advice) {
     if (bytes > Entry.MAX_BYTES) {
       throw new Malformed(
-          "the manifest takes %d bytes and a log entry holds %d: shorten the questions"
-              .formatted(bytes, Entry.MAX_BYTES));
+          "the manifest takes %d bytes and a log entry holds %d: %s"
+              .formatted(bytes, Entry.MAX_BYTES, advice));
     }
   }
 
   /** Reads a manifest and checks every signature. The caller must still trust its {@link #id}. */
   public static Manifest decode(byte[] entry) {
-    requireFits(entry.length);
+    requireFits(entry.length, "shorten the questions");
     Draft signed =
         Format.MANIFEST.read(
             entry,

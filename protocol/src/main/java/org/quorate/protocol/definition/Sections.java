@@ -34,6 +34,8 @@ public record Sections(
   /** Their count is two bytes. */
   public static final int MAX_BANDS = 65_535;
 
+  static final int BAND_BYTES = Short.BYTES + 3 * Integer.BYTES + 1;
+
   private static final Comparator<Band> BAND_ORDER =
       Comparator.comparingInt(Band::section)
           .thenComparingInt(Band::weight)
