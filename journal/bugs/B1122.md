@@ -1,8 +1,10 @@
 # B1122: The desk's log says "Done" of steps that failed
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **How it showed:** A refused close, mailing or check is logged as done, and `roll revoke` leaves no line.
-- **Cause:** The line is written when the step starts.
-- **Test:** `DeskDraftTest.theLogDoesNotCallAFailedStepDone` is expected to fail.
+- **How it showed:** A refused close, mailing or check was logged as done, with the step's key under "Member id". Each change of staff had two lines.
+- **Cause:** The line ended when the step had started.
+- **Fix:** The line ends when the step does, as done, failed or stopped. After a restart, the step's page says if it had not finished. The desk's file has format 2, and older ones are migrated when they are opened.
+- **Test:** `DeskDraftTest.theLogDoesNotCallAFailedStepDone`, seen failing, and `DeskPrepareTest`.
+- **Cost:** Earlier releases cannot open the desk's file afterwards. In their lines, "Done" still means that the step was started.

@@ -1,8 +1,10 @@
 # B1123: A double click at the desk says "Nothing was done"
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **How it showed:** The step runs once, the close included, and the page says that nothing was done.
-- **Cause:** The browser shows the refusal of the second post.
-- **Test:** `DeskDraftTest.aRepeatedSaveGetsTheFirstOnesAnswer` is expected to fail.
+- **How it showed:** The step ran once, the close included, and the page said that nothing was done. A reload after "Give a sign-in" made another password.
+- **Cause:** The browser showed the answer to its second post.
+- **Fix:** Each page gives its forms a random field. `RepeatedPosts` gives a post that is the same as an earlier one that one's answer, and waits for it if need be. A browser that has left no longer makes its change count as failed.
+- **Test:** `DeskDraftTest.aRepeatedSaveGetsTheFirstOnesAnswer`, seen failing, and `RepeatedPostsTest`.
+- **Cost:** Answers stay in memory: 12 hours for staff, 15 seconds for members, and 32 million characters at most.

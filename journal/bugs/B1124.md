@@ -1,8 +1,10 @@
 # B1124: A remembered encoding garbles a later list
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **How it showed:** After a list in windows-1252, one in UTF-8 is read with its accents garbled. On the Staff page, a new password makes an officer a clerk.
-- **Cause:** Each form sends a setting that she did not choose this time.
-- **Test:** `DeskDraftTest.oneListsEncodingIsNotTheNextOnes` is expected to fail.
+- **How it showed:** After a list in windows-1252, one in UTF-8 was read with its accents garbled. The lines to keep carried over too. On the Staff page, a new password made an officer a clerk.
+- **Cause:** Each form sent a setting that she did not choose this time.
+- **Fix:** An encoding and the lines to keep belong to one upload. A role or a limit that she leaves empty stays as it was. `desk add` still sets the role by its options, and now prints it.
+- **Test:** `DeskDraftTest.oneListsEncodingIsNotTheNextOnes` and `aNewPasswordChangesNothingElseAndIsMadeOnce`, seen failing.
+- **Cost:** She types the encoding again for a corrected file.

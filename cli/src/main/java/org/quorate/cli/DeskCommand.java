@@ -56,7 +56,7 @@ final class DeskCommand {
       @Option(
               names = "--limit",
               paramLabel = "N",
-              defaultValue = "200",
+              defaultValue = "" + Staff.USUAL_LIMIT,
               description = "The most changes that she may make in 24 hours. Default: 200.")
           int limit,
       @Mixin BookOptions options)
@@ -71,8 +71,10 @@ final class DeskCommand {
   static void addTo(DeskBook book, String name, Staff.Role role, int limit) throws IOException {
     String password = Staff.newPassword();
     Staff staff = Staff.of(name, role, limit, password);
-    book.add(staff);
-    System.out.printf("Name      %s%nPassword  %s%n", staff.name(), password);
+    book.add(DeskBook.COMMAND, staff);
+    System.out.printf(
+        "Name      %s%nRole      %s%nPassword  %s%n",
+        staff.name(), role.name().toLowerCase(Locale.ROOT), password);
     System.err.println("Give it to her alone. It cannot be shown again.");
   }
 
@@ -85,7 +87,7 @@ final class DeskCommand {
       @Mixin BookOptions options)
       throws IOException {
     try (DeskBook book = options.open()) {
-      book.remove(name);
+      book.remove(DeskBook.COMMAND, name);
     }
   }
 

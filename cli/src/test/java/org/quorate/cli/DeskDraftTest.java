@@ -1,8 +1,8 @@
 package org.quorate.cli;
 
+import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
@@ -139,7 +139,6 @@ class DeskDraftTest extends ServedDeskFixture {
   }
 
   @Test
-  @KnownBug(id = "B1122", failsWith = "but was: <DONE>")
   void theLogDoesNotCallAFailedStepDone() throws Exception {
     DeskVisitor tab = atMembers();
     assertHolds("no weight", check(tab, LIST.replace("50", ""), HEADINGS));
@@ -148,28 +147,84 @@ class DeskDraftTest extends ServedDeskFixture {
         var query = book.prepareStatement("SELECT outcome FROM log WHERE member = 'check_list'");
         var line = query.executeQuery()) {
       assertTrue(line.next());
-      assertNotEquals("DONE", line.getString(1));
+      assertEquals("FAILED", line.getString(1));
     }
   }
 
   @Test
-  @KnownBug(id = "B1123", failsWith = "expected: <200> but was: <409>")
   void aRepeatedSaveGetsTheFirstOnesAnswer() throws Exception {
     DeskVisitor tab = as("organiser");
     tab.get(FORM);
-    String[] typed = {"seen", tab.fields.get("seen"), "action", "save_form", "title", "AGM"};
-    assertHolds("Saved.", tab.post(FORM, typed));
-    tab.post(FORM, typed);
-    assertEquals(200, tab.status);
+    assertHolds("Saved.", tab.post(FORM, "action", "save_form", "add", "question"));
+    String once = saved();
+    assertHolds("Saved.", tab.postAgain());
+    assertEquals(once, saved());
   }
 
   @Test
-  @KnownBug(id = "B1124", failsWith = "KÃ¶ln")
+  void aNewPasswordChangesNothingElseAndIsMadeOnce() throws Exception {
+    DeskVisitor tab = as("organiser");
+    tab.get("/staff");
+    assertHolds("value=\"Olive Oak\"", tab.post("/staff", "name", "Olive Oak", "role", "OFFICER"));
+    tab.post("/staff", "name", "olive", "role", "OFFICER", "limit", "7");
+    String untouched = tab.page.replaceFirst("(?s).*?<option value=\"(\\w*).*", "$1");
+    String page = tab.post("/staff", "name", "olive", "role", untouched);
+    assertHolds("olive<td>Officer<td>7", page);
+    assertEquals(page, tab.postAgain());
+  }
+
+  @Test
+  void aRefusedListIsNotPreviewedWithTheEarlierCounts() throws Exception {
+    DeskVisitor tab = atMembers();
+    check(tab, LIST);
+    check(tab, LIST + "2,Cy,North,1");
+    assertHolds("has not passed its check", tab.get("/prepare/preview"));
+    assertHolds("has not passed its check", tab.post("/prepare/setup", "action", "coordinate"));
+    check(atMembers(), LIST);
+    assertHolds("Make a preview", tab.get("/prepare/preview"));
+  }
+
+  @Test
+  void typingOutlastsARestartAndAnotherTab() throws Exception {
+    DeskVisitor tab = as("organiser");
+    tab.get(FORM);
+    check(atMembers(), LIST, HEADINGS);
+    kill();
+    start();
+    DeskVisitor later = new DeskVisitor(address);
+    later.fields.putAll(tab.fields);
+    later.upload(FORM, "save_form", "", "title", "Typed at length");
+    later
+        .signIn("organiser", "a slip")
+        .signIn("organiser", requireNonNull(passwords.get("organiser")));
+    assertFalse(saved().contains("Typed at length"), "signing in saved it");
+    assertHolds("Saved.", later.post(FORM));
+    assertHolds("Typed at length", saved());
+    assertWeighted();
+  }
+
+  @Test
+  void anOutdatedTextIsShownButCannotBeSavedOverTheWeights() throws Exception {
+    DeskVisitor tab = as("organiser");
+    tab.get(TEXT);
+    check(atMembers(), LIST, HEADINGS);
+    assertHolds(
+        ">version = 1 # hers</pre>",
+        tab.post(TEXT, "action", "save_text", control(tab, "text"), "version = 1 # hers"));
+    assertHolds("weight_column", tab.page);
+  }
+
+  @Test
   void oneListsEncodingIsNotTheNextOnes() throws Exception {
     DeskVisitor tab = atMembers();
-    check(tab, LIST, "encoding", "windows-1252");
+    check(tab, LIST, "encoding", "windows-1252", "keep_line", "3");
     check(tab, LIST.replace("North", "Köln"), HEADINGS);
     assertHolds("Köln", saved());
+    assertHolds("Check the list: Failed", check(tab, LIST.replace("2,Bo", "Total,")));
+    tab.post(MEMBERS, "action", "check_list", "keep_line", "3");
+    checked(tab);
+    tab.post(MEMBERS, "action", "check_list");
+    assertHolds("Check the list: Done", checked(tab));
   }
 
   @Test
@@ -198,7 +253,6 @@ class DeskDraftTest extends ServedDeskFixture {
   }
 
   @Test
-  @KnownBug(id = "B1126", failsWith = "her typing is gone")
   void typingOutlastsHerSignIn() throws Exception {
     DeskVisitor tab = as("organiser");
     tab.get(FORM);
@@ -211,7 +265,6 @@ class DeskDraftTest extends ServedDeskFixture {
   }
 
   @Test
-  @KnownBug(id = "B1128", failsWith = "no \"Check the list\"")
   void anEmptyUploadLeadsBackToItsForm() throws Exception {
     assertHolds("Check the list", atMembers().upload(MEMBERS, "check_list", ""));
   }

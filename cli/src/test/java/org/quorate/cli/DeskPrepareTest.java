@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
@@ -17,7 +18,6 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.organiser.setup.Invitation;
@@ -95,6 +95,12 @@ class DeskPrepareTest extends ServedDeskFixture {
       sendCodesAndVote(organiser);
 
       assertHolds("no result yet", press(organiser, "result", "publish_result"));
+      assertHolds("Check and publish the result<td><td>Failed", organiser.get("/log"));
+      assertHolds("New code<td>1<td>Done", organiser.get("/log?q=01"));
+      kill();
+      start();
+      organiser = as("organiser");
+      assertHolds("had not finished", organiser.get("/prepare/result"));
       assertHolds("tick the box", press(organiser, "result", "close_early"));
       assertHolds("Closed:", press(organiser, "result", "close_early", "sure", "on"));
       small.awaitStatus("3 of 3 authorities have opened");
@@ -105,7 +111,6 @@ class DeskPrepareTest extends ServedDeskFixture {
   }
 
   @Test
-  @KnownBug(id = "B1121", failsWith = "she is told to publish the old id")
   void aCorrectedListIsNotGivenTheOldElectionsId() throws Exception {
     try (PortBlock ports = PortBlock.reserve()) {
       coordinator = ports.nextAddress();
@@ -123,6 +128,10 @@ class DeskPrepareTest extends ServedDeskFixture {
       String page = press(organiser, "setup", "coordinate");
       assertFalse(
           page.contains("is signed") && page.contains(old), "she is told to publish the old id");
+      assertHolds("Replace it?", page);
+      press(organiser, "setup", "agree");
+      assertNotEquals(old, joinWithAllParties(organiser));
+      assertHolds("4 codes made", press(organiser, "codes", "issue_codes"));
     }
   }
 
@@ -156,6 +165,10 @@ class DeskPrepareTest extends ServedDeskFixture {
   /** Returns the election's id. */
   private String signWithAllParties(DeskVisitor organiser) throws Exception {
     press(organiser, "setup", "coordinate");
+    return joinWithAllParties(organiser);
+  }
+
+  private String joinWithAllParties(DeskVisitor organiser) throws Exception {
     List<FutureTask<Manifest>> parties = new ArrayList<>();
     Matcher invited =
         Pattern.compile(" (\\w\\d)<td>.*(quorate://[^<]+)")

@@ -28,6 +28,7 @@ final class DeskVisitor {
   String page = "";
   int status;
   URI at;
+  private HttpRequest.Builder lastPost = HttpRequest.newBuilder();
   private final URI desk;
   private final Map<String, String> cookies = new HashMap<>();
 
@@ -83,7 +84,15 @@ final class DeskVisitor {
             .POST(HttpRequest.BodyPublishers.ofString(form)));
   }
 
+  /** As a double click or a reload does. */
+  String postAgain() throws IOException, InterruptedException {
+    return send(lastPost);
+  }
+
   private String send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    if (request.build().method().equals("POST")) {
+      lastPost = request.copy();
+    }
     HttpResponse<String> answer =
         client.send(
             request.header("Cookie", String.join("; ", cookies.values())).build(),

@@ -184,7 +184,22 @@ public final class RollHalves {
         half(other) + " is not the half that the other registrar committed to. Get it again.");
   }
 
+  /**
+   * Refuses other members than those of the commitment that is noted beside this secret, if any.
+   */
+  public static void requireNotedFor(Path secret, Definition definition, byte[] members)
+      throws IOException {
+    if (Files.exists(noteBeside(secret))) {
+      var _ = hashIn(noteBeside(secret), members, definition);
+    }
+  }
+
   private byte[] hashIn(Path file, byte[] members) throws IOException {
+    return hashIn(file, members, definition);
+  }
+
+  private static byte[] hashIn(Path file, byte[] members, Definition definition)
+      throws IOException {
     return HexFields.read(
         file,
         fields -> {

@@ -22,7 +22,10 @@ import org.quorate.organiser.registrar.DeskRefusal;
  * turnout over time. It names members by id alone. Any thread or process may use it.
  */
 public final class DeskBook implements AutoCloseable {
-  private static final int VERSION = 1;
+  /** In the log, whoever ran a command. No staff member can have this name. */
+  public static final String COMMAND = "(command)";
+
+  private static final int VERSION = 2;
 
   private static final List<String> SCHEMA =
       List.of(
@@ -31,8 +34,11 @@ public final class DeskBook implements AutoCloseable {
           "CREATE TABLE log (number INTEGER PRIMARY KEY, millis INTEGER NOT NULL, who TEXT NOT NULL,"
               + " act TEXT NOT NULL, member TEXT NOT NULL, outcome TEXT NOT NULL, allowance TEXT NOT NULL)",
           "CREATE INDEX spent ON log (allowance, millis)",
-          "CREATE TABLE turnout (election TEXT, hour INTEGER, ballots INTEGER NOT NULL, PRIMARY KEY (election, hour))",
-          "PRAGMA user_version = " + VERSION);
+          "CREATE TABLE turnout (election TEXT, hour INTEGER, ballots INTEGER NOT NULL, PRIMARY KEY (election, hour))");
+
+  /** Format 2 also has more acts and endings. */
+  private static final List<String> FROM_FORMAT_1 =
+      List.of("CREATE INDEX acts ON log (act, member)", "PRAGMA user_version = " + VERSION);
 
   /** What is logged. Each is the key of its words. */
   enum Act {
@@ -56,7 +62,8 @@ public final class DeskBook implements AutoCloseable {
   enum Ending {
     BEGUN,
     DONE,
-    FAILED
+    FAILED,
+    STOPPED
   }
 
   /** The acts that count towards one limit. */
@@ -107,6 +114,9 @@ public final class DeskBook implements AutoCloseable {
           for (String statement : version == 0 ? SCHEMA : List.<String>of()) {
             database.run(statement);
           }
+          for (String statement : version <= 1 ? FROM_FORMAT_1 : List.<String>of()) {
+            database.run(statement);
+          }
         });
     database.run("PRAGMA synchronous = NORMAL");
   }
@@ -122,7 +132,7 @@ public final class DeskBook implements AutoCloseable {
   }
 
   /** It takes the place of anyone with her name. */
-  public synchronized void add(Staff staff) throws IOException {
+  public synchronized void add(String by, Staff staff) throws IOException {
     durably(
         () -> {
           database.run(
@@ -131,16 +141,16 @@ public final class DeskBook implements AutoCloseable {
               staff.role().name(),
               staff.limit(),
               staff.passwordHash());
-          note(staff.name(), Act.ADD_STAFF, Ending.DONE);
+          insert(by, Act.ADD_STAFF, staff.name(), Ending.DONE, "");
         });
   }
 
-  public synchronized void remove(String name) throws IOException {
+  public synchronized void remove(String by, String name) throws IOException {
     Require.that(find(name).isPresent(), "nobody is named " + DisplayText.quoted(name) + ".");
     durably(
         () -> {
           database.run("DELETE FROM staff WHERE name = ?", Staff.plain(name));
-          note(Staff.plain(name), Act.REMOVE_STAFF, Ending.DONE);
+          insert(by, Act.REMOVE_STAFF, Staff.plain(name), Ending.DONE, "");
         });
   }
 
@@ -173,20 +183,25 @@ public final class DeskBook implements AutoCloseable {
   /** Makes a change within an allowance. It is in the log on disk before any of it is done. */
   void change(String who, Act act, String member, Allowance allowance, Database.Work work)
       throws IOException {
-    long number;
-    synchronized (this) {
-      durably(() -> spend(who, act, member, Ending.BEGUN, allowance));
-      number = database.number("SELECT last_insert_rowid()");
-    }
+    long number = begin(who, act, member, allowance);
     Ending ending = Ending.FAILED;
     try {
       work.run();
       ending = Ending.DONE;
     } finally {
-      synchronized (this) {
-        database.run("UPDATE log SET outcome = ? WHERE number = ?", ending.name(), number);
-      }
+      end(number, ending);
     }
+  }
+
+  /** Returns the number of the line, which is on disk. */
+  synchronized long begin(String who, Act act, String member, Allowance allowance)
+      throws IOException {
+    durably(() -> spend(who, act, member, Ending.BEGUN, allowance));
+    return database.number("SELECT last_insert_rowid()");
+  }
+
+  synchronized void end(long number, Ending ending) throws IOException {
+    database.run("UPDATE log SET outcome = ? WHERE number = ?", ending.name(), number);
   }
 
   private void spend(String who, Act act, String member, Ending ending, Allowance allowance)
@@ -217,18 +232,32 @@ public final class DeskBook implements AutoCloseable {
   synchronized List<Line> lines(String about, long before, int most) throws IOException {
     return database.list(
         "SELECT * FROM log WHERE number < ?1 AND (?2 = '' OR who = ?3 OR member = ?2) ORDER BY number DESC LIMIT ?4",
-        row ->
-            new Line(
-                row.getLong(1),
-                Instant.ofEpochMilli(row.getLong(2)),
-                row.getString(3),
-                Act.valueOf(row.getString(4)),
-                row.getString(5),
-                Ending.valueOf(row.getString(6))),
+        DeskBook::lineIn,
         before,
         about,
         Staff.plain(about),
         most);
+  }
+
+  synchronized Optional<Line> last(Act act, String member) throws IOException {
+    return database
+        .list(
+            "SELECT * FROM log WHERE act = ? AND member = ? ORDER BY number DESC LIMIT 1",
+            DeskBook::lineIn,
+            act.name(),
+            member)
+        .stream()
+        .findFirst();
+  }
+
+  private static Line lineIn(ResultSet row) throws SQLException {
+    return new Line(
+        row.getLong(1),
+        Instant.ofEpochMilli(row.getLong(2)),
+        row.getString(3),
+        Act.valueOf(row.getString(4)),
+        row.getString(5),
+        Ending.valueOf(row.getString(6)));
   }
 
   synchronized void noteTurnout(String election, long ballots) throws IOException {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.quorate.organiser.prepare.ElectionDraft;
 import org.quorate.organiser.prepare.ElectionForm;
 import org.quorate.organiser.prepare.FormSetting;
@@ -23,7 +24,7 @@ import org.quorate.protocol.definition.ListColumns;
  * same names. So a name that means a place, such as question 3, ends in a <em>stamp</em> of what
  * the places held. Once they hold anything else, the page has no control of that name.
  */
-record ElectionFormPages(OrganiserSteps work, FormSeal seal) {
+record ElectionFormPages(OrganiserSteps work) {
   private static final String FORM = "/prepare/election";
   private static final Pattern STAMP = Pattern.compile("__[0-9a-f]+$");
 
@@ -37,7 +38,8 @@ record ElectionFormPages(OrganiserSteps work, FormSeal seal) {
       return;
     }
     // After a refusal her typing is shown again, as long as the fields still mean the same.
-    Map<String, String> typed = isCurrent(call, text) ? unstamped(call.fields()) : Map.of();
+    Map<String, String> typed =
+        isCurrent(call, form.contents()) ? unstamped(call.fields()) : Map.of();
     call.model.put("stamp", stamp(form.places()));
     call.model.put("top", fields(call.words, form.fields(), typed));
     List<Map<String, Object>> lists = new ArrayList<>();
@@ -53,31 +55,32 @@ record ElectionFormPages(OrganiserSteps work, FormSeal seal) {
               "tables", tables(call.words, form.tables(list), typed)));
     }
     call.model.put("lists", lists);
-    fill(call, text);
+    fill(call, form.contents());
     call.show(status, "prepare_election");
   }
 
   void showText(PageCall call, int status) throws IOException {
     String text = work.folder.text();
-    call.model.put("text", unstamped(call.fields()).getOrDefault("text", text));
+    call.model.put(
+        "text", isCurrent(call, text) ? unstamped(call.fields()).getOrDefault("text", text) : text);
     call.model.put("stamp", stamp(text));
     fill(call, text);
     call.show(status, "prepare_text");
   }
 
-  private String stamp(String held) {
-    return "__" + seal.of("stamp", held).substring(0, 12);
+  private static String stamp(String held) {
+    return "__" + DigestUtils.sha256Hex(held).substring(0, 12);
   }
 
-  /** A post names the whole file that it has seen, so its stamps have nothing more to say. */
+  /** A post names all that its page showed, so its stamps have nothing more to say. */
   private static <T> Map<String, T> unstamped(Map<String, T> posted) {
     Map<String, T> plain = new HashMap<>(posted);
     posted.forEach((name, value) -> plain.putIfAbsent(STAMP.matcher(name).replaceFirst(""), value));
     return plain;
   }
 
-  private void fill(PageCall call, String text) throws IOException {
-    call.model.put("seen", seal.of("election", text));
+  private void fill(PageCall call, String shown) throws IOException {
+    call.model.put("seen", DigestUtils.sha256Hex(shown));
     call.model.put(
         "fault", Files.exists(work.folder.electionFile) ? work.folder.fault().orElse("") : "");
   }
@@ -143,30 +146,26 @@ record ElectionFormPages(OrganiserSteps work, FormSeal seal) {
         Stream.concat(Stream.of(value, ""), setting.choices().stream()).distinct().toList());
   }
 
-  private boolean isCurrent(PageCall call, String text) {
-    return FormSeal.same(seal.of("election", text), call.field("seen"));
+  private static boolean isCurrent(PageCall call, String shown) {
+    return DigestUtils.sha256Hex(shown).equals(call.field("seen"));
   }
 
-  private void edit(PageCall call, OrganiserSteps.Edit edit) throws IOException {
-    work.edit(
-        earlier -> {
-          DeskRefusal.unless(isCurrent(call, earlier), DeskRefusal.Reason.CHANGED_MEANWHILE);
-          return edit.of(earlier);
-        });
+  private static void requireCurrent(PageCall call, String shown) {
+    DeskRefusal.unless(isCurrent(call, shown), DeskRefusal.Reason.CHANGED_MEANWHILE);
   }
 
   /** Returns where to go next, as the others do. */
   String saveForm(PageCall call) throws IOException {
     StringBuilder next = new StringBuilder(FORM + "?news=saved");
-    edit(
-        call,
+    work.edit(
         earlier -> {
+          ElectionDraft draft = ElectionDraft.parse(work.folder.electionFile, earlier);
+          ElectionForm form = new ElectionForm(draft);
+          requireCurrent(call, form.contents());
           Map<String, String> typed = unstamped(call.fields());
           for (var picture : unstamped(call.files()).entrySet()) {
             typed.put(picture.getKey(), work.folder.keepPicture(picture.getValue()));
           }
-          ElectionDraft draft = ElectionDraft.parse(work.folder.electionFile, earlier);
-          ElectionForm form = new ElectionForm(draft);
           form.apply(typed);
           if (ElectionForm.LISTS.contains(call.field("add"))) {
             next.append('#').append(form.add(call.field("add")));
@@ -177,7 +176,11 @@ record ElectionFormPages(OrganiserSteps work, FormSeal seal) {
   }
 
   String saveText(PageCall call) throws IOException {
-    edit(call, _ -> unstamped(call.fields()).getOrDefault("text", "") + "\n");
+    work.edit(
+        earlier -> {
+          requireCurrent(call, earlier);
+          return unstamped(call.fields()).getOrDefault("text", "") + "\n";
+        });
     return "/prepare/text?news=saved";
   }
 

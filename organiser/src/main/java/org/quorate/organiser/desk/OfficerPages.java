@@ -16,7 +16,9 @@ import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.mail.SentLog;
 import org.quorate.organiser.members.Banding;
+import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.operators.ClusterStatus;
+import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.LiveDesk;
 import org.quorate.protocol.definition.Sections;
 
@@ -148,29 +150,44 @@ record OfficerPages(
         call.field("before").matches("\\d{1,18}")
             ? Long.parseLong(call.field("before"))
             : Long.MAX_VALUE;
-    List<DeskBook.Line> lines = book.lines(about, before, LINES_ON_A_PAGE);
+    List<DeskBook.Line> lines = book.lines(idFor(about), before, LINES_ON_A_PAGE);
     call.model.put("q", about);
-    call.model.put(
-        "lines",
-        lines.stream()
-            .map(
-                line ->
-                    Map.of(
-                        "time", time(line.at()),
-                        "who",
-                            line.who().isEmpty()
-                                ? "(" + call.words.get("member") + ")"
-                                : line.who(),
-                        "act", call.words.get(line.act()),
-                        "id", line.member(),
-                        "ending", call.words.get(line.ending())))
-            .toList());
+    call.model.put("lines", lines.stream().map(line -> row(call.words, line)).toList());
     if (lines.size() == LINES_ON_A_PAGE) {
       call.model.put(
           "older",
           "/log?q=%s&before=%d".formatted(PageCall.encoded(about), lines.getLast().number()));
     }
     call.show("log");
+  }
+
+  /** The member's id that was meant, as 0005 for 5, or else the text itself. */
+  private String idFor(String typed) throws IOException {
+    if (typed.isEmpty() || book.find(typed).isPresent() || live.find(typed).isPresent()) {
+      return typed;
+    }
+    return live.search(typed).members().stream()
+        .map(Holder::id)
+        .filter(id -> MemberIds.likeness(id).equals(MemberIds.likeness(typed)))
+        .findFirst()
+        .orElse(typed);
+  }
+
+  private Map<String, String> row(DeskWords words, DeskBook.Line line) {
+    // An organiser's line has her step where the others have a member.
+    boolean isStep = line.act() == DeskBook.Act.PREPARE;
+    String step = isStep ? ": " + words.all().getOrDefault(line.member(), line.member()) : "";
+    return Map.of(
+        "time",
+        time(line.at()),
+        "who",
+        line.who().isEmpty() ? "(" + words.get("member") + ")" : line.who(),
+        "act",
+        words.get(line.act()) + step,
+        "id",
+        isStep ? "" : line.member(),
+        "ending",
+        words.get(line.ending()));
   }
 
   private String time(Instant at) {

@@ -2,28 +2,41 @@ package org.quorate.organiser.desk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.samskivert.mustache.Escapers;
 import com.samskivert.mustache.Mustache;
 import com.samskivert.mustache.Template;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsExchange;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.StringReader;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Json;
 import org.quorate.base.Require;
+import org.quorate.group.Entropy;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.protocol.definition.Definition;
 
@@ -35,6 +48,10 @@ final class PageCall {
   private static final Map<String, Template> TEMPLATES = new ConcurrentHashMap<>();
   private static final String LANGUAGE_COOKIE = "language";
 
+  /** The fields that pages fill in themselves, and the one that none may show. */
+  private static final Pattern NOT_TYPING =
+      Pattern.compile("token|once|typed|seen|action|add|proposal|shown\\w*|lang|news|password");
+
   final DeskWords words;
 
   /** What the page's template is filled from. */
@@ -43,6 +60,8 @@ final class PageCall {
   private final HttpExchange exchange;
   private final Map<String, String> fields;
   private Map<String, Path> files = Map.of();
+  private @Nullable PageAnswer answer;
+  private boolean isUnsaved;
 
   PageCall(HttpExchange exchange, Map<String, String> fields, Optional<Definition> election) {
     this.exchange = exchange;
@@ -57,6 +76,11 @@ final class PageCall {
       setCookie(LANGUAGE_COOKIE, words.language().toLanguageTag());
     }
     model.put("t", words.all());
+    model.put(RepeatedPosts.FIELD, randomName());
+    String query = Objects.requireNonNullElse(exchange.getRequestURI().getRawQuery(), "");
+    boolean loadsAgain =
+        !isPost() && path().matches("/[a-z]+(/[a-z]+)?|/") && !path().equals(Portal.RETURN_PATH);
+    linkLanguagesTo(loadsAgain ? path() : "/", loadsAgain ? query : "");
     model.put("lang", words.language().toLanguageTag());
     model.put("election", election.map(words::title).orElse("Quorate"));
     model.put(
@@ -66,10 +90,19 @@ final class PageCall {
             .toList());
   }
 
+  void linkLanguagesTo(String path, String query) {
+    model.put("path", path);
+    model.put("query", ("&" + query).replaceAll("&(lang|news)=[^&]*|&$", ""));
+  }
+
+  static String randomName() {
+    return HexFormat.of().formatHex(Entropy.bytes(16));
+  }
+
   /** Reads a query or a form. Anything malformed or too long is an IllegalArgumentException. */
   static Map<String, String> parse(String form) {
     Require.that(form.length() <= MAX_FORM_BYTES, "the form is over 64 KiB.");
-    Map<String, String> fields = new HashMap<>();
+    Map<String, String> fields = new LinkedHashMap<>();
     for (String pair : form.split("&", -1)) {
       String[] parts = pair.split("=", 2);
       String value = parts.length < 2 ? "" : URLDecoder.decode(parts[1], UTF_8);
@@ -89,11 +122,12 @@ final class PageCall {
   }
 
   /** Until this is called, a form with files has no fields. Returns null for any other request. */
-  @Nullable PostedFiles readFiles(Path uploads) throws IOException {
+  @Nullable PostedFiles readFiles(Path uploads, int mostMebibytes) throws IOException {
     if (!hasFiles(exchange)) {
       return null;
     }
-    PostedFiles form = PostedFiles.read(exchange.getRequestBody(), header("Content-Type"), uploads);
+    PostedFiles form =
+        PostedFiles.read(exchange.getRequestBody(), header("Content-Type"), uploads, mostMebibytes);
     fields.putAll(form.fields());
     files = form.files();
     return form;
@@ -105,6 +139,26 @@ final class PageCall {
 
   Map<String, String> fields() {
     return Collections.unmodifiableMap(fields);
+  }
+
+  void addFields(Map<String, String> more) {
+    fields.putAll(more);
+  }
+
+  /** The same for two requests with the same path, fields and files. */
+  String fingerprint() throws IOException {
+    Map<String, String> contents = new TreeMap<>();
+    for (var file : files.entrySet()) {
+      try (InputStream in = Files.newInputStream(file.getValue())) {
+        contents.put(file.getKey(), DigestUtils.sha256Hex(in));
+      }
+    }
+    return DigestUtils.sha256Hex(
+        Json.MAPPER.writeValueAsBytes(List.of(path(), new TreeMap<>(fields), contents)));
+  }
+
+  boolean isPost() {
+    return exchange.getRequestMethod().equals("POST");
   }
 
   String path() {
@@ -181,8 +235,43 @@ final class PageCall {
   /** {@code page} names its template, and the words of its heading. */
   void show(int status, String page) throws IOException {
     model.putIfAbsent("heading", words.get(page));
-    model.put("content", render(page));
-    WebFront.send(exchange, status, "text/html", render("frame"));
+    String content = render(page);
+    model.put("content", content);
+    boolean wasRefused = isPost() && status >= 400 && model.containsKey("staff");
+    List<String> unsaved = isUnsaved || wasRefused ? typingMissingFrom(content) : List.of();
+    model.put("unsaved", unsaved);
+    model.put("hasUnsaved", !unsaved.isEmpty());
+    answer(PageAnswer.of(exchange, status, "text/html", render("frame")));
+  }
+
+  /** Says that the fields were not saved, as a refusal does. */
+  void markUnsaved() {
+    isUnsaved = true;
+    model.put("problem", words.get("not_saved_yet"));
+  }
+
+  /** A form that has changed meanwhile cannot take her typing back, so the page lists it. */
+  private List<String> typingMissingFrom(String content) {
+    Set<String> shown =
+        Pattern.compile("[<>\"]")
+            .splitAsStream(content)
+            .map(PageCall::tidy)
+            .collect(Collectors.toSet());
+    return fields.entrySet().stream()
+        .filter(field -> !NOT_TYPING.matcher(field.getKey()).matches())
+        .map(Map.Entry::getValue)
+        .filter(text -> !text.matches("|on|true") && !shown.contains(Escapers.HTML.escape(text)))
+        .toList();
+  }
+
+  void answer(PageAnswer whole) {
+    answer = whole;
+    whole.send(exchange);
+  }
+
+  /** Empty until it has had a page or a redirect. */
+  Optional<PageAnswer> answer() {
+    return Optional.ofNullable(answer);
   }
 
   private String render(String template) {
@@ -216,7 +305,7 @@ final class PageCall {
 
   void redirect(String path) throws IOException {
     exchange.getResponseHeaders().set("Location", path);
-    exchange.sendResponseHeaders(303, -1);
+    answer(PageAnswer.of(exchange, 303, "text/plain", ""));
   }
 
   static String encoded(String text) {

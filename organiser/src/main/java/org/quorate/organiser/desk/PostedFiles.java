@@ -8,12 +8,14 @@ import jakarta.mail.internet.ContentDisposition;
 import jakarta.mail.internet.MimeBodyPart;
 import jakarta.mail.internet.MimeMultipart;
 import jakarta.mail.util.SharedFileInputStream;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.apache.commons.io.input.BoundedInputStream;
@@ -22,20 +24,21 @@ import org.quorate.base.Require;
 /**
  * A form that may hold files (multipart/form-data), spooled to a folder that closing deletes.
  *
- * @param files by field, those that are not empty
+ * @param files by field, those that she chose
  */
 record PostedFiles(Path folder, Map<String, String> fields, Map<String, Path> files)
-    implements AutoCloseable {
-  private static final long MAX_BYTES = 1 << 30;
+    implements Closeable {
 
   /** Room for the largest election file, as text or as fields. */
   private static final int MAX_TEXT_BYTES = 2 << 20;
 
-  static PostedFiles read(InputStream body, String type, Path uploads) throws IOException {
+  static PostedFiles read(InputStream body, String type, Path uploads, int mostMebibytes)
+      throws IOException {
     var form =
-        new PostedFiles(Files.createTempDirectory(uploads, ""), new HashMap<>(), new HashMap<>());
+        new PostedFiles(
+            Files.createTempDirectory(uploads, ""), new LinkedHashMap<>(), new HashMap<>());
     try {
-      form.take(body, type);
+      form.take(body, type, (long) mostMebibytes << 20);
       return form;
     } catch (IOException | MessagingException | IllegalArgumentException e) {
       form.close();
@@ -43,13 +46,14 @@ record PostedFiles(Path folder, Map<String, String> fields, Map<String, Path> fi
     }
   }
 
-  private void take(InputStream body, String type) throws IOException, MessagingException {
+  private void take(InputStream body, String type, long mostBytes)
+      throws IOException, MessagingException {
     Path whole = folder.resolve("form");
     long size =
         Files.copy(
-            BoundedInputStream.builder().setInputStream(body).setMaxCount(MAX_BYTES + 1).get(),
+            BoundedInputStream.builder().setInputStream(body).setMaxCount(mostBytes + 1).get(),
             whole);
-    Require.that(size <= MAX_BYTES, "it is over 1 GiB.");
+    Require.that(size <= mostBytes, "it is over " + (mostBytes >> 20) + " MiB.");
     // With a shared stream the parser keeps each part's place, and not its bytes.
     try (SharedFileInputStream spooled = new SharedFileInputStream(whole.toFile(), 1 << 16)) {
       MimeMultipart parts = new MimeMultipart(new Source(spooled, type));
@@ -65,10 +69,9 @@ record PostedFiles(Path folder, Map<String, String> fields, Map<String, Path> fi
             room -= text.length;
             Require.that(room >= 0, "its texts are over 2 MiB.");
             fields.put(name, PageCall.tidy(new String(text, UTF_8)));
-          } else if (Files.copy(content, folder.resolve("upload-" + p)) > 0) {
+          } else if (Files.copy(content, folder.resolve("upload-" + p)) > 0
+              || !about.getParameter("filename").isEmpty()) {
             files.put(name, folder.resolve("upload-" + p));
-          } else {
-            Require.that(about.getParameter("filename").isEmpty(), "the file is empty.");
           }
         }
       }

@@ -2,13 +2,14 @@ package org.quorate.organiser.desk;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.quorate.base.Require;
 import org.quorate.organiser.electionfile.DefinitionSummary;
@@ -19,20 +20,22 @@ import org.quorate.organiser.prepare.ListChoices;
 import org.quorate.organiser.prepare.OfficeFolder;
 import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.prepare.OrganiserSteps.Step;
-import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Manifest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The organiser's pages, from the member list to the result. */
 final class PreparationPages {
   static final String PATH = "/prepare/";
+  private static final Logger LOG = LoggerFactory.getLogger(PreparationPages.class);
   private static final List<String> ORDER =
       List.of("members", "election", "preview", "setup", "codes", "result");
 
   final OfficeFolder folder;
   private final OrganiserSteps work;
   private final DeskBook book;
-  private final FormSeal seal = new FormSeal();
+  private final StepViews views;
   private final ElectionFormPages election;
   private final PreparedFiles files;
   private final InstantSource clock;
@@ -42,19 +45,9 @@ final class PreparationPages {
     this.book = book;
     this.clock = clock;
     folder = work.folder;
-    election = new ElectionFormPages(work, seal);
+    views = new StepViews(work, book, new FormSeal());
+    election = new ElectionFormPages(work);
     files = new PreparedFiles(folder);
-  }
-
-  private static String pageOf(Step step) {
-    return switch (step) {
-      case CHECK_LIST -> "members";
-      case MAKE_PREVIEW -> "preview";
-      case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER -> "setup";
-      case ISSUE_CODES, SEND_TRIAL, SEND_CODES, WRITE_LETTERS, SEND_REMINDERS, DELETE_CODES ->
-          "codes";
-      case CLOSE_EARLY, PUBLISH_RESULT -> "result";
-    };
   }
 
   /** Returns false if there is no such page. */
@@ -64,21 +57,14 @@ final class PreparationPages {
       book.look(staff.name(), DeskBook.Act.PREPARE, page, DeskBook.Allowance.UNLIMITED);
       return files.send(call, call.path().substring(PreparedFiles.PATH.length()));
     }
-    if (!ORDER.contains(page) && !page.equals("text") && !page.equals("invitations")) {
-      return false;
-    }
-    if (!call.route().startsWith("POST ")) {
-      show(call, page, 200);
-      return true;
+    if (!call.isPost() || !isPage(call)) {
+      return showAgain(call, 200);
     }
     try {
-      String action = call.field("action");
-      book.change(
-          staff.name(),
-          DeskBook.Act.PREPARE,
-          action,
-          DeskBook.Allowance.UNLIMITED,
-          () -> call.redirect(act(call, action)));
+      for (Path upload : call.files().values()) {
+        Require.that(Files.size(upload) > 0, "the file is empty.");
+      }
+      call.redirect(act(call, staff));
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       int status = call.explain(e);
       call.model.compute("detail", (_, detail) -> folder.shorten(String.valueOf(detail)));
@@ -87,8 +73,53 @@ final class PreparationPages {
     return true;
   }
 
-  /** Returns where to go next. */
-  private String act(PageCall call, String action) throws IOException {
+  private static boolean isPage(PageCall call) {
+    return Stream.concat(ORDER.stream(), Stream.of("text", "invitations"))
+        .anyMatch(page -> call.path().equals(PATH + page));
+  }
+
+  /** Shows the page at this path, and does nothing. Returns false if there is none. */
+  boolean showAgain(PageCall call, int status) throws IOException {
+    if (isPage(call)) {
+      show(call, call.path().substring(PATH.length()), status);
+    }
+    return isPage(call);
+  }
+
+  /** Returns where to go next. A step's line in the log ends when the step does. */
+  private String act(PageCall call, Staff staff) throws IOException {
+    String action = call.field("action");
+    long line =
+        book.begin(staff.name(), DeskBook.Act.PREPARE, action, DeskBook.Allowance.UNLIMITED);
+    Step step =
+        Stream.of(Step.values())
+            .filter(one -> StepViews.actionOf(one).equals(action))
+            .findFirst()
+            .orElse(null);
+    try {
+      if (step == null) {
+        String next = actAtOnce(call, action);
+        end(line, DeskJob.State.DONE);
+        return next;
+      }
+      start(call, step).whenEnded(state -> end(line, state));
+    } catch (IOException | RuntimeException e) {
+      end(line, DeskJob.State.FAILED);
+      throw e;
+    }
+    work.awaitBriefly(step);
+    return PATH + StepViews.pageOf(step);
+  }
+
+  private void end(long line, DeskJob.State state) {
+    try {
+      book.end(line, DeskBook.Ending.valueOf(state.name()));
+    } catch (IOException e) {
+      LOG.warn("the log does not say how a step ended", e);
+    }
+  }
+
+  private String actAtOnce(PageCall call, String action) throws IOException {
     return switch (action) {
       case "save_form" -> election.saveForm(call);
       case "save_text" -> election.saveText(call);
@@ -98,32 +129,15 @@ final class PreparationPages {
         yield call.path();
       }
       case "agree" -> {
-        agree(call.field("seen"));
+        views.agree(call.field("seen"));
         yield call.path();
       }
-      default -> {
-        Step step = Step.valueOf(action.toUpperCase(Locale.ROOT));
-        start(call, step);
-        work.awaitBriefly(step);
-        yield PATH + pageOf(step);
-      }
+      default -> throw new IllegalArgumentException("there is no such step.");
     };
   }
 
-  private void agree(String seen) {
-    for (Step step : Step.values()) {
-      Optional<DeskJob.View> view = work.job(step).map(DeskJob::view);
-      if (view.isPresent() && FormSeal.same(seal.of("job", view.get().toString()), seen)) {
-        work.job(step).ifPresent(job -> job.agreeTo(view.get()));
-        work.awaitBriefly(step);
-        return;
-      }
-    }
-    throw new DeskRefusal(DeskRefusal.Reason.CHANGED_MEANWHILE);
-  }
-
-  private void start(PageCall call, Step step) throws IOException {
-    switch (step) {
+  private DeskJob start(PageCall call, Step step) throws IOException {
+    return switch (step) {
       case CHECK_LIST ->
           work.checkList(
               call.files().get("file"),
@@ -140,7 +154,7 @@ final class PreparationPages {
       case DELETE_CODES -> whenSure(call, work::deleteCodes);
       case CLOSE_EARLY -> whenSure(call, work::closeEarly);
       case PUBLISH_RESULT -> work.publishResult();
-    }
+    };
   }
 
   private static ListColumns columns(PageCall call, String prefix) {
@@ -165,9 +179,9 @@ final class PreparationPages {
     return !call.field(box).isEmpty();
   }
 
-  private static void whenSure(PageCall call, Runnable step) {
+  private static DeskJob whenSure(PageCall call, Supplier<DeskJob> step) {
     Require.that(isTicked(call, "sure"), "tick the box first.");
-    step.run();
+    return step.get();
   }
 
   private static int number(PageCall call, String field) {
@@ -179,7 +193,7 @@ final class PreparationPages {
 
   private void show(PageCall call, String page, int status) throws IOException {
     // Jobs come first: a page that shows one as ended must also show what it did.
-    fillJobs(call, page, status == 200);
+    views.fill(call, page, status == 200);
     call.model.put(
         "steps",
         Map.of(
@@ -207,35 +221,6 @@ final class PreparationPages {
     }
   }
 
-  private void fillJobs(PageCall call, String page, boolean mayReload) {
-    Optional<Step> running = work.running();
-    List<Map<String, Object>> jobs = new ArrayList<>();
-    boolean asks = false;
-    for (Step step : Step.values()) {
-      DeskJob.View view = work.job(step).map(DeskJob::view).orElse(null);
-      if (view != null && pageOf(step).equals(page)) {
-        boolean isAsking = view.state() == DeskJob.State.ASKING;
-        asks |= isAsking;
-        jobs.add(
-            isAsking ? 0 : jobs.size(),
-            Map.of(
-                "label", call.words.get(step),
-                "state", call.words.get(view.state()),
-                "output", folder.shorten(String.join("\n", view.lines())),
-                "isFolded", view.state() == DeskJob.State.DONE && page.equals("setup"),
-                "note", folder.shorten(view.note()),
-                "hasFailed", view.state() == DeskJob.State.FAILED,
-                "question", isAsking ? seal.of("job", view.toString()) : ""));
-      }
-    }
-    call.model.put("jobs", jobs);
-    if (running.isPresent()) {
-      String place = pageOf(running.get());
-      call.model.put("running", Map.of("page", place, "label", call.words.get(running.get())));
-      call.model.put("reloads", mayReload && !asks && place.equals(page));
-    }
-  }
-
   private void fill(PageCall call, String page) throws IOException {
     Map<String, Object> model = call.model;
     model.put("site", work.settings.site().toString());
@@ -243,7 +228,7 @@ final class PreparationPages {
     switch (page) {
       case "members" -> fillMembers(call);
       case "preview" -> {
-        Optional<String> fault = folder.fault();
+        Optional<String> fault = folder.faultWithList();
         model.put("fault", fault.orElse(""));
         model.put(
             "summary",
@@ -273,19 +258,29 @@ final class PreparationPages {
     call.model.put(
         "list",
         Map.of(
-            "encoding", choices.encoding(),
-            "idColumn", choices.idColumn(),
-            "emailColumn", choices.emailColumn(),
-            "sheet", choices.sheet(),
-            "keepLine", choices.keepLine(),
-            "sectionColumn", draft.get("section_column"),
-            "weightColumn", draft.get("weight_column"),
-            "exists", folder.members().isPresent()));
+            "encoding",
+            choices.encoding(),
+            "idColumn",
+            choices.idColumn(),
+            "emailColumn",
+            choices.emailColumn(),
+            "sheet",
+            choices.sheet(),
+            "keepLine",
+            choices.keepLine(),
+            "sectionColumn",
+            draft.get("section_column"),
+            "weightColumn",
+            draft.get("weight_column"),
+            "hasChoices",
+            !choices.equals(ListChoices.NONE),
+            "exists",
+            folder.members().isPresent()));
   }
 
   private void fillSetUp(PageCall call) throws IOException {
     boolean asOfficer = work.job(Step.JOIN_AS_OFFICER).isPresent();
-    call.model.put("fault", folder.fault().orElse(""));
+    call.model.put("fault", folder.faultWithList().orElse(""));
     call.model.put("invitesOfficer", folder.draft().invitesOfficer());
     call.model.put("keepsOfficer", Files.exists(folder.officerKeys) || !folder.hasInvited());
     call.model.put("hasParties", !work.invitations().isEmpty());

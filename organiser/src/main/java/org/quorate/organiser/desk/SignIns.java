@@ -16,7 +16,7 @@ import org.quorate.group.Entropy;
  */
 final class SignIns {
   private static final Duration IDLE = Duration.ofMinutes(30);
-  private static final Duration LONGEST = Duration.ofHours(12);
+  static final Duration LONGEST = Duration.ofHours(12);
   private static final int TRIES = 10;
 
   private record Entry(Staff staff, Instant began, Instant used) {

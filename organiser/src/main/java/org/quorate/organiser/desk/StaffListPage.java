@@ -7,7 +7,7 @@ import org.quorate.base.Require;
 
 /** The organiser's page of who may sign in. It does what {@code desk add} and {@code remove} do. */
 record StaffListPage(DeskBook book) {
-  void show(PageCall call, Staff self) throws IOException {
+  void show(PageCall call, Staff self, int status) throws IOException {
     call.model.put(
         "people",
         book.staff().stream()
@@ -26,38 +26,49 @@ record StaffListPage(DeskBook book) {
     call.model.put(
         "roles",
         Stream.of(Staff.Role.values())
-            .map(role -> Map.of("value", role.name(), "label", call.words.get(role)))
+            .map(
+                role ->
+                    Map.of(
+                        "value",
+                        role.name(),
+                        "label",
+                        call.words.get(role),
+                        "isChosen",
+                        status != 200 && role.name().equals(call.field("role"))))
             .toList());
-    call.show("staff");
+    boolean isRefused = status != 200;
+    call.model.put(
+        "form",
+        Map.of(
+            "name",
+            isRefused ? call.field("name") : "",
+            "limit",
+            isRefused ? call.field("limit") : ""));
+    call.show(status, "staff");
   }
 
+  /** A role or a limit that is left empty stays as it was. */
   void add(PageCall call, Staff self) throws IOException {
-    Require.that(call.field("limit").matches("\\d{1,9}"), "give the limit as a whole number.");
+    String role = call.field("role");
+    String limit = call.field("limit");
+    Require.that(limit.matches("\\d{0,9}"), "give the limit as a whole number.");
+    String name = otherName(call, self);
     String password = Staff.newPassword();
+    Staff earlier =
+        book.find(name).orElse(Staff.of(name, Staff.Role.CLERK, Staff.USUAL_LIMIT, password));
     Staff added =
         Staff.of(
-            otherName(call, self),
-            Staff.Role.valueOf(call.field("role")),
-            Integer.parseInt(call.field("limit")),
+            name,
+            role.isEmpty() ? earlier.role() : Staff.Role.valueOf(role),
+            limit.isEmpty() ? earlier.limit() : Integer.parseInt(limit),
             password);
-    book.change(
-        self.name(),
-        DeskBook.Act.ADD_STAFF,
-        added.name(),
-        DeskBook.Allowance.UNLIMITED,
-        () -> book.add(added));
+    book.add(self.name(), added);
     call.model.put("added", Map.of("name", added.name(), "password", password));
-    show(call, self);
+    show(call, self, 200);
   }
 
   void remove(PageCall call, Staff self) throws IOException {
-    String name = otherName(call, self);
-    book.change(
-        self.name(),
-        DeskBook.Act.REMOVE_STAFF,
-        name,
-        DeskBook.Allowance.UNLIMITED,
-        () -> book.remove(name));
+    book.remove(self.name(), otherName(call, self));
     call.redirect("/staff");
   }
 

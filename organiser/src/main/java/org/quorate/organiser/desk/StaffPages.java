@@ -4,12 +4,20 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.definition.Definition;
 
 /** Lets staff in, and sends each request to its page if her role allows it. */
 final class StaffPages implements WebFront.Pages {
   private static final String COOKIE = "staff";
+  private static final int UPLOAD_MEBIBYTES = 1024;
+
+  /** Anyone can send a form with no sign-in, so few are read at once, and no large one. */
+  private static final int SIGNED_OUT_MEBIBYTES = 16;
+
+  private static final int SIGNED_OUT_FORMS = 4;
 
   /** The words that a redirect may ask for. */
   private static final Set<String> NEWS =
@@ -21,6 +29,9 @@ final class StaffPages implements WebFront.Pages {
   private final SignIns signIns;
   private final FormSeal seal = new FormSeal();
   private final StaffListPage staffList;
+  private final RepeatedPosts posts;
+  private final KeptTyping typing;
+  private final Semaphore signedOutForms = new Semaphore(SIGNED_OUT_FORMS);
 
   /** Null until the codes are out. */
   volatile @Nullable AboutMembers members;
@@ -31,6 +42,8 @@ final class StaffPages implements WebFront.Pages {
   StaffPages(DeskBook book, InstantSource clock) {
     signIns = new SignIns(book, clock);
     staffList = new StaffListPage(book);
+    posts = new RepeatedPosts(SignIns.LONGEST, clock);
+    typing = new KeptTyping(clock);
   }
 
   @Override
@@ -44,25 +57,59 @@ final class StaffPages implements WebFront.Pages {
     if (call.route().equals("POST /sign-in")) {
       signIn(call);
     } else if (staff == null) {
-      askToSignIn(call);
+      serveSignedOut(call);
     } else {
       PreparationPages preparing = staff.role() == Staff.Role.ORGANISER ? preparation : null;
-      // Nobody else's upload is read at all.
-      try (PostedFiles _ = preparing == null ? null : call.readFiles(preparing.folder.uploads)) {
-        serve(call, staff, preparing);
-      } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      try (PostedFiles _ =
+          preparing == null ? null : call.readFiles(preparing.folder.uploads, UPLOAD_MEBIBYTES)) {
+        if (call.route().startsWith("GET ") || FormSeal.same(token(call), call.field("token"))) {
+          posts.once(call, () -> serveOrExplain(call, staff, preparing));
+        } else {
+          askToSignIn(call);
+        }
+      } catch (IllegalArgumentException unread) {
         fillFrame(call, staff);
-        call.show(call.explain(e), "help_desk");
+        int status = call.explain(unread);
+        if (preparing == null || !preparing.showAgain(call, status)) {
+          call.show(status, "help_desk");
+        }
       }
     }
   }
 
-  private void serve(PageCall call, Staff staff, @Nullable PreparationPages preparing)
-      throws IOException {
-    if (!call.route().startsWith("GET ") && !FormSeal.same(token(call), call.field("token"))) {
-      askToSignIn(call);
-      return;
+  private void serveSignedOut(PageCall call) throws IOException {
+    PreparationPages preparing = preparation;
+    if (preparing != null && signedOutForms.tryAcquire()) {
+      try {
+        IOUtils.close(call.readFiles(preparing.folder.uploads, SIGNED_OUT_MEBIBYTES));
+      } catch (IllegalArgumentException unread) {
+        call.model.put("detail", String.valueOf(unread.getMessage()));
+      } finally {
+        signedOutForms.release();
+      }
     }
+    if (call.route().equals("POST /sign-out")) {
+      call.redirect("/");
+    } else {
+      askToSignIn(call);
+    }
+  }
+
+  private void serveOrExplain(PageCall call, Staff staff, @Nullable PreparationPages preparing)
+      throws IOException {
+    if (typing.restore(call) && !call.path().equals("/")) {
+      call.markUnsaved();
+    }
+    try {
+      dispatch(call, staff, preparing);
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      fillFrame(call, staff);
+      call.show(call.explain(e), "help_desk");
+    }
+  }
+
+  private void dispatch(PageCall call, Staff staff, @Nullable PreparationPages preparing)
+      throws IOException {
     AboutMembers open = members;
     boolean isOrganiser = staff.role() == Staff.Role.ORGANISER;
     fillFrame(call, staff);
@@ -75,12 +122,15 @@ final class StaffPages implements WebFront.Pages {
       if (!preparing.serve(call, staff)) {
         refuse(call, "no_page");
       }
+    } else if (open != null && call.route().equals("POST /")) {
+      // A browser can go back to this address, and its history does not hold whom she looked for.
+      call.redirect(typing.addressOf(typing.keep(call)));
     } else if (open != null) {
       route(call, staff, open.clerk, open.officer);
     } else if (preparing != null) {
       call.redirect(PreparationPages.PATH + "members");
     } else {
-      refuse(call, "not_open");
+      refuse(call, preparation == null ? "starting" : "not_open");
     }
   }
 
@@ -97,6 +147,9 @@ final class StaffPages implements WebFront.Pages {
     call.model.put("prepares", isOrganiser && preparation != null);
     call.model.put("isOpen", open != null);
     call.model.put("token", token(call));
+    if (call.isPost()) {
+      call.linkLanguagesTo(KeptTyping.pageOf(call), "id=" + PageCall.encoded(call.field("id")));
+    }
     if (NEWS.contains(call.field("news"))) {
       call.model.put("news", call.words.get(call.field("news")));
     }
@@ -105,8 +158,10 @@ final class StaffPages implements WebFront.Pages {
     }
   }
 
-  private static void askToSignIn(PageCall call) throws IOException {
-    if (!call.route().startsWith("GET ")) {
+  private void askToSignIn(PageCall call) throws IOException {
+    call.model.put(
+        KeptTyping.FIELD, call.isPost() ? typing.keep(call) : call.field(KeptTyping.FIELD));
+    if (call.isPost()) {
       call.model.put("problem", call.words.get("signed_out"));
     }
     call.show(call.route().equals("GET /") ? 200 : 403, "sign_in");
@@ -117,25 +172,30 @@ final class StaffPages implements WebFront.Pages {
         signIns.signIn(call.field("name"), call.field("password"), call.from());
     if (cookie.isPresent()) {
       call.setCookie(COOKIE, cookie.get());
-      call.redirect("/");
+      call.redirect(typing.addressOf(call.field(KeptTyping.FIELD)));
     } else {
+      call.model.put(KeptTyping.FIELD, call.field(KeptTyping.FIELD));
       call.model.put("problem", call.words.get("wrong_password"));
       call.show(403, "sign_in");
     }
   }
 
   private void routeStaffList(PageCall call, Staff staff) throws IOException {
-    switch (call.route()) {
-      case "POST /staff" -> staffList.add(call, staff);
-      case "POST /staff/remove" -> staffList.remove(call, staff);
-      default -> staffList.show(call, staff);
+    try {
+      switch (call.route()) {
+        case "POST /staff" -> staffList.add(call, staff);
+        case "POST /staff/remove" -> staffList.remove(call, staff);
+        default -> staffList.show(call, staff, 200);
+      }
+    } catch (IllegalArgumentException e) {
+      staffList.show(call, staff, call.explain(e));
     }
   }
 
   private static void route(PageCall call, Staff staff, ClerkPages clerk, OfficerPages officer)
       throws IOException {
     switch (call.route()) {
-      case "GET /", "POST /" -> clerk.search(call, staff);
+      case "GET /" -> clerk.search(call, staff);
       case "GET /member" -> clerk.member(call, staff, 200);
       case "POST /new-code" -> clerk.sendNewCode(call, staff);
       case "POST /correct" -> clerk.askCorrection(call, staff);

@@ -1,7 +1,6 @@
 package org.quorate.organiser.desk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
@@ -165,14 +164,7 @@ final class WebFront implements AutoCloseable {
   }
 
   static void send(HttpExchange exchange, int status, String type, String text) throws IOException {
-    byte[] body = text.getBytes(UTF_8);
-    exchange.getResponseHeaders().set("Content-Type", type + "; charset=utf-8");
-    if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(status, -1);
-      return;
-    }
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+    PageAnswer.of(exchange, status, type, text).send(exchange);
   }
 
   /** Lets the requests under way finish, so that a code that was made is mailed. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.quorate.election.Progress;
 import org.quorate.organiser.setup.Operator;
 
@@ -42,6 +43,7 @@ public final class DeskJob implements Operator {
   private String note = "";
   private boolean stopping;
   private Runnable stop;
+  private Consumer<State> onEnd = _ -> {};
 
   DeskJob(Work work) {
     thread = Thread.ofPlatform().daemon().name("desk-job").unstarted(() -> run(work));
@@ -72,9 +74,18 @@ public final class DeskJob implements Operator {
 
   private synchronized void end(State ending, String cause) {
     if (!hasEnded()) {
-      state = stopping ? State.STOPPED : ending;
+      state = stopping && ending != State.DONE ? State.STOPPED : ending;
       note = stopping ? "" : cause;
       notifyAll();
+      onEnd.accept(state);
+    }
+  }
+
+  /** Tells how it ended, before any later view does. */
+  public synchronized void whenEnded(Consumer<State> told) {
+    onEnd = told;
+    if (hasEnded()) {
+      told.accept(state);
     }
   }
 

@@ -65,6 +65,12 @@ public final class ElectionForm {
     return languages + LISTS.stream().map(list -> top.path(list).toString()).collect(joining("\n"));
   }
 
+  /** All that the form shows. The rest of the file may change while she types. */
+  public String contents() {
+    return places()
+        + fields().stream().map(field -> top.arrayNode().add(field.name).add(field.value)).toList();
+  }
+
   public List<Field> fields() {
     return fields(top, "", FormSetting.ELECTION);
   }

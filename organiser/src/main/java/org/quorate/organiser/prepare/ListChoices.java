@@ -20,7 +20,17 @@ import org.quorate.organiser.members.MemberList;
 public record ListChoices(
     String encoding, String idColumn, String emailColumn, String sheet, String keepLine) {
   private static final String KIND = "list-choices";
-  static final ListChoices NONE = new ListChoices("", "", "", "", "");
+  public static final ListChoices NONE = new ListChoices("", "", "", "", "");
+
+  /** An encoding and the lines to keep hold for as long as their file does. */
+  ListChoices forTheFileOf(ListChoices earlier) {
+    return new ListChoices(
+        encoding.isEmpty() ? earlier.encoding : encoding,
+        idColumn,
+        emailColumn,
+        sheet,
+        (earlier.keepLine + " " + keepLine).strip());
+  }
 
   MemberList of(Path file) {
     Require.that(

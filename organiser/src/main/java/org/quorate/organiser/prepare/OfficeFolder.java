@@ -47,6 +47,9 @@ public final class OfficeFolder implements AutoCloseable {
    */
   private final Path signed;
 
+  /** Exists while the election file's counts are not those of the list. */
+  private final Path uncounted;
+
   private final DataFolder folder;
   private boolean codesAreOut;
 
@@ -67,6 +70,7 @@ public final class OfficeFolder implements AutoCloseable {
     list = folder.resolve("members.list");
     choices = folder.resolve("members.choices");
     signed = folder.resolve("election.signed");
+    uncounted = folder.resolve("members.uncounted");
     uploads = PendingFile.createFolder(folder.resolve("uploads"));
     PathUtils.cleanDirectory(uploads);
     Require.that(
@@ -104,10 +108,18 @@ public final class OfficeFolder implements AutoCloseable {
   }
 
   void noteSigned(boolean isSigned) throws IOException {
-    if (isSigned) {
-      PendingFile.replace(signed, new byte[0]);
+    mark(signed, isSigned);
+  }
+
+  void noteCounted(boolean isCounted) throws IOException {
+    mark(uncounted, !isCounted);
+  }
+
+  private static void mark(Path mark, boolean exists) throws IOException {
+    if (exists) {
+      PendingFile.replace(mark, new byte[0]);
     } else {
-      PendingFile.delete(signed);
+      PendingFile.delete(mark);
     }
   }
 
@@ -143,6 +155,13 @@ public final class OfficeFolder implements AutoCloseable {
     }
   }
 
+  /** The same, but a list that has not passed its check comes first. */
+  public Optional<String> faultWithList() throws IOException {
+    return Files.exists(uncounted) && !codesAreOut()
+        ? Optional.of("the member list has not passed its check. Check it on page 1.")
+        : fault();
+  }
+
   /** Keeps an uploaded picture, and returns its path from the election file. */
   public String keepPicture(Path upload) throws IOException {
     Picture picture = Picture.read(upload);
@@ -166,6 +185,7 @@ public final class OfficeFolder implements AutoCloseable {
   void writeList(@Nullable Path upload, ListChoices given) throws IOException {
     var _ = given.of(list);
     noteSigned(false);
+    noteCounted(false);
     PendingFile.replace(choices, given.encode());
     if (upload != null) {
       PendingFile.rename(upload, list);

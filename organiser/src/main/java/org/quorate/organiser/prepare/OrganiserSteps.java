@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,7 @@ import org.quorate.organiser.setup.Coordinator;
 import org.quorate.organiser.setup.Invitation;
 import org.quorate.organiser.setup.Operator;
 import org.quorate.organiser.setup.Participant;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Manifest;
 
@@ -108,15 +110,16 @@ public final class OrganiserSteps implements AutoCloseable {
         .findFirst();
   }
 
-  private synchronized void start(Step step, DeskJob.Work work) {
+  private synchronized DeskJob start(Step step, DeskJob.Work work) {
     DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
-    startBeside(step, work);
+    return startBeside(step, work);
   }
 
-  private void startBeside(Step step, DeskJob.Work work) {
+  private DeskJob startBeside(Step step, DeskJob.Work work) {
     DeskJob job = new DeskJob(work);
     job.start();
     jobs.put(step, job);
+    return job;
   }
 
   private void requireEditable() throws IOException {
@@ -153,7 +156,7 @@ public final class OrganiserSteps implements AutoCloseable {
    * Checks the upload, or else the earlier list, and puts its counts into the election file. The
    * headings are saved first, so that they outlast a check that fails or is stopped.
    */
-  public synchronized void checkList(
+  public synchronized DeskJob checkList(
       @Nullable Path upload, ListChoices choices, ColumnsEdit columns) throws IOException {
     requireEditable();
     ElectionDraft draft = folder.draft();
@@ -163,15 +166,16 @@ public final class OrganiserSteps implements AutoCloseable {
       folder.write(draft.text());
     }
     jobs.clear();
-    folder.writeList(upload, choices);
-    count();
+    folder.writeList(upload, upload == null ? choices.forTheFileOf(folder.choices()) : choices);
+    return count();
   }
 
-  private void count() throws IOException {
+  private DeskJob count() throws IOException {
     MemberList list = folder.requireMembers();
     ListColumns columns = folder.draft().columns();
     jobs.clear();
-    start(
+    folder.noteCounted(false);
+    return start(
         Step.CHECK_LIST,
         job -> {
           MemberList.Checked checked =
@@ -183,6 +187,7 @@ public final class OrganiserSteps implements AutoCloseable {
               .count(Census.tables(list, columns, job.progress()))
               .forEach(note -> job.say("note: " + note));
           folder.write(draft.text());
+          folder.noteCounted(true);
           DefinitionSummary.of(columns).forEach(job::say);
           job.say(
               (String.join("\n", draft.sections()) + "\n" + checked.members() + " members")
@@ -191,7 +196,7 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   /** {@code address} has the headings of the postal address, or none for the usual ones. */
-  public synchronized void makePreview(List<String> address) throws IOException {
+  public synchronized DeskJob makePreview(List<String> address) throws IOException {
     requireSoundFile();
     var preview =
         new PreviewFolder(
@@ -202,11 +207,11 @@ public final class OrganiserSteps implements AutoCloseable {
             settings.templates,
             "",
             List.of());
-    start(Step.MAKE_PREVIEW, _ -> preview.writeTo(folder.preview));
+    return start(Step.MAKE_PREVIEW, _ -> preview.writeTo(folder.preview));
   }
 
   private void requireSoundFile() throws IOException {
-    Optional<String> fault = folder.fault();
+    Optional<String> fault = folder.faultWithList();
     if (fault.isPresent()) {
       throw new DeskRefusal(DeskRefusal.Reason.UNFINISHED, fault.get());
     }
@@ -218,24 +223,38 @@ public final class OrganiserSteps implements AutoCloseable {
    * @param reset the parties that get new invitations
    * @param asOfficer whether it also joins as the officer, if one is invited
    */
-  public synchronized void setUp(List<String> reset, boolean asOfficer) throws IOException {
+  public synchronized DeskJob setUp(List<String> reset, boolean asOfficer) throws IOException {
     requireEditable();
     requireSoundFile();
     MemberList list = folder.requireMembers();
     folder.noteSigned(false);
     jobs.keySet().retainAll(Set.of(Step.CHECK_LIST, Step.MAKE_PREVIEW));
-    start(
+    return start(
         Step.COORDINATE,
         job -> {
           Banding.of(ElectionFile.sketch(folder.electionFile))
               .requireFit(list, list.check(job.progress()), job.progress());
+          List<String> anew = new ArrayList<>(reset);
+          // A roll is for one list of members, and a new roll needs a new definition.
+          Definition begun = Coordinator.definitionFor(folder.coordinators).orElse(null);
+          if (begun != null
+              && Participant.changeOfMembers(
+                      begun, folder.election, list, folder.secret, job.progress())
+                  .isPresent()) {
+            job.say(
+                "The members have changed since the roll was made, so the set-up begins again.");
+            anew.add(
+                ElectionFile.sketch(folder.electionFile).registrars() == 2
+                    ? "registrar 1"
+                    : "registrar");
+          }
           try {
             Manifest manifest =
                 Coordinator.run(
                     folder.electionFile,
                     folder.coordinators,
                     settings.address,
-                    reset,
+                    anew,
                     job,
                     invited -> join(invited, list, asOfficer));
             // If all had this election already, the coordinator may end before they have asked.
@@ -285,9 +304,9 @@ public final class OrganiserSteps implements AutoCloseable {
         helpDesk);
   }
 
-  public synchronized void issueCodes() throws IOException {
+  public synchronized DeskJob issueCodes() throws IOException {
     SignedElection signed = signed();
-    start(
+    return start(
         Step.ISSUE_CODES,
         job -> {
           if (!folder.codesAreOut()) {
@@ -304,32 +323,32 @@ public final class OrganiserSteps implements AutoCloseable {
     }
   }
 
-  public void sendTrial(String address) {
-    start(Step.SEND_TRIAL, job -> signed().sendTrial(address, job));
+  public DeskJob sendTrial(String address) {
+    return start(Step.SEND_TRIAL, job -> signed().sendTrial(address, job));
   }
 
-  public void sendCodes(int perSecond) {
-    start(Step.SEND_CODES, job -> signed().send(Kind.CODE, perSecond, 1, job));
+  public DeskJob sendCodes(int perSecond) {
+    return start(Step.SEND_CODES, job -> signed().send(Kind.CODE, perSecond, 1, job));
   }
 
-  public void sendReminders(int perSecond, int round) {
-    start(Step.SEND_REMINDERS, job -> signed().send(Kind.REMINDER, perSecond, round, job));
+  public DeskJob sendReminders(int perSecond, int round) {
+    return start(Step.SEND_REMINDERS, job -> signed().send(Kind.REMINDER, perSecond, round, job));
   }
 
-  public void writeLetters(boolean everyone, List<String> address) {
-    start(Step.WRITE_LETTERS, job -> signed().writeLetters(everyone, address, job));
+  public DeskJob writeLetters(boolean everyone, List<String> address) {
+    return start(Step.WRITE_LETTERS, job -> signed().writeLetters(everyone, address, job));
   }
 
-  public void deleteCodes() {
-    start(Step.DELETE_CODES, _ -> signed().deleteCodes());
+  public DeskJob deleteCodes() {
+    return start(Step.DELETE_CODES, _ -> signed().deleteCodes());
   }
 
-  public void closeEarly() {
-    start(Step.CLOSE_EARLY, job -> signed().closeEarly(job));
+  public DeskJob closeEarly() {
+    return start(Step.CLOSE_EARLY, job -> signed().closeEarly(job));
   }
 
-  public void publishResult() {
-    start(Step.PUBLISH_RESULT, job -> signed().publishResult(job));
+  public DeskJob publishResult() {
+    return start(Step.PUBLISH_RESULT, job -> signed().publishResult(job));
   }
 
   /** Every step can be stopped at any time, and goes on when it is started again. */

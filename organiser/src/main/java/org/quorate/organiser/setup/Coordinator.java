@@ -37,6 +37,7 @@ import org.quorate.net.TlsIdentity;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.setup.InvitedParties.Seat;
 import org.quorate.organiser.setup.SetUpApi.Status;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
 /**
@@ -127,6 +128,16 @@ public final class Coordinator {
       invite.accept(invited);
       return coordinator.watch(state.resolve("finished"));
     }
+  }
+
+  /** The definition that the set-up of this folder has reached, if any. */
+  public static Optional<Definition> definitionFor(Path election) throws IOException {
+    Path state = SetUpFiles.beside(election, ".coordinator");
+    String hash =
+        new InvitedParties(state.resolve("seats.json"), List.of(), List.of()).definition();
+    return hash.isEmpty() || !Files.exists(state.resolve(hash))
+        ? Optional.empty()
+        : Optional.of(SetUp.readDefinition(state.resolve(hash)));
   }
 
   private static TlsIdentity identity(Path file) throws IOException {

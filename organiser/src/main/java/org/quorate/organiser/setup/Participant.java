@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.PendingFile;
 import org.quorate.election.AuthorityKeyring;
-import org.quorate.election.CredentialSeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.HexFields;
 import org.quorate.election.Keyring;
+import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.election.SigningRecord;
 import org.quorate.net.HttpNetwork;
@@ -29,6 +29,7 @@ import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.operators.Backup;
 import org.quorate.organiser.registrar.RegisterFiles;
 import org.quorate.organiser.registrar.Registrar;
+import org.quorate.organiser.registrar.RollMembers;
 import org.quorate.organiser.setup.CoordinatorClient.Stale;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
@@ -134,12 +135,10 @@ public final class Participant {
       while (manifest == null) {
         try {
           String hash = client.awaitDefinition();
-          Optional<Manifest> held =
-              SetUpFiles.finished(election)
-                  .filter(m -> DefinitionSummary.fingerprint(m.definition()).equals(hash));
+          Optional<Manifest> held = finished(election, hash);
           manifest = held.isPresent() ? held.get() : takePart(client, hash, work.resolve(hash));
           if (members != null) {
-            installSecret(hash, manifest.definition());
+            installSecret(hash, manifest.definition(), members);
           }
           client.reportDone(hash);
         } catch (Stale e) {
@@ -214,7 +213,7 @@ public final class Participant {
     }
     Definition definition = setUp.definition();
     if (members != null) {
-      Registrar own = new Registrar(members, dir, pendingSecret(hash), operator.progress());
+      Registrar own = new Registrar(members, dir, pendingSecret(secret, hash), operator.progress());
       own.publishRoll(registrar);
       // Each of two shows her half only once she has noted the other's commitment.
       for (int step = 0; step < SetUpApi.halves(definition, registrar).size(); step++) {
@@ -260,14 +259,32 @@ public final class Participant {
   }
 
   /** Each definition has a secret of its own, which gets the plain name once it is signed. */
-  private Path pendingSecret(String hash) {
+  private static Path pendingSecret(Path secret, String hash) {
     return SetUpFiles.beside(secret, "." + hash.substring(0, 16));
   }
 
-  private void installSecret(String hash, Definition definition) throws IOException {
-    String pending = pendingSecret(hash).toString();
+  /** How a list differs from the one with which this registrar has made a definition's roll. */
+  public static Optional<String> changeOfMembers(
+      Definition definition, Path election, MemberList list, Path secret, Progress progress)
+      throws IOException {
+    String hash = DefinitionSummary.fingerprint(definition);
+    Path pending = pendingSecret(secret, hash);
+    Path seed = Files.exists(pending) || finished(election, hash).isEmpty() ? pending : secret;
+    return Files.exists(seed) && !RegisterFiles.isRegister(seed)
+        ? new RollMembers(seed, definition).differenceFrom(list, progress)
+        : Optional.empty();
+  }
+
+  private static Optional<Manifest> finished(Path election, String hash) throws IOException {
+    return SetUpFiles.finished(election)
+        .filter(m -> DefinitionSummary.fingerprint(m.definition()).equals(hash));
+  }
+
+  private void installSecret(String hash, Definition definition, MemberList list)
+      throws IOException {
+    String pending = pendingSecret(secret, hash).toString();
     try (Stream<Path> siblings =
-        Files.list(Objects.requireNonNull(pendingSecret(hash).getParent()))) {
+        Files.list(Objects.requireNonNull(pendingSecret(secret, hash).getParent()))) {
       for (Path file : siblings.filter(path -> path.toString().startsWith(pending)).toList()) {
         SetUpFiles.install(
             file,
@@ -280,8 +297,11 @@ public final class Participant {
           "the roll is signed, but %s does not exist. Give the --secret that you joined with."
               .formatted(secret));
     }
-    if (!RegisterFiles.isRegister(secret)) {
-      var _ = CredentialSeed.read(secret, definition);
+    Optional<String> change =
+        changeOfMembers(definition, election, list, secret, operator.progress());
+    if (change.isPresent()) {
+      throw new IllegalArgumentException(
+          change.get() + "\nFor a new roll, ask the organiser to --reset your seat.");
     }
   }
 }

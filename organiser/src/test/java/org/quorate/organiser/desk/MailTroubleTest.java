@@ -200,7 +200,7 @@ class MailTroubleTest {
   @KnownBug(id = "B924", failsWith = "452")
   void aFullOldMailboxDoesNotBlockHerNewAddress() throws Exception {
     Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
-    work.book().add(carl);
+    work.book().add(DeskBook.COMMAND, carl);
     Holder seen = roll.member("M1");
     work.askCorrection(
         carl,
@@ -246,7 +246,7 @@ class MailTroubleTest {
     roll.correct(OpenRoll.id("M1").with(Map.of("Street", "Flat 2\r\n1 Pear Lane")));
     work.live().refresh();
     Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
-    work.book().add(carl);
+    work.book().add(DeskBook.COMMAND, carl);
     Holder seen = roll.member("M1");
     List<String> posted =
         seen.details().cells().stream()

@@ -31,7 +31,7 @@ class PostedFilesTest {
 
   private PostedFiles read(byte[] form) throws IOException {
     return PostedFiles.read(
-        new ByteArrayInputStream(form), "multipart/form-data; boundary=edge", uploads);
+        new ByteArrayInputStream(form), "multipart/form-data; boundary=edge", uploads, 1024);
   }
 
   @Test
