@@ -1,9 +1,10 @@
 # B1011: "Send my code again" sends nothing if a phone has curled the apostrophe in her address
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
 - **How it showed:** She read that a link was on its way, and got none.
 - **Cause:** The address is compared as it was typed.
-- **Test:** `MailTroubleTest.anAddressWithACurledApostropheGetsALink` is expected to fail.
-- **Meanwhile:** She can type her id.
+- **Fix:** What she typed is also tried with straight apostrophes.
+- **Test:** `MailTroubleTest.anAddressWithACurledApostropheGetsALink`.
+- **Cost:** None.

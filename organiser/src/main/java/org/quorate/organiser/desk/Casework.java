@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.desk.DeskBook.Act;
@@ -16,6 +17,7 @@ import org.quorate.organiser.registrar.CodeState;
 import org.quorate.organiser.registrar.DeskProposal;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
+import org.quorate.organiser.registrar.Details;
 import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.LiveDesk;
 import org.quorate.organiser.registrar.MemberSearch;
@@ -110,7 +112,30 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     live.mailed(code);
   }
 
-  void askCorrection(Staff staff, Holder seen, Holder wanted) throws IOException {
+  /** Her details as a form gave them back. It changes line breaks in fields that nobody touched. */
+  private static Holder edited(Holder seen, Holder typed) {
+    BinaryOperator<String> field =
+        (before, after) -> withoutBreaks(before).equals(withoutBreaks(after)) ? before : after;
+    List<String> headings = seen.details().headings();
+    List<String> cells =
+        headings.stream()
+            .map(one -> field.apply(seen.details().get(one), typed.details().get(one)))
+            .toList();
+    return new Holder(
+        seen.index(),
+        seen.id(),
+        field.apply(seen.name(), typed.name()),
+        field.apply(seen.email(), typed.email()),
+        field.apply(seen.language(), typed.language()),
+        new Details(headings, cells));
+  }
+
+  private static String withoutBreaks(String text) {
+    return text.replaceAll("[\r\n]", "").strip();
+  }
+
+  void askCorrection(Staff staff, Holder seen, Holder typed) throws IOException {
+    Holder wanted = edited(seen, typed);
     DeskRefusal.unless(!wanted.equals(seen), Reason.NOTHING_NEW);
     DeskRefusal.unless(
         wanted.email().isEmpty() || wanted.email().equals(seen.email()) || isBare(wanted.email()),

@@ -104,21 +104,28 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     }
     say(call, 200, "link_sent");
     String typed = call.field("who");
+
     mailing.execute(() -> mailLinks(typed));
+  }
+
+  private List<Holder> named(String typed) throws IOException {
+    return work.live().search(typed).members().stream()
+        .filter(
+            member ->
+                member.email().equalsIgnoreCase(typed)
+                    || MemberIds.likeness(member.id()).equals(MemberIds.likeness(typed)))
+        .toList();
   }
 
   private void mailLinks(String typed) {
     try {
-      for (Holder member : work.live().search(typed).members()) {
-        boolean named =
-            member.email().equalsIgnoreCase(typed)
-                || MemberIds.likeness(member.id()).equals(MemberIds.likeness(typed));
-        if (named) {
-          try {
-            mailLink(member.id());
-          } catch (DeskRefusal refusal) {
-            retries.after(refusal, "link " + member.id(), () -> mailLink(member.id()));
-          }
+      List<Holder> asTyped = named(typed);
+      // A phone's keyboard curls an apostrophe.
+      for (Holder member : asTyped.isEmpty() ? named(typed.replaceAll("[‘’]", "'")) : asTyped) {
+        try {
+          mailLink(member.id());
+        } catch (DeskRefusal refusal) {
+          retries.after(refusal, "link " + member.id(), () -> mailLink(member.id()));
         }
       }
     } catch (IOException | IllegalStateException e) {
@@ -136,17 +143,32 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
         address.resolve(
             "/confirm?id=%s&until=%s&seal=%s"
                 .formatted(PageCall.encoded(member.id()), pass.get("until"), pass.get("seal")));
-    Allowance links = Allowance.daily("links " + id, LINKS_A_DAY).exceptFailures();
-    work.book()
-        .change(
-            "",
-            Act.SEND_LINK,
-            id,
-            links,
-            () ->
-                DeskRefusal.unless(
-                    work.tell(member, "link_mail", member.name() + "\n" + link, false),
-                    DeskRefusal.Reason.NO_EMAIL));
+    Database.Work mail =
+        () ->
+            DeskRefusal.unless(
+                work.tell(member, "link_mail", member.name() + "\n" + link, false),
+                DeskRefusal.Reason.NO_EMAIL);
+    try {
+      work.book()
+          .change(
+              "",
+              Act.SEND_LINK,
+              id,
+              Allowance.daily("links " + id, LINKS_A_DAY).exceptFailures(),
+              mail);
+    } catch (DeskRefusal refusal) {
+      if (refusal.reason != DeskRefusal.Reason.OVER_LIMIT) {
+        throw refusal;
+      }
+      // Anyone can ask in her name, so she is refused only while a link that she was sent works.
+      work.book()
+          .change(
+              "",
+              Act.SEND_LINK,
+              id,
+              Allowance.inAll("link " + byMail.series(member), 1).exceptFailures(),
+              mail);
+    }
   }
 
   private void confirm(PageCall call) throws IOException {

@@ -32,6 +32,11 @@ final class MemberPasses {
         firstHalf(until, member.id()) + seal.of("member", member));
   }
 
+  /** A name that stays the same only while every pass that she was issued under it is good. */
+  String series(Holder member) {
+    return seal.of("series " + live.desk.clock().millis() / life.toMillis(), member);
+  }
+
   /** The member whose good pass this request has. */
   Optional<Holder> holder(PageCall call) throws IOException {
     String given = call.field("seal");

@@ -59,6 +59,10 @@ public final class MailMerge {
   private @Nullable ReminderCodes reminderCodes;
   private @Nullable CorrectedAddresses corrections;
   private @Nullable Member first;
+
+  /** The column that has the place of her code in the roll, or -1. */
+  private int placeColumn = -1;
+
   private String registrar = "";
 
   /** Fails if voting is over, since every message asks its reader to vote. */
@@ -121,6 +125,11 @@ public final class MailMerge {
     reminderCodes = new ReminderCodes(files, manifest, state());
   }
 
+  /** Leaves out those who vote meanwhile, by the places of their codes in the last column. */
+  public void skipVoters() throws IOException {
+    placeColumn = list.headings().size() - 1;
+  }
+
   /** From now on no code goes to an address that the register has corrected. */
   public void follow(CorrectedAddresses corrected) {
     corrections = corrected;
@@ -153,7 +162,11 @@ public final class MailMerge {
       throw new IllegalArgumentException(
           "the messages need the voting page's address. Give it with --site.");
     }
-    messages.requireOnly(columns.keys());
+    Set<String> keys = columns.keys();
+    if (reminderCodes != null) {
+      keys.addAll(List.of("code", "link"));
+    }
+    messages.requireOnly(keys);
     var _ = list.checkAgain(progress);
     boolean numbered = definition().registrars() == 2 && messages.asksFor("registrar");
     Map<String, Integer> unserved = new LinkedHashMap<>();
@@ -257,7 +270,12 @@ public final class MailMerge {
     if (!hasCodes()) {
       Optional<Issued> linked =
           reminderCodes == null ? Optional.empty() : reminderCodes.of(member, state);
-      return linked.isEmpty() ? Use.LIVE : byAddress(linked.get());
+      if (linked.isPresent()) {
+        return state.voted().get(linked.get().index()) ? Use.VOTED : byAddress(linked.get());
+      }
+      return placeColumn >= 0 && state.voted().get(Integer.parseInt(member.cell(placeColumn)))
+          ? Use.VOTED
+          : Use.LIVE;
     }
     int index = index(member);
     if (state.revoked().get(index)) {
@@ -327,8 +345,8 @@ public final class MailMerge {
         state().deadline(),
         key ->
             switch (key) {
-              case "code" -> code;
-              case "link" -> site + "#" + code;
+              case "code" -> own.orElse(code);
+              case "link" -> own.orElse(code).isEmpty() ? site : site + "#" + own.orElse(code);
               case "site" -> site + own.map(hers -> "#" + hers).orElse("");
               case "registrar" -> registrar(member);
               default -> cell(member, key);

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.mail.SentLog.State;
@@ -34,6 +35,7 @@ public final class MailReport {
   private final boolean serverHasWorked;
   private final boolean isOfReminders;
   private final SortedMap<Long, FailureList.Row> missed = new TreeMap<>();
+  private final List<FailureList.Row> untried = new ArrayList<>();
   private final Set<Long> withoutAddress = new HashSet<>();
   private final LeftOut leftOut = new LeftOut();
   private long sent;
@@ -80,10 +82,15 @@ public final class MailReport {
     }
   }
 
-  /** The run stopped first. One whom the server had deferred is listed. */
+  /** The run stopped first. */
   synchronized void leftUnsent(Member member, Optional<Attempt> deferral) {
     toGo++;
-    deferral.ifPresent(attempt -> miss(member, attempt.reason()));
+    if (deferral.isPresent()) {
+      miss(member, deferral.get().reason());
+    } else {
+      failures.settle(member);
+      untried.add(FailureList.Row.of(member, "not tried"));
+    }
   }
 
   /** The list could not be read to its end. */
@@ -111,7 +118,7 @@ public final class MailReport {
 
   /** Brings the list of failures up to date, and returns the report on this list in words. */
   public synchronized String write(Path list) throws IOException {
-    int kept = failures.write(List.copyOf(missed.values()));
+    int kept = failures.write(Stream.concat(missed.values().stream(), untried.stream()).toList());
     List<String> lines = new ArrayList<>();
     lines.add(
         "%s sent, %s sent before, %s failed, %s with no usable address."
@@ -130,13 +137,21 @@ public final class MailReport {
       first.lines().forEach(line -> lines.add("  " + line));
       lines.add("They are listed in %s. %s".formatted(failures.file, advice(list)));
     }
+    if (!untried.isEmpty()) {
+      lines.add(
+          "%s lists the %s that were not tried."
+              .formatted(failures.file, DisplayText.count(untried.size())));
+    }
     if (kept > 0) {
       lines.add(
           "%s still lists %s from earlier runs.".formatted(failures.file, DisplayText.count(kept)));
     }
     lines.addAll(leftOut.lines());
     if (cutShort) {
-      lines.add("Stopped before the end of the list: " + whyStopped);
+      lines.add(
+          "Stopped before the end of the list: "
+              + whyStopped
+              + " Those after that point are not listed.");
     } else if (toGo > 0) {
       lines.add("Stopped with %s to go: %s".formatted(DisplayText.count(toGo), whyStopped));
     }

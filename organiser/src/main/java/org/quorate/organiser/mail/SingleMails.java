@@ -97,13 +97,19 @@ public final class SingleMails {
   /**
    * Sends a message with no code. Returns false if the server will never take mail for her.
    *
-   * @param mustArrive whether a lost answer is a failure. Otherwise the message counts as sent
+   * @param mustArrive whether it must arrive now or never. A lost answer is then a failure, and a
+   *     mailbox that is full counts as refused
    */
   public boolean tell(
       Holder member, Locale language, String subject, String body, boolean mustArrive) {
     SmtpConnection.Attempt attempt = attempt(member, new MessageText(language, subject, body));
     if (attempt.ending() == SmtpConnection.Ending.UNKNOWN && !mustArrive) {
       return true;
+    }
+    if (mustArrive
+        && attempt.ending() == SmtpConnection.Ending.DEFERRED
+        && attempt.isAboutRecipient()) {
+      return false;
     }
     return switch (attempt.ending()) {
       case SENT -> true;

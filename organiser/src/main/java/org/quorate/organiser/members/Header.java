@@ -15,7 +15,8 @@ import org.quorate.organiser.members.RowSource.Cells;
 public final class Header {
   /** The headings of Quorate's own lists: who is waiting, whom mail did not reach, and codes. */
   private static final Pattern OWN_FILE =
-      Pattern.compile("(?s)member_id\tname\temail\t(language|reason|code\tlink(\t.*)?)");
+      Pattern.compile(
+          "(?s)member_id\tname\temail\t(language((\t.*)?\tplace of her code)?|reason|code\tlink(\t.*)?)");
 
   final RowSource source;
   public final Cells row;

@@ -27,9 +27,9 @@ public final class Headings {
           .toList();
   static final List<Pattern> NAME =
       patterns("name|fullname|membername", "displayname|nom|nomcomplet|nombre|nome|naam|namn|enw");
-  static final List<Pattern> FIRST_NAME =
+  public static final List<Pattern> FIRST_NAME =
       patterns("(first|given|fore)names?|prenom|vorname|voornaam");
-  static final List<Pattern> LAST_NAME =
+  public static final List<Pattern> LAST_NAME =
       patterns("(last|family|sur)name|nachname|achternaam|apellidos?|cognome|nomdefamille");
   static final List<Pattern> EMAIL =
       patterns(

@@ -328,11 +328,11 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   public DeskJob sendCodes(int perSecond) {
-    return start(Step.SEND_CODES, job -> signed().send(Kind.CODE, perSecond, 1, job));
+    return start(Step.SEND_CODES, job -> signed().sendCodes(perSecond, job));
   }
 
   public DeskJob sendReminders(int perSecond, int round) {
-    return start(Step.SEND_REMINDERS, job -> signed().send(Kind.REMINDER, perSecond, round, job));
+    return start(Step.SEND_REMINDERS, job -> signed().sendReminders(perSecond, round, job));
   }
 
   public DeskJob writeLetters(boolean everyone, List<String> address) {

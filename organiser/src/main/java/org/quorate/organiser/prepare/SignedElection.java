@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Mirror;
@@ -33,6 +34,7 @@ import org.quorate.organiser.mail.MailReport;
 import org.quorate.organiser.mail.Mailing;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.SentLog;
 import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.operators.Backup;
@@ -91,15 +93,24 @@ record SignedElection(
   }
 
   private void merge(Kind kind, DeskJob job, MergeWork work) throws IOException {
+    new Corrector(deskWithCodes(), folder.codes).catchUp();
+    merge(folder.codes, kind, job, MailMerge::requireAddressChecks, work);
+  }
+
+  private HelpDesk deskWithCodes() {
     if (helpDesk == null || !Files.exists(folder.codes)) {
       throw new IllegalStateException("there is no file of codes.");
     }
-    new Corrector(helpDesk, folder.codes).catchUp();
+    return helpDesk;
+  }
+
+  private void merge(Path list, Kind kind, DeskJob job, MergeWork setUp, MergeWork work)
+      throws IOException {
     try (Network network = Directory.open(manifest, folder.election);
         VotingWatch watch = VotingWatch.start(new BoardQuery(manifest, network), job::say)) {
-      MailMerge merge = new MailMerge(MemberList.of(folder.codes), manifest, messages(kind), watch);
-      merge.follow(new CorrectedAddresses(helpDesk));
-      merge.requireAddressChecks();
+      MailMerge merge = new MailMerge(MemberList.of(list), manifest, messages(kind), watch);
+      merge.follow(new CorrectedAddresses(requireNonNull(helpDesk)));
+      setUp.on(merge);
       merge.check(job.progress()).forEach(job::say);
       work.on(merge);
     }
@@ -128,20 +139,52 @@ record SignedElection(
                     .formatted(mailing(merge, 1, 1).trial(address), address)));
   }
 
-  void send(Kind kind, int perSecond, int round, DeskJob job) throws IOException {
-    merge(
-        kind,
-        job,
+  void sendCodes(int perSecond, DeskJob job) throws IOException {
+    merge(Kind.CODE, job, merge -> send(mailing(merge, perSecond, 1), "codes-failed.csv", job));
+  }
+
+  /** The register says who is waiting. The file of codes lacks late members and new codes. */
+  void sendReminders(int perSecond, int round, DeskJob job) throws IOException {
+    if (helpDesk == null
+        || (Files.exists(folder.codes)
+            && !Files.exists(folder.letters)
+            && SentLog.countsIn(folder.sentLog).sent() == 0)) {
+      throw new IllegalStateException(
+          "no member has a code yet. Send the codes or print the letters first.");
+    }
+    Messages words = messages(Kind.REMINDER);
+    Path waiting = folder.uploads.resolve("waiting.csv");
+    MergeWork setUp =
         merge -> {
-          Mailing mailing = mailing(merge, perSecond, round);
-          // The messages under way get their answers, so that none is left unknown.
-          job.stopBy(() -> mailing.stop("stopped at the desk."));
-          Path failures =
-              folder.resolve(kind == Kind.CODE ? "codes-failed.csv" : "codes-reminders-failed.csv");
-          MailReport report = mailing.send(folder.sentLog, failures, job.progress(), job::say);
-          job.say(report.write(folder.codes));
-          Require.that(report.isComplete(), "some members were not reached.");
-        });
+          merge.useSite(settings.site());
+          merge.skipVoters();
+          if (words.asksFor("link") || words.asksFor("code")) {
+            merge.useCodes(Stream.of(folder.codes).filter(Files::exists).toList());
+          }
+        };
+    try {
+      if (helpDesk.saveWaitingToMerge(waiting) == 0) {
+        job.say("Every member has voted.");
+        return;
+      }
+      merge(
+          waiting,
+          Kind.REMINDER,
+          job,
+          setUp,
+          merge -> send(mailing(merge, perSecond, round), "codes-reminders-failed.csv", job));
+    } finally {
+      PendingFile.delete(waiting);
+    }
+  }
+
+  private void send(Mailing mailing, String failures, DeskJob job) throws IOException {
+    // The messages under way get their answers, so that none is left unknown.
+    job.stopBy(() -> mailing.stop("stopped at the desk."));
+    MailReport report =
+        mailing.send(folder.sentLog, folder.resolve(failures), job.progress(), job::say);
+    job.say(report.write(folder.codes));
+    Require.that(report.isComplete(), "some members were not reached.");
   }
 
   void writeLetters(boolean everyone, List<String> address, DeskJob job) throws IOException {

@@ -323,7 +323,9 @@ public final class Amender {
       register
           .find(asked.id())
           .filter(holder -> written.contains(holder.index()))
-          .ifPresent(holder -> ChangePlan.requireSameDetails(asked.over(holder), holder));
+          .ifPresent(
+              holder ->
+                  ChangePlan.requireSameDetails(asked.over(holder, register.banding), holder));
     }
     register.erase(done.stream().map(Holder::index).toList());
     desk.warn()

@@ -85,7 +85,7 @@ final class ChangePlan {
     Likeness like =
         register.likeness(
             action == Action.ADD
-                ? members.stream().map(asked -> asked.over(standing(asked)))
+                ? members.stream().map(asked -> asked.over(standing(asked), banding))
                 : Stream.empty());
     BitSet spares = HelpDesk.sparesLeft(register, states);
     Problems mistakes = new Problems();
@@ -199,7 +199,7 @@ final class ChangePlan {
       IdChange.requireNonePending(register, asked.id());
     }
     Holder earlier = standing(asked);
-    Holder holder = action == Action.REVOKE ? earlier : asked.over(earlier);
+    Holder holder = action == Action.REVOKE ? earlier : asked.over(earlier, banding);
     Change begun = pending.get(asked.id());
     if (begun != null) {
       if (Action.of(begun) != action || moves(holder.at(begun.activate()))) {
@@ -256,7 +256,7 @@ final class ChangePlan {
       UnkeyedRegister.requireNoTwin(register, asked.id());
     }
     if (action == Action.ADD
-        && !asked.over(earlier).isStoredLike(earlier)
+        && !asked.over(earlier, banding).isStoredLike(earlier)
         && !(register.journal().isAddition(code)
             && TypedWords.mayBeOneName(asked.name(), earlier.name()))) {
       throw new IllegalArgumentException(

@@ -83,7 +83,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
     for (Holder one : asked) {
       IdChange.requireCurrent(register, one.id());
       Holder earlier = register.correctable(one.id());
-      corrected.add(one.over(earlier));
+      corrected.add(one.over(earlier, register.banding));
       register.requireSameBand(corrected.getLast());
       notes.addAll(corrected.getLast().changesFrom(earlier));
     }

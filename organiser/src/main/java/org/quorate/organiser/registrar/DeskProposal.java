@@ -52,12 +52,13 @@ public record DeskProposal(String by, Kind kind, Holder seen, Holder member, Lis
     }
     return Optional.of(
         new Holder(
-            now.index(),
-            now.id(),
-            applied(Holder::name, now),
-            applied(Holder::email, now),
-            applied(Holder::language, now),
-            new Details(now.details().headings(), cells)));
+                now.index(),
+                now.id(),
+                applied(Holder::name, now),
+                applied(Holder::email, now),
+                applied(Holder::language, now),
+                new Details(now.details().headings(), cells))
+            .withNameAfter(now));
   }
 
   public Holder requireAppliedTo(Holder now) {

@@ -25,6 +25,7 @@ import org.quorate.net.Network;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Banding;
+import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Problems;
 import org.quorate.protocol.definition.Manifest;
 
@@ -76,7 +77,7 @@ public record HelpDesk(
     int count;
     try (Deflater quick = new Deflater(Deflater.BEST_SPEED);
         OutputStream packing = new DeflaterOutputStream(packed, quick)) {
-      count = writeWaiting(packing, Csv.Reader.PROGRAM);
+      count = writeWaiting(packing, Csv.Reader.PROGRAM, false);
     }
     try (InputStream rows =
         new InflaterInputStream(new ByteArrayInputStream(packed.toByteArray()))) {
@@ -90,27 +91,55 @@ public record HelpDesk(
   public int saveWaiting(Path out) throws IOException {
     ElectionFolder.requireOutside(election, out);
     try (SecretDraft file = SecretDraft.open(out)) {
-      int count = writeWaiting(file.stream(), Csv.Reader.SPREADSHEET);
+      int count = writeWaiting(file.stream(), Csv.Reader.SPREADSHEET, false);
       file.commitNew();
       return count;
     }
   }
 
-  private int writeWaiting(OutputStream out, Csv.Reader reader) throws IOException {
+  /**
+   * The same for a mailer, with each member's other cells and then her code's place in the roll.
+   */
+  public int saveWaitingToMerge(Path out) throws IOException {
+    try (SecretDraft file = SecretDraft.open(out)) {
+      int count = writeWaiting(file.stream(), Csv.Reader.MAILER, true);
+      file.commit();
+      return count;
+    }
+  }
+
+  private int writeWaiting(OutputStream out, Csv.Reader reader, boolean toMerge)
+      throws IOException {
     try (Register register = open()) {
       View view = catchUp(register);
       CredentialStates states = view.states();
-      Csv csv = new Csv(out, reader, "member_id", "name", "email", "language");
+      List<String> headings = new ArrayList<>(List.of("member_id", "name", "email", "language"));
+      List<String> others =
+          register.columns().others().stream()
+              .filter(one -> !Headings.key(one).equals("language"))
+              .toList();
+      if (toMerge) {
+        headings.addAll(others);
+        headings.add("place of her code");
+      }
+      Csv csv = new Csv(out, reader, headings.toArray(String[]::new));
       int[] count = {0};
       Problems unsent = new Problems();
       register.forEachMember(
           holder -> {
             if (CodeState.of(holder, states) == CodeState.NOT_VOTED) {
-              csv.row(
-                  holder.id(),
-                  holder.name(),
-                  CodesFile.addressCell(holder.email()),
-                  holder.language());
+              List<String> cells =
+                  new ArrayList<>(
+                      List.of(
+                          holder.id(),
+                          holder.name(),
+                          CodesFile.addressCell(holder.email()),
+                          holder.language()));
+              if (toMerge) {
+                others.forEach(heading -> cells.add(holder.details().get(heading)));
+                cells.add(String.valueOf(holder.index()));
+              }
+              csv.row(cells.toArray());
               count[0]++;
               if (register.isUnsent(holder.index())) {
                 unsent.add(standing(holder, register, states, view.lost()));

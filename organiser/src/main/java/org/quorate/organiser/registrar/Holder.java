@@ -82,21 +82,60 @@ public record Holder(
     return new Holder(other, id, name, email, language, details);
   }
 
-  /** These details, with any that are empty taken from an earlier record. */
-  Holder over(Holder earlier) {
+  /**
+   * These details, with any that are empty taken from an earlier record. A new postal address
+   * leaves her section, even if that is a part of it.
+   */
+  Holder over(Holder earlier, Banding banding) {
     Details both;
     try {
       both = details.over(earlier.details);
     } catch (IllegalArgumentException doubt) {
       throw new IllegalArgumentException(shown(id) + ": " + doubt.getMessage(), doubt);
     }
+    int section =
+        banding.columns().section().isEmpty() ? -1 : both.indexOf(banding.columns().section());
+    if (section >= 0 && both.cells().get(section).isEmpty()) {
+      both.cells().set(section, earlier.details.get(banding.columns().section()));
+    }
     return new Holder(
-        earlier.index,
-        id,
-        name.isEmpty() ? earlier.name : name,
-        email.isEmpty() ? earlier.email : email.equalsIgnoreCase(NO_EMAIL) ? "" : email,
-        language.isEmpty() ? earlier.language : language,
-        both);
+            earlier.index,
+            id,
+            name.isEmpty() ? earlier.name : name,
+            email.isEmpty() ? earlier.email : email.equalsIgnoreCase(NO_EMAIL) ? "" : email,
+            language.isEmpty() ? earlier.language : language,
+            both)
+        .withNameAfter(earlier);
+  }
+
+  /** Carries a new first or last name into her whole name, unless that is new too. */
+  Holder withNameAfter(Holder earlier) {
+    if (!name.equals(earlier.name)) {
+      return this;
+    }
+    String whole = withPart(withPart(name, earlier, true), earlier, false);
+    return new Holder(index, id, whole, email, language, details);
+  }
+
+  private String withPart(String whole, Holder earlier, boolean isFirst) {
+    int column =
+        Headings.surest(isFirst ? Headings.FIRST_NAME : Headings.LAST_NAME, details.headings());
+    String was = column < 0 ? "" : earlier.details.get(details.headings().get(column));
+    String part = column < 0 ? "" : details.cells().get(column);
+    if (was.equals(part)) {
+      return whole;
+    }
+    String words = " " + whole + " ";
+    if (words.contains(" " + part + " ") && part.contains(was)) {
+      return whole;
+    }
+    if (was.isEmpty()) {
+      return (isFirst ? part + words : words + part).strip();
+    }
+    int at = isFirst ? words.indexOf(" " + was + " ") : words.lastIndexOf(" " + was + " ");
+    return at < 0
+        ? whole
+        : (words.substring(0, at + 1) + part + words.substring(at + 1 + was.length())).strip();
   }
 
   /** Her id, name and addresses, for a message. */

@@ -132,7 +132,7 @@ public final class LaterList {
   /** A list that Quorate wrote may be older than a correction, and must not undo that. */
   private void requireCurrent(Member row, Holder member, Register register) {
     Optional<Holder> now = register.find(member.id());
-    if (now.isPresent() && !member.over(now.get()).hasAddressesOf(now.get())) {
+    if (now.isPresent() && !member.over(now.get(), register.banding).hasAddressesOf(now.get())) {
       throw new IllegalArgumentException(
           "%s: %s. `quorate roll convert` takes the ids alone, or the addresses too if you name their columns."
               .formatted(list.file(), row.about("has another address than the roll has now")));

@@ -81,12 +81,12 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
   private static String match(Holder asked, Register register) {
     Holder found = register.find(asked.id()).orElse(null);
     if (found == null) {
-      return asked.over(register.newcomer(asked.id())).describe()
+      return asked.over(register.newcomer(asked.id()), register.banding).describe()
           + " is not on the roll."
           + HelpDesk.didYouMean(register, asked.id());
     }
     return found.describe()
-        + asked.over(found).changesFrom(found).stream()
+        + asked.over(found, register.banding).changesFrom(found).stream()
             .map(change -> "\n  " + change)
             .collect(Collectors.joining());
   }

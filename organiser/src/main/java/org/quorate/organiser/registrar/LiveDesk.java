@@ -411,7 +411,7 @@ public final class LiveDesk implements AutoCloseable {
               !isBegun
                   || proposal
                       .member()
-                      .over(register.correctable(id))
+                      .over(register.correctable(id), banding)
                       .isStoredLike(register.correctable(id)),
               Reason.IS_MEMBER);
           return proposal.member();

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.testing.Eventually;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.ScriptedRelay;
@@ -197,7 +196,6 @@ class MailTroubleTest {
   }
 
   @Test
-  @KnownBug(id = "B924", failsWith = "452")
   void aFullOldMailboxDoesNotBlockHerNewAddress() throws Exception {
     Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
     work.book().add(DeskBook.COMMAND, carl);
@@ -221,7 +219,6 @@ class MailTroubleTest {
   }
 
   @Test
-  @KnownBug(id = "B1011", failsWith = "but was: <[]>")
   void anAddressWithACurledApostropheGetsALink() throws Exception {
     roll.correct(Holder.named("M1", "", "o'dale@example.org"));
     work.live().refresh();
@@ -230,7 +227,6 @@ class MailTroubleTest {
   }
 
   @Test
-  @KnownBug(id = "B1013", failsWith = "her own request got no link")
   void aStrangerCannotUseUpHerLinks() throws Exception {
     for (int link = 0; link < 3; link++) {
       post(InetAddress.ofLiteral("127.0.0.2"), "/", "who=M1");
@@ -241,7 +237,6 @@ class MailTroubleTest {
   }
 
   @Test
-  @KnownBug(id = "B925", failsWith = "MOVE_ALONE")
   void aWindowsLineBreakInHerAddressDoesNotBlockAMove() throws Exception {
     roll.correct(OpenRoll.id("M1").with(Map.of("Street", "Flat 2\r\n1 Pear Lane")));
     work.live().refresh();

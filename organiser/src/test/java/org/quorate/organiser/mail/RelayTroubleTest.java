@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,7 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -28,11 +30,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.Mailing.Resend;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.CorrectedAddresses;
 import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.OpenRoll;
@@ -376,7 +378,6 @@ class RelayTroubleTest extends MailFixture {
   }
 
   @Test
-  @KnownBug(id = "B1015", failsWith = "neither mailed nor listed")
   void aStoppedMailingListsAllWhomItDidNotReach() throws IOException {
     relay.onRecipient = to -> to.startsWith("m0@") ? "250 ok" : "454 quota";
     MailServer server = new MailServer(relay.address(), "vote@example.org", null, login);
@@ -388,5 +389,42 @@ class RelayTroubleTest extends MailFixture {
       String hers = "m" + i + "@example.org";
       assertTrue(listed.contains(hers), hers + " is neither mailed nor listed");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void remindersReachLateMembersAndNewCodesButNobodyWhoVotesMeanwhile(boolean withCodes)
+      throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 4, 2);
+    roll.amend(Amender.Action.REPLACE, OpenRoll.id("M1"));
+    roll.amend(
+        Amender.Action.ADD,
+        Holder.named("N", "Late", "n@example.org").with(Map.of("Branch", "North")));
+    Path waiting = dir.resolve("waiting.csv");
+    assertEquals(5, roll.desk(1).saveWaitingToMerge(waiting));
+    var definition = roll.manifest.definition();
+    VotingState state = VotingState.atStart(definition);
+    state.voted().set(roll.member("M2").index());
+    MailMerge merge =
+        new MailMerge(
+            MemberList.of(waiting),
+            roll.manifest,
+            new Messages(definition, List.of(), Kind.REMINDER, List.of(), ""),
+            () -> state);
+    merge.useSite(OpenRoll.SITE);
+    if (withCodes) {
+      merge.useCodes(List.of(roll.codes(1)));
+    } else {
+      merge.skipVoters();
+    }
+    said.addAll(merge.check(Progress.NONE));
+    run(
+        new Mailing(
+            merge,
+            new MailServer(relay.address(), "vote@example.org", null, login),
+            settings(1e6, 1, Resend.NONE, patience)));
+    assertEquals(
+        List.of("m1@example.org", "m3@example.org", "m4@example.org", "n@example.org"),
+        relay.taken.stream().sorted().toList());
   }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.base.SecretDraft;
 import org.quorate.base.testing.KnownBug;
+import org.quorate.organiser.members.Banding;
 import org.quorate.protocol.entries.Amendment;
 
 /** A member's row owns her details, and no pending change or waiting request overwrites it. */
@@ -81,9 +82,14 @@ class OneOwnerTest {
     }
   }
 
-  private static DeskProposal ask(LiveDesk desk, Holder typed) throws IOException {
+  private DeskProposal ask(LiveDesk desk, Holder typed) throws IOException {
     Holder seen = desk.find(typed.id()).orElseThrow();
-    var asked = DeskProposal.change("carl", DeskProposal.Kind.CORRECTION, seen, typed.over(seen));
+    var asked =
+        DeskProposal.change(
+            "carl",
+            DeskProposal.Kind.CORRECTION,
+            seen,
+            typed.over(seen, Banding.of(roll.manifest.definition())));
     desk.propose(asked);
     return asked;
   }

@@ -79,19 +79,13 @@ class OpenRegistrarBugsTest {
   }
 
   @Test
-  @KnownBug(id = "B1010", failsWith = "Ohio")
-  void aNewAddressKeepsTheStateThatIsHerSection() {
-    List<String> headings = List.of("Street", "City", "Zip", "State");
-    Details earlier = new Details(headings, List.of("1 Elm St", "Akron", "44301", "Ohio"));
-    assertEquals(
-        "Ohio",
-        new Details(headings, List.of("2 Oak St", "Dayton", "45402", ""))
-            .over(earlier)
-            .get("State"));
+  void aNewAddressKeepsTheStateThatIsHerSection() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "State");
+    roll.correct(M1.with(Map.of("Street", "2 Oak St", "Town", "Dayton")));
+    assertEquals(List.of("2 Oak St", "Dayton", "North"), roll.member("M1").details().cells());
   }
 
   @Test
-  @KnownBug(id = "B929", failsWith = "but was: <Ada Dale>")
   void aCorrectedLastNameIsHerName() {
     Holder seen =
         Holder.named("M1", "Ada Dale", "").with(Map.of("First name", "Ada", "Last name", "Dale"));

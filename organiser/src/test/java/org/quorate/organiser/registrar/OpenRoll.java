@@ -44,6 +44,11 @@ public final class OpenRoll {
 
   /** Each section has {@code spares}. */
   public OpenRoll(Path dir, int registrars, int members, int spares) throws IOException {
+    this(dir, registrars, members, spares, "Branch");
+  }
+
+  OpenRoll(Path dir, int registrars, int members, int spares, String sectionHeading)
+      throws IOException {
     this.dir = dir;
     Sections halves =
         new Sections(
@@ -62,10 +67,11 @@ public final class OpenRoll {
     Definition definition =
         SetUp.readDefinition(election)
             .with(Term.REGISTRARS, registrars)
-            .with(Term.LIST_COLUMNS, new ListColumns("Branch", ""));
+            .with(Term.LIST_COLUMNS, new ListColumns(sectionHeading, ""));
     Files.move(election, dir.resolve("draft"));
     SetUp.define(election, definition, Progress.NONE);
-    List<String> rows = new ArrayList<>(List.of("member_id,name,email,Street,Town,Branch"));
+    List<String> rows =
+        new ArrayList<>(List.of("member_id,name,email,Street,Town," + sectionHeading));
     for (int i = 1; i <= members; i++) {
       rows.add(
           "M%d,Member %1$d,m%1$d@example.org,%1$d Pear Lane,Leeds,%s"

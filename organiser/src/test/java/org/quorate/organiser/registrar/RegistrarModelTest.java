@@ -152,7 +152,9 @@ class RegistrarModelTest {
         her.street = waiting.get().member().details().street();
       } else {
         Holder wanted =
-            OpenRoll.id(her.id).with(Map.of("Street", unique++ + " Elm Road")).over(seen);
+            OpenRoll.id(her.id)
+                .with(Map.of("Street", unique++ + " Elm Road"))
+                .over(seen, desk.banding);
         desk.propose(DeskProposal.change("carl", DeskProposal.Kind.CORRECTION, seen, wanted));
       }
     }
