@@ -87,4 +87,15 @@ One site paused for 15 s, and later three were cut off for 15 s. Every run cast 
 | Authorities' warmed CPU for each ballot, µs | 13,887, 11,991, 12,322 | 11,616, 11,796, 12,324 |
 | Replicas' warmed CPU for each ballot, µs | 10,929, 9,296, 9,566 | 9,034, 9,101, 9,452 |
 
-The host took cores from the first run. These runs show no cost. Later changes to the line, such as B955's, are not in them.
+The host took cores from the first run. These runs show no cost.
+
+The same on `7191dd6e` and `357b0ed0`, which has later changes to the line, such as B955's:
+
+| in the order of the runs | before | after |
+|---|---|---|
+| Healthy p99, ms | 163, 72, 71 | 94, 73, 78 |
+| p99 of the worst 5 s, ms | 483, 459, 438 | 490, 452, 457 |
+| Authorities' warmed CPU for each ballot, µs | 12,597, 11,756, 11,668 | 12,537, 12,495, 12,925 |
+| Replicas' warmed CPU for each ballot, µs | 9,882, 9,109, 9,037 | 9,851, 9,577, 9,839 |
+
+At the median the CPU is 7% and 8% higher. The ranges overlap, and the host took cores from some runs.

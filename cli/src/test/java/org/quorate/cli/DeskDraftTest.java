@@ -260,6 +260,7 @@ class DeskDraftTest extends ServedDeskFixture {
     tab.post("/sign-out");
     tab.fields.putAll(form);
     tab.post(FORM, "action", "save_form", "title", "Typed at length");
+    tab.get("/");
     tab.signIn("organiser", passwords.get("organiser"));
     assertTrue((tab.page + tab.get(FORM)).contains("Typed at length"), "her typing is gone");
   }

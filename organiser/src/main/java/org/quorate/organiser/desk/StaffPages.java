@@ -159,9 +159,11 @@ final class StaffPages implements WebFront.Pages {
   }
 
   private void askToSignIn(PageCall call) throws IOException {
-    call.model.put(
-        KeptTyping.FIELD, call.isPost() ? typing.keep(call) : call.field(KeptTyping.FIELD));
+    String typed = call.isPost() ? typing.keep(call) : call.field(KeptTyping.FIELD);
+    call.model.put(KeptTyping.FIELD, typed);
     if (call.isPost()) {
+      // The field is this tab's own. The cookie serves if she loads the page anew.
+      call.setCookie(KeptTyping.FIELD, typed);
       call.model.put("problem", call.words.get("signed_out"));
     }
     call.show(call.route().equals("GET /") ? 200 : 403, "sign_in");
@@ -172,7 +174,9 @@ final class StaffPages implements WebFront.Pages {
         signIns.signIn(call.field("name"), call.field("password"), call.from());
     if (cookie.isPresent()) {
       call.setCookie(COOKIE, cookie.get());
-      call.redirect(typing.addressOf(call.field(KeptTyping.FIELD)));
+      String typed = call.field(KeptTyping.FIELD);
+      call.setCookie(KeptTyping.FIELD, "");
+      call.redirect(typing.addressOf(typed.isEmpty() ? call.cookie(KeptTyping.FIELD) : typed));
     } else {
       call.model.put(KeptTyping.FIELD, call.field(KeptTyping.FIELD));
       call.model.put("problem", call.words.get("wrong_password"));

@@ -7,8 +7,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.PendingFile;
 import org.quorate.organiser.registrar.DeskRefusal;
 
 class DeskBookTest {
@@ -25,6 +27,21 @@ class DeskBookTest {
       now = now.plus(Duration.ofHours(25));
       spend(book, daily);
       assertThrows(DeskRefusal.class, () -> spend(book, total));
+    }
+  }
+
+  @Test
+  void aFileOfFormat1KeepsItsStaffAndItsLog(@TempDir Path dir) throws IOException {
+    Path secret = dir.resolve("roll.secret");
+    PendingFile.replaceSecret(
+        DeskBook.beside(secret),
+        Files.readAllBytes(Path.of("../testdata/desk-format-1/roll.secret.desk")));
+    new DeskBook(secret, () -> now).close();
+    try (DeskBook book = new DeskBook(secret, () -> now)) {
+      assertEquals(
+          List.of(Staff.of("olive", Staff.Role.OFFICER, 7, "1xkx-44bb-9zgy-e68z-9gv4")),
+          book.staff());
+      assertEquals(DeskBook.Act.ADD_STAFF, book.lines("olive", Long.MAX_VALUE, 1).getFirst().act());
     }
   }
 
