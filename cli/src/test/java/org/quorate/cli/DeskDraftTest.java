@@ -267,7 +267,10 @@ class DeskDraftTest extends ServedDeskFixture {
 
   @Test
   void anEmptyUploadLeadsBackToItsForm() throws Exception {
-    assertHolds("Check the list", atMembers().upload(MEMBERS, "check_list", ""));
+    DeskVisitor tab = atMembers();
+    assertHolds("Check the list", tab.upload(MEMBERS, "check_list", "", HEADINGS));
+    check(tab, LIST);
+    assertWeighted();
   }
 
   /** After Back, a browser loads the page anew, and puts her typing into controls of its name. */

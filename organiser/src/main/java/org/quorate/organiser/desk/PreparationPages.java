@@ -15,7 +15,6 @@ import org.quorate.base.Require;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.prepare.ColumnsEdit;
 import org.quorate.organiser.prepare.DeskJob;
-import org.quorate.organiser.prepare.ElectionDraft;
 import org.quorate.organiser.prepare.ListChoices;
 import org.quorate.organiser.prepare.OfficeFolder;
 import org.quorate.organiser.prepare.OrganiserSteps;
@@ -138,11 +137,7 @@ final class PreparationPages {
 
   private DeskJob start(PageCall call, Step step) throws IOException {
     return switch (step) {
-      case CHECK_LIST ->
-          work.checkList(
-              call.files().get("file"),
-              choices(call),
-              new ColumnsEdit(columns(call, "shown_"), columns(call, "")));
+      case CHECK_LIST -> work.checkList(call.files().get("file"), choices(call), columnsEdit(call));
       case MAKE_PREVIEW -> work.makePreview(addressLines(call));
       case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER ->
           work.setUp(call.field("reset").lines().toList(), isTicked(call, "officer"));
@@ -155,6 +150,10 @@ final class PreparationPages {
       case CLOSE_EARLY -> whenSure(call, work::closeEarly);
       case PUBLISH_RESULT -> work.publishResult();
     };
+  }
+
+  private static ColumnsEdit columnsEdit(PageCall call) {
+    return new ColumnsEdit(columns(call, "shown_"), columns(call, ""));
   }
 
   private static ListColumns columns(PageCall call, String prefix) {
@@ -254,7 +253,8 @@ final class PreparationPages {
 
   private void fillMembers(PageCall call) throws IOException {
     ListChoices choices = folder.choices();
-    ElectionDraft draft = folder.draft();
+    ListColumns saved = folder.draft().columns();
+    ListColumns typed = columnsEdit(call).over(saved);
     call.model.put(
         "list",
         Map.of(
@@ -268,10 +268,14 @@ final class PreparationPages {
             choices.sheet(),
             "keepLine",
             choices.keepLine(),
+            "savedSection",
+            saved.section(),
+            "savedWeight",
+            saved.weight(),
             "sectionColumn",
-            draft.get("section_column"),
+            typed.section(),
             "weightColumn",
-            draft.get("weight_column"),
+            typed.weight(),
             "hasChoices",
             !choices.equals(ListChoices.NONE),
             "exists",
