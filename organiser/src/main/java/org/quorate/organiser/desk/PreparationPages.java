@@ -255,6 +255,7 @@ final class PreparationPages {
     ListChoices choices = folder.choices();
     ListColumns saved = folder.draft().columns();
     ListColumns typed = columnsEdit(call).over(saved);
+    call.model.putAll(Map.of("savedSection", saved.section(), "savedWeight", saved.weight()));
     call.model.put(
         "list",
         Map.of(
@@ -268,10 +269,6 @@ final class PreparationPages {
             choices.sheet(),
             "keepLine",
             choices.keepLine(),
-            "savedSection",
-            saved.section(),
-            "savedWeight",
-            saved.weight(),
             "sectionColumn",
             typed.section(),
             "weightColumn",
