@@ -260,13 +260,17 @@ class DeskDraftTest extends ServedDeskFixture {
     tab.post("/sign-out");
     tab.fields.putAll(form);
     tab.post(FORM, "action", "save_form", "title", "Typed at length");
+    tab.get("/");
     tab.signIn("organiser", passwords.get("organiser"));
     assertTrue((tab.page + tab.get(FORM)).contains("Typed at length"), "her typing is gone");
   }
 
   @Test
   void anEmptyUploadLeadsBackToItsForm() throws Exception {
-    assertHolds("Check the list", atMembers().upload(MEMBERS, "check_list", ""));
+    DeskVisitor tab = atMembers();
+    assertHolds("Check the list", tab.upload(MEMBERS, "check_list", "", HEADINGS));
+    check(tab, LIST);
+    assertWeighted();
   }
 
   /** After Back, a browser loads the page anew, and puts her typing into controls of its name. */
