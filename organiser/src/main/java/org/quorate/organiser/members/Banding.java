@@ -81,6 +81,16 @@ public final class Banding {
     return band;
   }
 
+  /** By their headings, the cells that name this band. */
+  public Map<String, String> cellsOf(int band) {
+    Sections.Band own = sections.bands().get(band);
+    Map<String, String> cells = new HashMap<>();
+    cells.put(columns.section(), sections.name(own.section()));
+    cells.put(columns.weight(), String.valueOf(own.weight()));
+    cells.remove("");
+    return cells;
+  }
+
   /** As in: the section "South" with weight 5. */
   public String describe(int band) {
     Sections.Band own = sections.bands().get(band);

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.CredentialStates;
@@ -63,7 +64,7 @@ public final class Amender {
   public record Permit(boolean anotherPerson, boolean move, List<String> unlike) {
     public static final Permit NONE = new Permit(false, false, List.of());
 
-    /** Add a member although someone like her has a code, or the register is too old to tell. */
+    /** Add a member despite the {@link Doubts} that an earlier run has shown. */
     public static final Permit ANOTHER_PERSON = new Permit(true, false, List.of());
 
     /** Give her a code of the section and weight that her cells name, if hers is of others. */
@@ -177,27 +178,37 @@ public final class Amender {
     if (idChange != null) {
       ids.add(idChange.former());
     }
-    view.lost().requireNoneInTheWay(ids, action == Action.ADD, permit.anotherPerson());
+    Doubts doubts = new Doubts(register, desk.turns().path, permit.anotherPerson());
+    view.lost().requireNoneInTheWay(ids, action == Action.ADD, doubts);
     Optional<Delivery.Earlier> earlier = delivery.earlier();
     if (earlier.isPresent()) {
       return finish(register, states, members, earlier.get());
     }
     IdChange toMake = idChange == null || idChange.isDoneIn(register) ? null : idChange;
-    List<Holder> asKnown = members;
-    if (toMake != null) {
-      toMake.requirePossible(register);
-      asKnown = List.of(members.getFirst().withId(toMake.former()));
-    }
+    List<Holder> asKnown =
+        toMake == null ? members : List.of(members.getFirst().withId(toMake.former()));
     boolean proposes = requestFile != null && register.number() == 1;
-    Requests requests = null;
-    if (requestFile != null && proposes) {
-      AmendmentRequest.requirePlace(requestFile, desk.election());
-    } else if (requestFile != null) {
-      ElectionFolder election = ElectionFolder.open(desk.election());
-      requests = new Requests(requestFile, AmendmentRequest.read(requestFile, election));
-    }
-    ChangePlan plan = new ChangePlan(desk, register, view, action, permit, requests, toMake);
-    List<String> refusals = plan.begin(asKnown, delivery.file().isPresent());
+    Requests requests = requestsFor(register);
+    long missed = HelpDesk.missedChanges(register, states);
+    List<String> refusals = new ArrayList<>();
+    List<Change> superseded =
+        requestFile == null
+            ? List.of()
+            : new SupersededRequests(register, action, permit.move(), toMake, requests)
+                .among(asKnown);
+    ChangePlan plan =
+        inPlaceOf(
+            superseded,
+            register,
+            () -> {
+              if (toMake != null) {
+                toMake.requirePossible(register);
+              }
+              ChangePlan made =
+                  new ChangePlan(desk, register, view, action, permit, doubts, requests, toMake);
+              refusals.addAll(made.begin(withoutNewcomersOf(superseded, asKnown), delivery));
+              return made;
+            });
     Map<String, Change> pending = register.journal().pending();
     List<Change> changes =
         asKnown.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
@@ -208,6 +219,14 @@ public final class Amender {
     new ChangePoster(desk).post(register, changes, plan, refusals);
     if (refusals.size() > barred) {
       states = register.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
+    }
+    // Two copies at work both take the lowest free spare, so one of them at least sees the other.
+    if (action == Action.ADD
+        && HelpDesk.missedChanges(register, states) > missed
+        && !plan.withNewCodes(members).isEmpty()) {
+      throw new IllegalStateException(
+          "no code was handed out, since "
+              + ChangePlan.oldCopy(HelpDesk.missedChanges(register, states)));
     }
     List<Holder> done =
         action == Action.REVOKE
@@ -222,6 +241,53 @@ public final class Amender {
                     toMake == null || toMake.isDoneIn(register) ? members : List.of()),
                 delivery);
     return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
+  }
+
+  /** What the first registrar asks, if this is the second. */
+  private @Nullable Requests requestsFor(Register register) throws IOException {
+    if (requestFile == null) {
+      return null;
+    }
+    if (register.number() == 1) {
+      AmendmentRequest.requirePlace(requestFile, desk.election());
+      return null;
+    }
+    return new Requests(
+        requestFile, AmendmentRequest.read(requestFile, ElectionFolder.open(desk.election())));
+  }
+
+  /** Withdraws these requests, unless the plan that is to take their place is refused. */
+  private ChangePlan inPlaceOf(
+      List<Change> superseded, Register register, Register.Call<ChangePlan> planning)
+      throws IOException {
+    if (superseded.isEmpty()) {
+      return planning.get();
+    }
+    List<ChangePlan> made = new ArrayList<>();
+    register.atOnce(
+        () -> {
+          register.withdraw(superseded);
+          made.add(planning.get());
+        });
+    for (Change change : superseded) {
+      desk.warn()
+          .accept(
+              "the earlier request of %s for %s is withdrawn."
+                  .formatted(
+                      Action.of(change).command(), DisplayText.quoted(change.holder().id())));
+    }
+    return made.getFirst();
+  }
+
+  /** A newcomer whose addition is withdrawn has no code to revoke. */
+  private List<Holder> withoutNewcomersOf(List<Change> withdrawn, List<Holder> members) {
+    Set<String> ids =
+        withdrawn.stream()
+            .map(Change::holder)
+            .filter(one -> action == Action.REVOKE && !one.hasCode())
+            .map(Holder::id)
+            .collect(Collectors.toSet());
+    return members.stream().filter(one -> !ids.contains(one.id())).toList();
   }
 
   private static Report propose(
@@ -240,10 +306,7 @@ public final class Amender {
   private List<Holder> handOut(
       Register register, CredentialStates states, List<Holder> members, Delivery delivery)
       throws IOException {
-    // Two copies at work both take the lowest free spare, so one of them at least gets here.
-    if (action == Action.ADD && !permit.anotherPerson() && !members.isEmpty()) {
-      ChangePlan.requireNewestCopy(register, states, "no code was handed out");
-    }
+
     int registrar = requestFile == null ? 0 : register.number();
     List<NewCode> codes = new ArrayList<>();
     for (Holder holder : members) {

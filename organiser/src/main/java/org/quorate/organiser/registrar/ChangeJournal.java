@@ -88,6 +88,16 @@ final class ChangeJournal {
   private final List<Change> logged = new ArrayList<>();
   private int revocations;
 
+  /** A request that was given up, and the id that it was to give her. Its signature stays good. */
+  record Withdrawn(Change change, String idToBe) {}
+
+  private final Map<Amendment, Withdrawn> withdrawn = new LinkedHashMap<>();
+
+  /** The members whose codes another copy changed. It may have corrected their addresses too. */
+  private final Set<String> changedElsewhere = new HashSet<>();
+
+  private int followed;
+
   static List<String> fields(Change change) {
     List<String> fields = new ArrayList<>(change.holder().fields(true));
     fields.add(String.valueOf(change.activate()));
@@ -105,7 +115,10 @@ final class ChangeJournal {
           rename(Holder.read(fields.subList(1, fields.size() - 1)), fields.getFirst(), standing);
       case RENAMING -> renaming.put(fields.get(0), fields.get(1));
       case CARRIED -> carried.add(fields.getFirst());
-      case SETTLED -> doubted.remove(fields.getFirst());
+      case SETTLED -> {
+        doubted.remove(fields.getFirst());
+        changedElsewhere.remove(fields.getFirst());
+      }
       // Format 4 has "proposed", which lacks what the clerk saw.
       case ASKED, "proposed" -> {
         DeskProposal proposal =
@@ -129,11 +142,20 @@ final class ChangeJournal {
     switch (kind) {
       // Formats 1 and 2 have "begun", whose signature has no mark.
       case "promised", "begun" -> {
-        pending.put(id, change);
-        setPromised(change, true);
+        promise(change);
         marks.put(
             new Marked(change),
             kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
+      }
+      case "withdrawn" -> {
+        withdrawn.put(change.amendment(), new Withdrawn(change, idToBe(id)));
+        return applyChange("refused", fields, standing);
+      }
+      case "resumed" -> promise(change);
+      case "followed" -> {
+        followed++;
+        changedElsewhere.add(id);
+        return applyChange("promised", fields, standing) && applyChange("logged", fields, standing);
       }
       case "corrected" -> {
         corrected.add(id);
@@ -151,6 +173,8 @@ final class ChangeJournal {
         logged.add(change);
         if (!change.holder().hasCode()) {
           outdateRequestAbout(id);
+        } else {
+          withdrawn.keySet().removeIf(rival -> rival.revoke() == change.holder().index());
         }
         renamed.remove(id);
         pending.remove(id);
@@ -195,6 +219,12 @@ final class ChangeJournal {
         id, (_, asked) -> asked.kind() == DeskProposal.Kind.ADDITION ? asked : asked.outdated());
   }
 
+  private void promise(Change change) {
+    pending.put(change.holder().id(), change);
+    withdrawn.remove(change.amendment());
+    setPromised(change, true);
+  }
+
   private void setPromised(Change change, boolean value) {
     if (change.activate() != Amendment.NONE) {
       promised.set(change.activate(), value);
@@ -207,6 +237,9 @@ final class ChangeJournal {
     String former = member.id();
     if (doubted.remove(former) != null) {
       doubted.put(id, member.withId(id));
+    }
+    if (changedElsewhere.remove(former)) {
+      changedElsewhere.add(id);
     }
     if (corrected.remove(former)) {
       corrected.add(id);
@@ -317,6 +350,19 @@ final class ChangeJournal {
   /** By member id, the oldest first. */
   Map<String, DeskProposal> proposals() {
     return Collections.unmodifiableMap(proposals);
+  }
+
+  List<Withdrawn> withdrawn() {
+    return List.copyOf(withdrawn.values());
+  }
+
+  boolean wasChangedElsewhere(String id) {
+    return changedElsewhere.contains(id);
+  }
+
+  /** How many of another copy's changes it has taken from the board. */
+  int followed() {
+    return followed;
   }
 
   BitSet promised() {

@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
@@ -35,7 +34,7 @@ final class ChangePlan {
   private final CredentialStates states;
   private final Banding banding;
   private final Action action;
-  private final boolean anotherPerson;
+  private final Doubts doubts;
   private final boolean mayMove;
   private final List<String> unlike;
   private final @Nullable Requests requests;
@@ -59,6 +58,7 @@ final class ChangePlan {
       HelpDesk.View view,
       Action action,
       Amender.Permit permit,
+      Doubts doubts,
       @Nullable Requests requests,
       @Nullable IdChange idChange) {
     this.desk = desk;
@@ -67,7 +67,7 @@ final class ChangePlan {
     states = view.states();
     this.action = action;
     banding = Banding.of(desk.board().manifest().definition());
-    anotherPerson = permit.anotherPerson();
+    this.doubts = doubts;
     mayMove = permit.move();
     unlike = permit.unlike();
     this.idChange = idChange;
@@ -76,17 +76,18 @@ final class ChangePlan {
     pendingSpares = pending.values().stream().map(Change::activate).collect(Collectors.toSet());
   }
 
-  /**
-   * Journals the changes, and returns a sentence for each member whom the log cannot amend.
-   *
-   * @param forMail whether the codes go into a file of codes
-   */
-  List<String> begin(List<Holder> members, boolean forMail) throws IOException {
+  /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
+  List<String> begin(List<Holder> members, Amender.Delivery delivery) throws IOException {
+    boolean forMail = delivery.file().isPresent() || !delivery.isFinal();
     Likeness like =
-        register.likeness(
+        register.likenessWithNamesakes(
             action == Action.ADD
-                ? members.stream().map(asked -> asked.over(standing(asked), banding))
-                : Stream.empty());
+                ? members.stream().map(asked -> asked.over(standing(asked), banding)).toList()
+                : List.of());
+    long missed = HelpDesk.missedChanges(register, states);
+    if (action == Action.ADD && missed > 0) {
+      members.forEach(asked -> doubts.add(asked.id(), oldCopy(missed)));
+    }
     BitSet spares = HelpDesk.sparesLeft(register, states);
     Problems mistakes = new Problems();
     List<String> refusals = new ArrayList<>();
@@ -117,11 +118,18 @@ final class ChangePlan {
         mistakes.add(String.valueOf(e.getMessage()));
       }
     }
-    if (!mistakes.isEmpty()) {
-      register.handing(warned);
-      throw new IllegalArgumentException(
-          String.join("\n", mistakes.lines()) + "\nNothing was changed.");
+    List<String> faults = new ArrayList<>(mistakes.lines());
+    if (!doubts.arePassed()) {
+      faults.addAll(doubts.lines());
+      if (delivery.isFinal()) {
+        doubts.noteShown();
+      }
     }
+    if (!faults.isEmpty()) {
+      register.handing(warned);
+      throw new IllegalArgumentException(String.join("\n", faults) + "\nNothing was changed.");
+    }
+    doubts.lines().forEach(doubt -> notes.add("--another-person passes this: " + doubt));
     if (action == Action.REVOKE && !changes.isEmpty()) {
       requireRoomFor(changes.size());
     }
@@ -129,9 +137,7 @@ final class ChangePlan {
     if (action != Action.REVOKE && (resumes || !changes.isEmpty())) {
       time.require();
     }
-    if (action == Action.ADD && !anotherPerson && !changes.isEmpty()) {
-      requireNewestCopy(register, states, "nothing was changed");
-    }
+
     for (Change change : action == Action.REVOKE ? List.<Change>of() : changes) {
       // If her spare is damaged, that must show before her code is revoked.
       var _ = register.spare(change.activate());
@@ -154,8 +160,17 @@ final class ChangePlan {
     return refusals;
   }
 
-  /** Refuses to mail a member whose address an earlier release corrected in a file of codes. */
+  /** Refuses to mail a member whose address may have been corrected outside this file. */
   private Holder withSureAddress(Holder member, Holder asked, boolean forMail) {
+    if (register.journal().wasChangedElsewhere(member.id())) {
+      if (asked.givesAnAddress()) {
+        addressed.add(member);
+      } else if (forMail) {
+        throw new IllegalArgumentException(
+            "another copy of the registrar's file changed the code of %s, and may have corrected her address. Check it, and give it with `quorate roll correct`."
+                .formatted(DisplayText.quoted(member.id())));
+      }
+    }
     if (register.journal().doubted().containsKey(member.id())) {
       if (asked.givesAnAddress()) {
         addressed.add(member);
@@ -192,7 +207,9 @@ final class ChangePlan {
   /** The member as she is to stand, or empty if an earlier run has begun or done this for her. */
   private Optional<Holder> toChange(Holder asked, Likeness like, UnaryOperator<Holder> upToDate) {
     String who = DisplayText.quoted(asked.id());
-    if (action != Action.ADD || !anotherPerson) {
+    if (action == Action.ADD) {
+      doubts.unless(asked.id(), () -> IdChange.requireCurrent(register, asked.id()));
+    } else {
       IdChange.requireCurrent(register, asked.id());
     }
     if (idChange == null) {
@@ -206,6 +223,11 @@ final class ChangePlan {
         throw new IllegalArgumentException(
             "%s for %s was interrupted. Run that again first."
                 .formatted(Action.of(begun).command(), who));
+      }
+      if (!mayMove && register.isMoving(asked.id())) {
+        notes.add(
+            "this finishes an earlier move of %s to %s."
+                .formatted(who, banding.describe(banding.bandAt(begun.activate()))));
       }
       requireNoOtherPerson(asked, earlier, begun.activate());
       correct(upToDate.apply(holder), earlier, begun.activate(), like);
@@ -252,7 +274,9 @@ final class ChangePlan {
    * to a newcomer: it changes details only if that command added her, and under her name.
    */
   private void requireNoOtherPerson(Holder asked, Holder earlier, int code) {
-    if (action != Action.REVOKE && !anotherPerson && register.journal().isAddition(code)) {
+    if (action == Action.ADD && register.journal().isAddition(code)) {
+      doubts.unless(asked.id(), () -> UnkeyedRegister.requireNoTwin(register, asked.id()));
+    } else if (action == Action.REPLACE && register.journal().isAddition(code)) {
       UnkeyedRegister.requireNoTwin(register, asked.id());
     }
     if (action == Action.ADD
@@ -286,16 +310,16 @@ final class ChangePlan {
   private void admit(Holder newcomer, Likeness like) {
     DisplayText.requireUngarbled(newcomer.id());
     List<Holder> others =
-        like.othersLike(newcomer).stream().filter(other -> !unlike.contains(other.id())).toList();
+        like.othersLikeOrNamed(newcomer).stream()
+            .filter(other -> !unlike.contains(other.id()))
+            .toList();
     if (!others.isEmpty()) {
-      String likeness = Likeness.describe(newcomer, others);
-      Require.that(anotherPerson, likeness + " If she is someone else, add --another-person.");
-      notes.add(likeness);
+      doubts.add(
+          newcomer.id(),
+          Likeness.describe(newcomer, others) + " If she is someone else, add --another-person.");
     }
-    if (!anotherPerson) {
-      IdChange.requireUnlikeGivenUp(register, newcomer.id());
-      requireNoNamesakeInDoubt(newcomer);
-    }
+    doubts.unless(newcomer.id(), () -> IdChange.requireUnlikeGivenUp(register, newcomer.id()));
+    doubts.unless(newcomer.id(), () -> requireNoNamesakeInDoubt(newcomer));
     like.add(newcomer);
   }
 
@@ -335,12 +359,9 @@ final class ChangePlan {
     }
   }
 
-  static void requireNewestCopy(Register register, CredentialStates states, String upshot) {
-    if (HelpDesk.missedCodes(register, states) > 0) {
-      throw new IllegalStateException(
-          "this old copy of the secret cannot tell who has been added already, and %s. Use the newest. If it is lost, and you know that nobody named has a code, add --another-person."
-              .formatted(upshot));
-    }
+  static String oldCopy(long missed) {
+    return "this old copy of the secret cannot tell who has been added already: another has made %d changes. Use the newest. If it is lost, and you know that nobody named has a code, add --another-person."
+        .formatted(missed);
   }
 
   private void requireRoomFor(int revocations) {

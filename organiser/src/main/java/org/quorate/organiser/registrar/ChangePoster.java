@@ -78,8 +78,7 @@ record ChangePoster(HelpDesk desk) {
       int revoke = change.holder().index();
       if (change.activate() != Amendment.NONE && states.activated().get(change.activate())) {
         spareTaken.add(change);
-      } else if (change.activate() == Amendment.NONE && states.revoked().get(revoke)) {
-        logged.add(change);
+
       } else if (revoke != Amendment.NONE && states.voted().get(revoke)) {
         refused.add(change);
       }
@@ -87,15 +86,20 @@ record ChangePoster(HelpDesk desk) {
     Iterator<Change> each = spareTaken.iterator();
     for (Future<Boolean> answer :
         askAll(register, spareTaken.stream().map(change -> isOwn(register, change)).toList())) {
-      if (answer.state() != Future.State.SUCCESS) {
-        throw new IOException(
-            "the board did not show an earlier change in time. Run the same command again.",
-            answer.exceptionNow());
-      }
-      (answer.resultNow() ? logged : refused).add(each.next());
+      (shown(answer) ? logged : refused).add(each.next());
     }
     register.logged(logged);
     register.refused(refused);
+    new MissedChanges(desk, register, states).follow();
+  }
+
+  static <T> T shown(Future<T> answer) throws IOException {
+    if (answer.state() != Future.State.SUCCESS) {
+      throw new IOException(
+          "the board did not show an earlier change in time. Run the same command again.",
+          answer.exceptionNow());
+    }
+    return answer.resultNow();
   }
 
   private Callable<Boolean> isOwn(Register register, Change change) {
@@ -136,6 +140,13 @@ record ChangePoster(HelpDesk desk) {
     register.erase(logged.stream().map(change -> change.holder().index()).toList());
     register.refused(refused);
     register.refused(overLimit);
+    for (Change change : logged) {
+      if (change.activate() != Amendment.NONE && !plan.time.left().isPositive()) {
+        refusals.add(
+            "the board took the change for %s too late: %s"
+                .formatted(DisplayText.quoted(change.holder().id()), plan.time.hasPassed()));
+      }
+    }
     for (Change change : overLimit) {
       refusals.add(
           "%s keeps her code: %s"
@@ -195,7 +206,7 @@ record ChangePoster(HelpDesk desk) {
     }
   }
 
-  private static <T> List<Future<T>> askAll(Register register, List<Callable<T>> questions)
+  static <T> List<Future<T>> askAll(Register register, List<Callable<T>> questions)
       throws IOException {
     return questions.isEmpty() ? List.of() : register.aside(() -> askAll(questions));
   }

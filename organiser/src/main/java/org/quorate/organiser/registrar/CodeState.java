@@ -7,6 +7,8 @@ public enum CodeState {
   /** She has another id now. */
   RENAMED,
   REVOKED,
+  /** Her code was revoked, but another copy of the register may have added her again. */
+  UNKNOWN,
   VOTED,
   /** A change was begun, or the board has lost one. */
   CHANGING,

@@ -194,7 +194,10 @@ public record HelpDesk(
     }
     CodeState state = CodeState.of(holder, states);
     if (state == CodeState.REVOKED) {
-      return who + " has no code: it was revoked.";
+      return who
+          + (unknownCodes(register, states) > 0
+              ? " had her code revoked, but another copy may have added her again."
+              : " has no code: it was revoked.");
     }
     if (state == CodeState.VOTED) {
       return who + " has voted.";
@@ -263,12 +266,16 @@ public record HelpDesk(
     LostChanges lost = LostChanges.in(register, states);
     lost.lines().forEach(warn);
     UnkeyedRegister.twinsIn(register).forEach(warn);
-    long missed = missedCodes(register, states);
+    long missed = unknownCodes(register, states);
     if (missed > 0) {
       warn.accept(
           ("%s is an old copy: it lacks %d new codes, so it does not know who holds them and leaves"
                   + " those members out. Use the newest copy.")
               .formatted(turns.path, missed));
+    } else if (register.journal().followed() > 0) {
+      warn.accept(
+          "%s is an old copy: it has taken %d changes of code from the board, and may lack corrections. Use the newest copy, unless that is lost."
+              .formatted(turns.path, register.journal().followed()));
     }
     return new View(states, lost, time);
   }
@@ -282,11 +289,16 @@ public record HelpDesk(
     }
   }
 
-  /** How many spares the board shows as given out, and this register does not. */
-  static long missedCodes(Register register, CredentialStates states) {
-    BitSet missed = register.freeSpares();
-    missed.and(states.activated());
-    return missed.cardinality();
+  /** How many changes another copy is known to have made. */
+  static long missedChanges(Register register, CredentialStates states) {
+    return register.journal().followed() + unknownCodes(register, states);
+  }
+
+  /** How many spares the board shows as given out, to people whom this register does not know. */
+  static long unknownCodes(Register register, CredentialStates states) {
+    BitSet unknown = (BitSet) states.activated().clone();
+    unknown.andNot(register.journal().promised());
+    return unknown.cardinality();
   }
 
   /** The spares that neither the register nor the board shows as taken. */

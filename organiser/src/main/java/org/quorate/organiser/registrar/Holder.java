@@ -197,6 +197,13 @@ public record Holder(
     return new Holder(index, id, name, email, language, new Details(details.headings(), cells));
   }
 
+  /** The same, with those of this code. */
+  Holder placedAt(int code, Banding banding) {
+    Map<String, String> cells = banding.cellsOf(banding.bandAt(code));
+    Details place = new Details(List.copyOf(cells.keySet()), List.copyOf(cells.values()));
+    return placedAs(new Holder(index, id, name, email, language, place), banding);
+  }
+
   boolean isStoredLike(Holder other) {
     return CheckedLines.areStoredAlike(fields(true), other.fields(true));
   }

@@ -24,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
@@ -47,7 +48,9 @@ public final class LiveDesk implements AutoCloseable {
       Set<String> changing,
       Set<String> renamed,
       Map<String, Integer> olderCodes,
-      BitSet sparesLeft) {}
+      BitSet sparesLeft,
+      boolean isOldCopy,
+      boolean lacksMembers) {}
 
   private record Order(Holder seen, CompletableFuture<Amender.NewCode> code) {}
 
@@ -140,7 +143,9 @@ public final class LiveDesk implements AutoCloseable {
             changing,
             register.journal().givenUp(),
             register.olderCodes(),
-            HelpDesk.sparesLeft(register, view.states()));
+            HelpDesk.sparesLeft(register, view.states()),
+            HelpDesk.missedChanges(register, view.states()) > 0,
+            HelpDesk.unknownCodes(register, view.states()) > 0);
     onTheirWay.removeIf(index -> !register.isUnsent(index));
   }
 
@@ -172,6 +177,8 @@ public final class LiveDesk implements AutoCloseable {
       state = CodeState.CHANGING;
     } else if (last.renamed.contains(member.id())) {
       state = CodeState.RENAMED;
+    } else if (state == CodeState.REVOKED && last.lacksMembers) {
+      state = CodeState.UNKNOWN;
     } else if (state == CodeState.NOT_VOTED
         && last.unsent.get(member.index())
         && !onTheirWay.contains(member.index())) {
@@ -239,6 +246,11 @@ public final class LiveDesk implements AutoCloseable {
           }
         });
     return Optional.ofNullable(again.codes.get(id));
+  }
+
+  public boolean isOldCopy() {
+    Snapshot last = snapshot;
+    return last != null && last.isOldCopy;
   }
 
   public boolean hasClosed() {
@@ -354,12 +366,12 @@ public final class LiveDesk implements AutoCloseable {
   }
 
   /** The members whom a newcomer resembles, and then the newcomers who wait for approval. */
-  private static List<Holder> othersLike(Holder newcomer, Register register) {
-    Likeness like = register.likeness(Stream.of(newcomer));
+  private static List<Holder> othersLike(Holder newcomer, Register register) throws IOException {
+    Likeness like = register.likenessWithNamesakes(List.of(newcomer));
     register.journal().proposals().values().stream()
         .filter(one -> one.kind() == DeskProposal.Kind.ADDITION)
         .forEach(one -> like.add(one.member()));
-    return like.othersLike(newcomer);
+    return like.othersLikeOrNamed(newcomer);
   }
 
   private static void requireAllShown(DeskProposal addition, List<Holder> others) {
@@ -373,7 +385,13 @@ public final class LiveDesk implements AutoCloseable {
   }
 
   public void decline(DeskProposal proposal) throws IOException {
-    decide(proposal, _ -> {});
+    decide(
+        proposal,
+        register ->
+            Require.that(
+                proposal.kind() != DeskProposal.Kind.MOVE
+                    || !register.isMoving(proposal.member().id()),
+                "this move was approved and then cut short, so the board may yet take it. Approve it again, or send her a new code."));
   }
 
   /** Carries out a correction, unless her record is no longer {@code seen}. */

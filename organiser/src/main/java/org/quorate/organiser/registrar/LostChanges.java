@@ -116,7 +116,7 @@ final class LostChanges {
   }
 
   /** Refuses a change that would build on a lost one, or could give someone a second vote. */
-  void requireNoneInTheWay(Collection<String> ids, boolean adds, boolean anotherPerson) {
+  void requireNoneInTheWay(Collection<String> ids, boolean adds, Doubts doubts) {
     if (states.closed()) {
       return;
     }
@@ -133,9 +133,8 @@ final class LostChanges {
         throw new IllegalStateException(DisplayText.quoted(id) + about(hers));
       }
       boolean isNew = register.find(id).filter(Holder::hasCode).isEmpty();
-      if (adds && isNew && !anotherPerson && !lost.revokedVoters().isEmpty()) {
-        throw new IllegalStateException(
-            DisplayText.quoted(id) + mayBeRevokedVoter() + " add --another-person.");
+      if (adds && isNew && !lost.revokedVoters().isEmpty()) {
+        doubts.add(id, DisplayText.quoted(id) + mayBeRevokedVoter() + " add --another-person.");
       }
     }
   }

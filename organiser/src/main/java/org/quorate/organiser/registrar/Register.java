@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.LockFile;
@@ -61,7 +63,7 @@ final class Register implements AutoCloseable {
     void visit(Holder holder) throws IOException;
   }
 
-  interface Wait<T> {
+  interface Call<T> {
     T get() throws IOException;
   }
 
@@ -119,7 +121,7 @@ final class Register implements AutoCloseable {
    * pending changes, so anything that was read before must be read again. If the wait fails, this
    * can only be closed.
    */
-  <T> T aside(Wait<T> wait) throws IOException {
+  <T> T aside(Call<T> wait) throws IOException {
     letGo();
     T answer = wait.get();
     resume();
@@ -199,6 +201,9 @@ final class Register implements AutoCloseable {
     for (Change change : journal.pending().values()) {
       all.add(new AmendmentList.Signed(change.amendment(), false, signature(change)));
     }
+    for (ChangeJournal.Withdrawn one : journal.withdrawn()) {
+      all.add(new AmendmentList.Signed(one.change().amendment(), false, signature(one.change())));
+    }
     return new AmendmentList(number(), copy, all);
   }
 
@@ -243,6 +248,10 @@ final class Register implements AutoCloseable {
     return moves(change) ? now.placedAs(promised, banding) : now;
   }
 
+  boolean isMoving(String id) {
+    return journal.pending(id).filter(this::moves).isPresent();
+  }
+
   private boolean moves(Change change) {
     return change.holder().hasCode()
         && change.activate() != Amendment.NONE
@@ -261,6 +270,11 @@ final class Register implements AutoCloseable {
       find(id).ifPresent(member -> members.put(member.index(), member));
     }
     return members;
+  }
+
+  /** Keyed, if the file has a passphrase. */
+  String hashOf(String text) {
+    return HexFormat.of().formatHex(tables.key.ofId(text));
   }
 
   /** Empty if nobody has this id. */
@@ -299,15 +313,33 @@ final class Register implements AutoCloseable {
 
   /** All who resemble any of these and hold a code, and all who are about to hold one. */
   Likeness likeness(Stream<Holder> people) {
-    return new Likeness(
-        Stream.concat(
-            people
-                .flatMap(one -> Likeness.termsOf(one).stream())
-                .distinct()
-                .flatMap(this::with)
-                .filter(Holder::hasCode),
-            journal.pending().values().stream()
-                .map(change -> after(change).withId(journal.idToBe(change.holder().id())))));
+    return new Likeness(resembling(people));
+  }
+
+  private Stream<Holder> resembling(Stream<Holder> people) {
+    return Stream.concat(
+        people
+            .flatMap(one -> Likeness.termsOf(one).stream())
+            .distinct()
+            .flatMap(this::with)
+            .filter(Holder::hasCode),
+        journal.pending().values().stream()
+            .map(change -> after(change).withId(journal.idToBe(change.holder().id()))));
+  }
+
+  /** The same, with those who have only the name of one of these newcomers. */
+  Likeness likenessWithNamesakes(List<Holder> newcomers) throws IOException {
+    List<Holder> named = new ArrayList<>();
+    Set<String> searched = new HashSet<>();
+    for (Holder newcomer : newcomers) {
+      String name = Likeness.nameOf(newcomer);
+      if (searched.add(name)) {
+        search(newcomer.name(), Integer.MAX_VALUE).members().stream()
+            .filter(one -> one.hasCode() && Likeness.nameOf(one).equals(name))
+            .forEach(named::add);
+      }
+    }
+    return new Likeness(Stream.concat(named.stream(), resembling(newcomers.stream())));
   }
 
   /** A member with a code whose id is like this one. */
@@ -383,7 +415,7 @@ final class Register implements AutoCloseable {
       addition(member.id()).ifPresent(begun -> changes.add(new Change(member, begun.activate())));
       Holder earlier = row(member.id()).orElse(null);
       if (earlier != null) {
-        boolean isMoving = journal.pending(member.id()).filter(this::moves).isPresent();
+        boolean isMoving = isMoving(member.id());
         changes.add(
             Change.none(
                 (isMoving ? member.placedAs(earlier, banding) : member).at(earlier.index())));
@@ -401,7 +433,7 @@ final class Register implements AutoCloseable {
   /** These members have been given an address, so theirs are in doubt no more. */
   void settle(List<Holder> members) throws IOException {
     for (Holder member : members) {
-      if (journal.doubted().containsKey(member.id())) {
+      if (journal.doubted().containsKey(member.id()) || journal.wasChangedElsewhere(member.id())) {
         atOnce(() -> appendLine(ChangeJournal.SETTLED, List.of(member.id())));
       }
     }
@@ -471,6 +503,41 @@ final class Register implements AutoCloseable {
 
   void refused(List<Change> changes) throws IOException {
     append("refused", stillPending(changes));
+  }
+
+  /** Gives up pending changes that the log could still take. */
+  void withdraw(List<Change> changes) throws IOException {
+    append("withdrawn", changes);
+  }
+
+  /** Records that the log took a withdrawn change after all, in place of any later one. */
+  void loggedAfterAll(ChangeJournal.Withdrawn one) throws IOException {
+    String id = one.change().holder().id();
+    String next = one.idToBe();
+    atOnce(
+        () -> {
+          refused(journal.pending(id).stream().toList());
+          append("resumed", List.of(one.change()));
+          if (find(next).filter(Holder::hasCode).isEmpty()
+              && journal.pending(next).isEmpty()
+              && journal.movingTo(next).isEmpty()) {
+            rename(id, next);
+          }
+          logged(List.of(one.change()));
+        });
+  }
+
+  /** Records another copy's change of her code, and returns her as she then stands. */
+  Holder follow(Holder member, int activate) throws IOException {
+    Holder placed =
+        moves(new Change(member, activate)) ? member.placedAt(activate, banding) : member;
+    atOnce(
+        () -> {
+          refused(journal.pending(member.id()).stream().toList());
+          append("followed", List.of(new Change(placed, activate)));
+          erase(List.of(member.index(), activate));
+        });
+    return placed.at(activate);
   }
 
   private void append(String kind, List<Change> changes) throws IOException {

@@ -24,7 +24,9 @@ class LateCodesTest {
     int posted = roll.board.amendments();
     assertTrue(posted <= ChangePoster.POSTS_AT_ONCE, posted + " were posted");
     assertEquals(posted, roll.handed.size());
-    assertEquals(100 - posted, report.refusals().size());
+    assertEquals(100, report.refusals().size());
+    assertEquals(
+        posted, report.refusals().stream().filter(one -> one.contains("too late")).count());
     assertHolds("has passed", report.refusals().getLast());
     try (Register register = roll.desk(1).open()) {
       assertEquals(Map.of(), register.journal().pending());

@@ -80,6 +80,12 @@ public final class MemoryBoard implements Network {
     states.voted().set(index);
   }
 
+  synchronized void loseAmendments() {
+    log.clear();
+    states.revoked().clear();
+    states.activated().clear();
+  }
+
   public synchronized int amendments() {
     return log.size();
   }

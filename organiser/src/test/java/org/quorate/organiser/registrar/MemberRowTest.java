@@ -2,60 +2,20 @@ package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 
-/** What the registrar should do, and does not yet. */
-class OpenRegistrarBugsTest {
+class MemberRowTest {
   private static final Holder M1 = OpenRoll.id("M1");
 
   @TempDir Path dir;
-
-  @Test
-  @KnownBug(id = "B918", failsWith = "was interrupted")
-  void aMoveThatTheBoardRefusedEndsForBothRegistrars() throws IOException {
-    OpenRoll roll = new OpenRoll(dir, 2, 6, 2);
-    roll.board.posts = MemoryBoard.Posts.OVER_LIMIT;
-    for (int k : List.of(1, 2)) {
-      roll.amender(k, Amender.Action.REPLACE, Amender.Permit.MOVE)
-          .run(List.of(M1.with(Map.of("Branch", "South"))), roll.handed::addAll);
-    }
-    assertEquals(1, roll.amend(Amender.Action.REVOKE, M1).requested().size());
-  }
-
-  private OpenRoll restoredAfterHerNewCode() throws IOException {
-    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
-    byte[] backup = Files.readAllBytes(roll.secret(1));
-    roll.amend(Amender.Action.REPLACE, M1);
-    Files.write(roll.secret(1), backup);
-    return roll;
-  }
-
-  @Test
-  @KnownBug(id = "B922", failsWith = "REVOKED")
-  void anOldCopyDoesNotCallHerTakenOffTheRoll() throws IOException {
-    OpenRoll roll = restoredAfterHerNewCode();
-    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
-      desk.refresh();
-      assertNotEquals(Optional.of(CodeState.REVOKED), desk.stateOf(roll.member("M1")));
-    }
-  }
-
-  @Test
-  @KnownBug(id = "B928", failsWith = "newer copy")
-  void anOldCopyCanStillGiveHerACode() throws IOException {
-    assertEquals(List.of(), restoredAfterHerNewCode().amend(Amender.Action.REPLACE, M1).refusals());
-  }
 
   @Test
   void aCodeIsErasedOnceItIsMailed() throws IOException {
@@ -70,7 +30,6 @@ class OpenRegistrarBugsTest {
   }
 
   @Test
-  @KnownBug(id = "B927", failsWith = "nothing was thrown")
   void aNamesakeWithOtherDetailsIsQueried() throws IOException {
     OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
     Holder again =
@@ -92,5 +51,30 @@ class OpenRegistrarBugsTest {
     Holder wanted = seen.with(Map.of("First name", "Ada", "Last name", "Hill"));
     var asked = DeskProposal.change("carl", DeskProposal.Kind.CORRECTION, seen, wanted);
     assertEquals("Ada Hill", asked.requireAppliedTo(seen).name());
+  }
+
+  @Test
+  void anotherPersonPassesOnlyTheDoubtsThatWereShown() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 3);
+    Amender vouching = roll.amender(1, Amender.Action.ADD, Amender.Permit.ANOTHER_PERSON);
+    Holder daughter = Holder.named("77", "Member 1", "").with(Map.of("Branch", "North"));
+    Holder twice = daughter.withId("N2");
+    assertRefused("M1", () -> vouching.run(List.of(daughter), roll.handed::addAll));
+    assertRefused("M1", () -> roll.amend(Amender.Action.ADD, twice));
+    vouching.run(List.of(daughter), roll.handed::addAll);
+    assertRefused("77", () -> vouching.run(List.of(twice), roll.handed::addAll));
+    assertEquals(1, roll.board.amendments());
+  }
+
+  @Test
+  void aBallotOfAnIdsFormerHolderIsNotTheNewcomers() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
+    int first = roll.member("M1").index();
+    roll.amend(Amender.Action.REVOKE, M1);
+    roll.amend(
+        Amender.Action.ADD, Holder.named("M1", "Nia New", "").with(Map.of("Branch", "North")));
+    roll.board.loseAmendments();
+    roll.board.vote(first);
+    assertHolds("has a code that the board has lost", roll.desk(1).lookUp("M1"));
   }
 }

@@ -1,0 +1,70 @@
+package org.quorate.organiser.registrar;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the board gives back to a register that lacks the latest changes. */
+class OldCopyTest {
+  private static final Holder M1 = OpenRoll.id("M1");
+  private OpenRoll roll;
+  private byte[] old;
+
+  @BeforeEach
+  void issue(@TempDir Path dir) throws IOException {
+    roll = new OpenRoll(dir, 1, 6, 3);
+    old = Files.readAllBytes(roll.secret(1));
+  }
+
+  @Test
+  void itFollowsHerCodesAndHerMoveToHerBallot() throws IOException {
+    roll.amend(Amender.Action.REPLACE, M1);
+    roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE)
+        .run(List.of(M1.with(Map.of("Branch", "South"))), roll.handed::addAll);
+    Holder latest = roll.member("M1");
+    roll.board.vote(latest.index());
+    Files.write(roll.secret(1), old);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.refresh();
+      assertEquals(latest, roll.member("M1"));
+      assertEquals(Optional.of(CodeState.VOTED), desk.stateOf(latest));
+      assertTrue(desk.isOldCopy());
+    }
+  }
+
+  @Test
+  void itMailsHerAnotherCodeOnceHerAddressIsChecked() throws IOException {
+    roll.amend(Amender.Action.REPLACE, M1);
+    Files.write(roll.secret(1), old);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.refresh();
+      assertRefused("may have corrected her address", () -> desk.replace(roll.member("M1")));
+      roll.correct(Holder.named("M1", "", "m1@example.org"));
+      assertTrue(roll.board.canVote(desk.replace(roll.member("M1")).holder().index()));
+      assertFalse(roll.board.canVote(roll.handed.getFirst().holder().index()));
+    }
+  }
+
+  @Test
+  void itDoesNotCallHerTakenOffTheRollIfSheMayHaveBeenAddedAgain() throws IOException {
+    roll.amend(Amender.Action.REVOKE, M1);
+    roll.amend(Amender.Action.ADD, M1);
+    Files.write(roll.secret(1), old);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.refresh();
+      assertEquals(Optional.of(CodeState.UNKNOWN), desk.stateOf(roll.member("M1")));
+    }
+    assertRefused("old copy", () -> roll.amend(Amender.Action.ADD, M1));
+  }
+}

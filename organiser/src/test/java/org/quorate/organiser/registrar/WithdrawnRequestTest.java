@@ -1,0 +1,95 @@
+package org.quorate.organiser.registrar;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.organiser.registrar.Amender.Action;
+import org.quorate.organiser.registrar.Amender.Permit;
+
+/** With two registrars, a request that is never logged can end. */
+class WithdrawnRequestTest {
+  private static final Holder M1 = OpenRoll.id("M1");
+  private static final Holder MOVED = M1.with(Map.of("Branch", "South"));
+  @TempDir Path dir;
+  private OpenRoll roll;
+
+  @BeforeEach
+  void issue() throws IOException {
+    roll = new OpenRoll(dir, 2, 6, 2);
+  }
+
+  private void run(Action action, Holder member, int... registrars) throws IOException {
+    for (int k : registrars) {
+      roll.amender(k, action, Permit.MOVE).run(List.of(member), roll.handed::addAll);
+    }
+  }
+
+  private void assertBothHalvesOfOneCodeIn(String branch) {
+    assertEquals(2, roll.handed.size());
+    Holder her = roll.handed.getFirst().holder();
+    assertEquals(her, roll.handed.getLast().holder());
+    assertEquals(branch, her.details().get("Branch"));
+    assertTrue(roll.board.canVote(her.index()));
+    assertEquals(1, roll.board.amendments());
+    assertFalse(roll.notes.toString().contains("old copy"), roll.notes::toString);
+  }
+
+  @Test
+  void aMoveThatTheBoardRefusedGivesWayToANewCode() throws IOException {
+    roll.board.posts = MemoryBoard.Posts.OVER_LIMIT;
+    run(Action.REPLACE, MOVED, 1, 2, 1);
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    run(Action.REPLACE, M1, 1, 2, 1);
+    assertBothHalvesOfOneCodeIn("North");
+  }
+
+  @Test
+  void soDoesARevocationWhosePostWasLost() throws IOException {
+    roll.board.posts = MemoryBoard.Posts.LOST;
+    assertRefused("did not answer", () -> run(Action.REVOKE, M1, 1, 2));
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    run(Action.REPLACE, M1, 1, 2, 1);
+    assertBothHalvesOfOneCodeIn("North");
+  }
+
+  @Test
+  void aWithdrawnRequestThatIsSignedAfterAllIsFinished() throws IOException {
+    run(Action.REPLACE, MOVED, 1);
+    byte[] earlier = Files.readAllBytes(dir.resolve("request"));
+    run(Action.REVOKE, M1, 1);
+    Files.write(dir.resolve("request"), earlier);
+    run(Action.REPLACE, MOVED, 2, 1);
+    assertBothHalvesOfOneCodeIn("South");
+  }
+
+  @Test
+  void aRefusedCommandWithdrawsNothing() throws IOException {
+    run(Action.REPLACE, MOVED, 1);
+    assertRefused(
+        "member already",
+        () ->
+            roll.amender(1, Action.REPLACE, Permit.NONE).rename("M1", OpenRoll.id("M2"), _ -> {}));
+    try (Register register = roll.desk(1).open()) {
+      assertTrue(register.isMoving("M1"));
+    }
+  }
+
+  @Test
+  void revokeEndsAMistakenAddition() throws IOException {
+    Holder late = Holder.named("N1", "Nia", "n@example.org").with(Map.of("Branch", "North"));
+    run(Action.ADD, late, 1);
+    run(Action.REVOKE, OpenRoll.id("N1"), 1);
+    run(Action.ADD, late.withId("N2"), 1, 2, 1);
+    assertBothHalvesOfOneCodeIn("North");
+  }
+}
