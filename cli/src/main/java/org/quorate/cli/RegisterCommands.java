@@ -109,7 +109,8 @@ final class RegisterCommands {
 
   @Command(
       name = "backup",
-      description = "Registrar: copy your file safely, even while the help desk runs.",
+      description =
+          "Registrar: copy your file safely, even while the help desk runs. Later changes reach that copy too.",
       footer = {
         "%nExample:",
         "  quorate roll backup --secret roll.secret --out /media/safe/roll.secret"
@@ -132,7 +133,7 @@ final class RegisterCommands {
     @Override
     public Integer call() throws IOException {
       RegisterBackup.make(secret, out, text -> System.err.println("note: " + text));
-      System.out.println("Copied to " + out + ".");
+      System.out.println("Copied to " + out + ". Later changes reach it too, while it is there.");
       return 0;
     }
   }

@@ -122,13 +122,9 @@ public final class DeskBook implements AutoCloseable {
         });
   }
 
-  private void durably(Database.Work work) throws IOException {
-    database.transaction(work);
-  }
-
   /** It takes the place of anyone with her name. */
   public synchronized void add(String by, Staff staff) throws IOException {
-    durably(
+    database.transaction(
         () -> {
           database.run(
               "INSERT OR REPLACE INTO staff VALUES (?, ?, ?, ?)",
@@ -142,7 +138,7 @@ public final class DeskBook implements AutoCloseable {
 
   public synchronized void remove(String by, String name) throws IOException {
     Require.that(find(name).isPresent(), "nobody is named " + DisplayText.quoted(name) + ".");
-    durably(
+    database.transaction(
         () -> {
           database.run("DELETE FROM staff WHERE name = ?", Staff.plain(name));
           insert(by, Act.REMOVE_STAFF, Staff.plain(name), Ending.DONE, "");
@@ -191,7 +187,7 @@ public final class DeskBook implements AutoCloseable {
   /** Returns the number of the line, which is on disk. */
   synchronized long begin(String who, Act act, String member, Allowance allowance)
       throws IOException {
-    durably(() -> spend(who, act, member, Ending.BEGUN, allowance));
+    database.transaction(() -> spend(who, act, member, Ending.BEGUN, allowance));
     return database.number("SELECT last_insert_rowid()");
   }
 

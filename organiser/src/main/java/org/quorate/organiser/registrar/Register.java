@@ -93,6 +93,9 @@ final class Register implements AutoCloseable {
 
   private boolean writing;
 
+  /** Whether it has written anything that the backup lacks. */
+  private boolean wrote;
+
   /** Whether a transaction failed, so that memory is ahead of the file. */
   private boolean failed;
 
@@ -140,7 +143,15 @@ final class Register implements AutoCloseable {
       if (!failed) {
         RegisterFiles.eraseRollbackFile(turns.path);
         turns.keep(tables, journal, unsent);
+        updateBackup();
       }
+    }
+  }
+
+  private void updateBackup() throws IOException {
+    if (!writing) {
+      turns.backup.update(tables, unsent, wrote);
+      wrote = false;
     }
   }
 
@@ -481,6 +492,7 @@ final class Register implements AutoCloseable {
   /** Call it before these members' new codes leave. From then on someone may know them. */
   void handing(List<Holder> members) throws IOException {
     append("handing", members.stream().map(Change::none).toList());
+    updateBackup();
   }
 
   /** Undoes {@link #handing}, for a code that is certain not to have left after all. */
@@ -552,12 +564,7 @@ final class Register implements AutoCloseable {
   }
 
   private void appendLine(String kind, List<String> fields) throws IOException {
-    List<Holder> changed = new ArrayList<>();
-    tables.append(kind, fields);
-    var _ = journal.apply(kind, fields, changed::add);
-    for (Holder member : changed) {
-      tables.put(member);
-    }
+    tables.apply(journal, kind, fields);
   }
 
   /** Overwrites the secrets of whichever of these are unsent spares. */
@@ -587,6 +594,7 @@ final class Register implements AutoCloseable {
       stamp.announce(tables.journalLength());
     }
     writing = true;
+    wrote = true;
     try {
       tables.database.transaction(changes);
     } catch (IOException | RuntimeException e) {

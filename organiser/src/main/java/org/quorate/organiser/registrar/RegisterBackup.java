@@ -14,8 +14,11 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.LockFile;
 import org.quorate.base.Require;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.HexFields;
@@ -32,14 +35,14 @@ public final class RegisterBackup {
    * @param sealing the same for copies whose lines are stored alike
    * @param lines how many its journal has, or 0 for a text file
    */
-  private record Copy(Path path, long format, String keys, String sealing, long lines) {
+  record Copy(Path path, long format, String keys, String sealing, long lines, long spares) {
     static final int TEXT = 3;
 
     /** The first read also undoes a transaction that a kill cut short. */
     static Copy at(Path path) throws IOException {
       if (RegisterFiles.isText(path)) {
         try (Stream<String> text = Files.lines(path, ISO_8859_1)) {
-          return new Copy(path, TEXT, "", text.findFirst().orElseThrow(), 0);
+          return new Copy(path, TEXT, "", text.findFirst().orElseThrow(), 0, 0);
         }
       }
       try (Database file = new Database(path)) {
@@ -48,8 +51,9 @@ public final class RegisterBackup {
             path,
             format,
             text(file, "SELECT hex(keys) FROM head"),
-            format + text(file, "SELECT hex(keys) || hex(line) FROM head"),
-            file.number("SELECT count(*) FROM journal"));
+            sealingOf(file),
+            file.number("SELECT count(*) FROM journal"),
+            file.number("SELECT count(*) FROM spares"));
       }
     }
 
@@ -82,7 +86,7 @@ public final class RegisterBackup {
       return HexFormat.of().formatHex(digest.digest());
     }
 
-    /** A migration keeps the keys, and encrypts each line anew. */
+    /** A migration or a new passphrase encrypts each line anew. */
     List<List<String>> opened(long count) throws IOException {
       List<List<String>> all = new ArrayList<>();
       try (RegisterTables tables = RegisterTables.open(path, RegisterKey.NONE)) {
@@ -95,34 +99,65 @@ public final class RegisterBackup {
       if (format == TEXT) {
         return other.format == TEXT && Files.size(path) >= Files.size(other.path);
       }
-      if (other.format != TEXT && format != other.format && keys.equals(other.keys)) {
-        return opened(other.lines).equals(other.opened(other.lines));
+      if (other.lines > lines) {
+        return false;
       }
-      return lines >= other.lines
-          && (!sealing.equals(other.sealing)
-              || hashOfFirst(other.lines).equals(other.hashOfFirst(other.lines)));
+      if (sealing.equals(other.sealing)) {
+        return spares <= other.spares
+            && hashOfFirst(other.lines).equals(other.hashOfFirst(other.lines));
+      }
+      try {
+        return other.lines == 0 || opened(other.lines).equals(other.opened(other.lines));
+      } catch (IllegalArgumentException locked) {
+        throw new IllegalArgumentException(
+            "%s was not replaced, since it takes both files' passphrases to tell which is newer. Type them, or give another --out and delete it. (%s)"
+                .formatted(other.path, locked.getMessage()),
+            locked);
+      }
     }
   }
 
   private RegisterBackup() {}
 
-  /** A link at {@code out} stays, and the file that it names is replaced. */
+  /**
+   * A link at {@code out} stays, and the file that it names is replaced. It is the {@link
+   * LatestBackup} from then on.
+   */
   public static void make(Path path, Path out, Consumer<String> tell) throws IOException {
+    make(path, out, null, tell);
+  }
+
+  /** The latest backup, if it is within reach and the register has all of it. Call it in a turn. */
+  static Optional<Copy> replaceable(Path register) throws IOException {
+    Path path = LatestBackup.of(register).filter(Files::isRegularFile).orElse(null);
+    if (path == null) {
+      return Optional.empty();
+    }
+    Copy source = Copy.at(register);
+    Copy old = Copy.at(path);
+    return old.sealing.equals(source.sealing) && source.hasAllOf(old)
+        ? Optional.of(old)
+        : Optional.empty();
+  }
+
+  /** {@code older} is what {@link #replaceable} gave, before the register got a new passphrase. */
+  static void make(Path path, Path out, @Nullable Copy older, Consumer<String> tell)
+      throws IOException {
     RegisterFiles.requireRegister(path);
     boolean replaces = Files.exists(out, LinkOption.NOFOLLOW_LINKS);
     Path target = replaces ? out.toRealPath() : out;
     if (replaces
         && (!Files.isRegularFile(target)
             || !RegisterFiles.isRegister(target)
-            || Files.isSameFile(path, target)
-            || isInUse(target))) {
+            || Files.isSameFile(path, target))) {
       throw new FileAlreadyExistsException(out.toString());
     }
     try (var _ = RegisterLock.BACKUPS.await(path, RegisterLock.PATIENCE, tell);
+        var _ = lockIfUsed(target);
         SecretDraft draft = SecretDraft.open(target)) {
       try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
         Copy source = Copy.at(path);
-        if (replaces) {
+        if (replaces && !Copy.at(target).equals(older)) {
           requireOlderCopy(Copy.at(target), source);
         }
         try (InputStream in = Files.newInputStream(path)) {
@@ -135,6 +170,7 @@ public final class RegisterBackup {
       } else {
         draft.commitIf(sound);
       }
+      LatestBackup.name(path, target);
     }
   }
 
@@ -181,8 +217,21 @@ public final class RegisterBackup {
     return String.join("", file.list(query, row -> row.getString(1)));
   }
 
-  /** Whether a command has worked on it, so that it is no mere backup. */
-  private static boolean isInUse(Path register) {
-    return Files.exists(Path.of(register + ".lock"));
+  private static String sealingOf(Database file) throws IOException {
+    return file.number("PRAGMA user_version")
+        + text(file, "SELECT hex(keys) || hex(line) FROM head");
+  }
+
+  static boolean isStoredLike(Path copy, Database register) throws IOException {
+    try (Database file = new Database(copy)) {
+      return sealingOf(file).equals(sealingOf(register));
+    }
+  }
+
+  /** A backup on which no command has worked gets no lock file. */
+  static @Nullable LockFile lockIfUsed(Path backup) throws IOException {
+    return Files.exists(backup) && Files.exists(RegisterLock.FILE.beside(backup))
+        ? LockFile.take(RegisterLock.FILE.beside(backup), "a command is using " + backup + ".")
+        : null;
   }
 }

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +68,13 @@ public final class RegisterFiles {
     tell.accept(path + MIGRATED);
   }
 
-  /** Stores the file under another passphrase, or under none, with new keys. */
+  /**
+   * Stores the file under another passphrase, or under none, with new keys. Its latest backup
+   * follows.
+   */
   public static void relock(Path path, Supplier<@Nullable String> passphrase, Consumer<String> tell)
       throws IOException {
+    Optional<RegisterBackup.Copy> backup = Optional.empty();
     try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
       if (isText(path)) {
         replace(
@@ -78,8 +83,22 @@ public final class RegisterFiles {
             draft -> TextRegister.convert(path, null, draft, passphrase, tell));
         return;
       }
+      try {
+        backup = RegisterBackup.replaceable(path);
+      } catch (IOException unreadable) {
+        tell.accept("the backup keeps its passphrase: " + unreadable.getMessage());
+      }
       try (RegisterTables old = RegisterTables.open(path, RegisterKey.NONE)) {
         rebuild(path, old, RegisterKey.generate(passphrase.get()), tell);
+      }
+    }
+    if (backup.isPresent()) {
+      Path copy = backup.get().path();
+      try {
+        RegisterBackup.make(path, copy, backup.get(), tell);
+        tell.accept("the backup " + copy + " is now stored the same way.");
+      } catch (IOException e) {
+        tell.accept("the backup " + copy + " keeps its passphrase: " + e.getMessage());
       }
     }
   }

@@ -300,6 +300,25 @@ final class RegisterTables implements AutoCloseable {
     database.run("INSERT INTO journal (line, crc) VALUES (?, ?)", line, crc(line));
   }
 
+  /** Appends a line, tells the journal, and stores the rows that it changes. */
+  void apply(ChangeJournal journal, String kind, List<String> fields) throws IOException {
+    List<Holder> changed = new ArrayList<>();
+    append(kind, fields);
+    var _ = journal.apply(kind, fields, changed::add);
+    for (Holder member : changed) {
+      put(member);
+    }
+  }
+
+  /** The journal's lines after the first number, up to the second. */
+  List<List<String>> lines(long after, long upTo) throws IOException {
+    return database.list(
+        "SELECT line FROM journal WHERE number > ? AND number <= ? ORDER BY number",
+        row -> opened(row.getBytes(1)),
+        after,
+        upTo);
+  }
+
   long journalLength() throws IOException {
     return database.number("SELECT coalesce(max(number), 0) FROM journal");
   }

@@ -29,6 +29,7 @@ public final class RegisterTurns {
   final Path path;
   final Manifest manifest;
   final HeldNotes tell;
+  final LatestBackup backup;
   private final Duration patience;
 
   /**
@@ -52,6 +53,7 @@ public final class RegisterTurns {
     this.manifest = manifest;
     this.patience = patience;
     this.tell = new HeldNotes(tell);
+    backup = new LatestBackup(path, this.tell);
   }
 
   /** Waits for any other command that has it open. It migrates a file of an earlier release. */
@@ -107,6 +109,7 @@ public final class RegisterTurns {
       }
       tables = connect();
       if (last == null || !last.fileState.equals(fileState(tables))) {
+        backup.restore(tables);
         last = new Kept(List.of(), replay(tables), tables.spares());
         generation.incrementAndGet();
       }
@@ -173,6 +176,10 @@ public final class RegisterTurns {
   }
 
   Map<String, Object> touched() throws IOException {
-    return Files.readAttributes(path, "unix:ino,ctime");
+    return touched(path);
+  }
+
+  static Map<String, Object> touched(Path file) throws IOException {
+    return Files.readAttributes(file, "unix:ino,ctime");
   }
 }

@@ -247,7 +247,7 @@ class OneOwnerTest {
     Path backup = dir.resolve("backup");
     try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
       desk.propose(daughter("77", "M1"));
-      RegisterBackup.make(roll.secret(1), backup, _ -> {});
+      roll.backUpAndDetach(backup);
       desk.mailed(desk.add(daughter("77", "M1")));
     }
     Files.copy(backup, roll.secret(1), StandardCopyOption.REPLACE_EXISTING);

@@ -100,6 +100,12 @@ public final class OpenRoll {
     return dir.resolve("secret-" + registrar);
   }
 
+  /** Makes a backup that gets no later change, as if it were taken away. */
+  void backUpAndDetach(Path backup) throws IOException {
+    RegisterBackup.make(secret(1), backup, _ -> {});
+    Files.delete(Path.of(secret(1) + ".backed-up"));
+  }
+
   public Path codes(int registrar) {
     return dir.resolve("codes-" + registrar + ".csv");
   }

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.Database;
 
@@ -30,7 +29,7 @@ class RegisterBackupTest {
   void backUp() throws IOException {
     roll = new OpenRoll(dir, 2, 6, 1);
     backup = dir.resolve("backup");
-    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+    roll.backUpAndDetach(backup);
   }
 
   private static void assertKept(String why, Path source, Path out) throws IOException {
@@ -66,7 +65,7 @@ class RegisterBackupTest {
   void aNewerBackupIsKeptEvenOnceTheOldCopyHasGrownLonger() throws IOException {
     byte[] old = Files.readAllBytes(roll.secret(1));
     roll.correct(Holder.named("M1", "Only In The Backup", ""));
-    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+    roll.backUpAndDetach(backup);
     Files.write(roll.secret(1), old);
     for (String name : List.of("Al", "Bo", "Cy")) {
       assertKept("has changes", roll.secret(1), backup);
@@ -131,11 +130,10 @@ class RegisterBackupTest {
   }
 
   @Test
-  @KnownBug(id = "B1017", failsWith = "nothing was thrown")
   void aNewerBackupIsKeptThoughTheOldCopyHasANewPassphrase() throws IOException {
     byte[] old = Files.readAllBytes(roll.secret(1));
     roll.correct(Holder.named("M1", "Only In The Backup", ""));
-    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+    roll.backUpAndDetach(backup);
     Files.write(roll.secret(1), old);
     roll.correct(Holder.named("M2", "Al", ""));
     RegisterFiles.relock(roll.secret(1), () -> "a new passphrase", _ -> {});

@@ -133,7 +133,7 @@ class RegistrarModelTest {
    */
   private void addWithRestore(Person her) throws IOException {
     Path backup = dir.resolve("backup" + unique++);
-    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+    roll.backUpAndDetach(backup);
     amend(Amender.Action.ADD, her.asNewcomer("N" + unique++));
     if (registrars == 1 && random.nextInt(3) == 0) {
       story.add("restore");

@@ -1,0 +1,111 @@
+package org.quorate.organiser.registrar;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
+import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.organiser.Database;
+
+class LatestBackupTest {
+  private static final Holder M1 = OpenRoll.id("M1");
+  private static final Holder CORRECTED = Holder.named("M2", "", "right@example.net");
+  @TempDir Path dir;
+  private OpenRoll roll;
+  private Path backup;
+
+  @BeforeEach
+  void backUp() throws IOException {
+    roll = new OpenRoll(dir, 1, 6, 3);
+    backup = dir.resolve("backup");
+    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+  }
+
+  private static List<Object> content(Path file) throws IOException {
+    try (RegisterTables tables = RegisterTables.open(file, RegisterKey.NONE)) {
+      List<Object> all = new ArrayList<>(List.of(tables.spares(), tables.lines(0, Long.MAX_VALUE)));
+      tables.forEachMember(member -> all.add(tables.with(Likeness.idTerm(member.id()))));
+      return all;
+    }
+  }
+
+  @Test
+  void itHasEveryConfirmedChange() throws IOException {
+    Holder late = Holder.named("N1", "Nia", "n@example.org").with(Map.of("Branch", "North"));
+    for (Database.Work change :
+        List.<Database.Work>of(
+            () -> roll.correct(CORRECTED),
+            () -> roll.amend(Amender.Action.ADD, late),
+            () -> roll.amend(Amender.Action.REVOKE, OpenRoll.id("M3")),
+            () ->
+                roll.amender(1, Amender.Action.REPLACE, Amender.Permit.NONE)
+                    .rename("M1", OpenRoll.id("X1"), _ -> {}))) {
+      List<Object> before = content(backup);
+      change.run();
+      assertNotEquals(before, content(backup));
+      assertEquals(content(roll.secret(1)), content(backup));
+    }
+  }
+
+  @Test
+  void oneThatIsAwayIsNamedAndCatchesUp() throws IOException {
+    Path away = Files.move(backup, dir.resolve("away"));
+    roll.correct(CORRECTED);
+    assertHolds("is in no backup", roll.notes);
+    Files.move(away, backup);
+    assertHolds(CORRECTED.email(), roll.desk(1).lookUp("M2"));
+    assertEquals(content(roll.secret(1)), content(backup));
+  }
+
+  @Test
+  void aRegisterFromASnapshotTakesItsChangesBackAndPrintsNoCodeTwice() throws IOException {
+    roll.board.posts = MemoryBoard.Posts.TAKEN_UNANSWERED;
+    assertRefused("did not answer", () -> roll.amend(Amender.Action.REPLACE, M1));
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    byte[] snapshot = Files.readAllBytes(roll.secret(1));
+    roll.amend(Amender.Action.REPLACE, M1);
+    roll.correct(CORRECTED);
+    Files.write(roll.secret(1), snapshot);
+    new RegisterStamp(roll.secret(1)).renew();
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertFalse(roll.board.canVote(roll.handed.getFirst().holder().index()));
+    assertEquals(CORRECTED.email(), roll.member("M2").email());
+  }
+
+  @Test
+  void oneWithOtherChangesIsLeftAlone() throws IOException {
+    try (Register other = new RegisterTurns(backup, roll.manifest, _ -> {}).open()) {
+      roll.correct(CORRECTED);
+      other.correct(List.of(roll.member("M1").withEmail("only@example.net")));
+    }
+    List<Object> before = content(backup);
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertHolds("has other changes", roll.notes);
+    assertEquals(before, content(backup));
+  }
+
+  @Test
+  void aLookAtItDoesNotKeepItFromBeingReplaced() throws IOException {
+    new RegisterTurns(backup, roll.manifest, _ -> {}).open().close();
+    roll.correct(CORRECTED);
+    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+    assertEquals(-1, Files.mismatch(roll.secret(1), backup));
+  }
+
+  @Test
+  void itGetsANewPassphraseWithItsRegister() throws IOException {
+    roll.correct(CORRECTED);
+    RegisterFiles.relock(roll.secret(1), () -> "for tests only", _ -> {});
+    assertEquals(-1, Files.mismatch(roll.secret(1), backup));
+  }
+}
