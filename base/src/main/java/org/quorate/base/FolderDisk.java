@@ -1,6 +1,5 @@
 package org.quorate.base;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -45,7 +44,7 @@ public final class FolderDisk implements Disk {
   public File open(String name) {
     Path path = folder.resolve(name);
     try {
-      FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE);
+      FileChannel channel = Ownership.PUBLIC.open(path);
       PendingFile.syncFolder(folder);
       ChannelFile file = new ChannelFile(path, channel, channel.size(), watch);
       opened.removeIf(old -> old.closed);

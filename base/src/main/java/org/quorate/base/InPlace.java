@@ -1,8 +1,5 @@
 package org.quorate.base;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -44,7 +41,7 @@ public final class InPlace {
   }
 
   private static void make(Path file, Change change) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
+    try (FileChannel channel = Ownership.PUBLIC.open(file)) {
       change.make(channel);
     }
   }

@@ -7,18 +7,16 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 
 /**
  * A file that appears whole and synced, or not at all. It is written under a temporary name, which
- * {@link #close} removes. A secret file is private to its owner from its first byte.
+ * {@link #close} removes. A secret file is private to its owner from its first byte. {@link
+ * Ownership} says who that is.
  */
 public final class PendingFile implements AutoCloseable {
   private static final String SUFFIX = ".partial";
@@ -27,22 +25,18 @@ public final class PendingFile implements AutoCloseable {
   private final Path temporary;
   private final FileChannel channel;
 
-  private PendingFile(Path target, String mode) throws IOException {
+  private PendingFile(Path target, Ownership ownership) throws IOException {
     this.target = target;
     temporary = createFolder(folderOf(target)).resolve("." + UUID.randomUUID() + SUFFIX);
-    channel =
-        FileChannel.open(
-            temporary,
-            Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
+    channel = ownership.create(temporary, target);
   }
 
   public static PendingFile open(Path target) throws IOException {
-    return new PendingFile(target, "rw-r--r--");
+    return new PendingFile(target, Ownership.PUBLIC);
   }
 
   public static PendingFile openSecret(Path target) throws IOException {
-    return new PendingFile(target, "rw-------");
+    return new PendingFile(target, Ownership.PRIVATE);
   }
 
   /** A public file that is written and synced, so that only {@link #commit} is left to do. */
@@ -89,11 +83,15 @@ public final class PendingFile implements AutoCloseable {
     syncFolder(folderOf(target));
   }
 
-  /** Creates a folder and those above it, so that they outlast a power cut. */
+  /**
+   * Creates a folder and those above it, so that they outlast a power cut. They are public unless a
+   * mode is given.
+   */
   public static Path createFolder(Path folder, FileAttribute<?>... modes) throws IOException {
     if (!Files.isDirectory(folder)) {
       Path parent = createFolder(folderOf(folder), modes);
       Files.createDirectories(folder, modes);
+      (modes.length == 0 ? Ownership.PUBLIC : Ownership.PRIVATE).settleNewFolder(folder);
       syncFolder(parent);
     }
     return folder;

@@ -1,9 +1,5 @@
 package org.quorate.base;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -15,9 +11,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * A command's private file of codes or keys, which appears whole and synced, or not at all.
@@ -132,10 +126,7 @@ public final class SecretDraft implements AutoCloseable {
     if (abandoned) {
       throw new InterruptedIOException("interrupted before " + target + " was written.");
     }
-    return FileChannel.open(
-        copy,
-        Set.of(CREATE_NEW, READ, WRITE),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    return Ownership.PRIVATE.create(copy, target);
   }
 
   private synchronized void abandon() {

@@ -84,7 +84,7 @@ final class Failures {
         : cause;
   }
 
-  private static String describe(Throwable cause) {
+  static String describe(Throwable cause) {
     // The JDK's file exceptions carry a path and leave the reason to their class.
     if (cause instanceof FileSystemException file && file.getReason() == null) {
       return file.getFile()

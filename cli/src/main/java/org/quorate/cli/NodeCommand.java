@@ -43,14 +43,15 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--backup",
       paramLabel = "FILE",
-      description = "Before joining, copy the key file here, and test the copy.")
+      description = "Copy the key file here, unless that is done, and test the copy.")
   private @Nullable Path backup;
 
   @Override
   public Integer call() throws Exception {
     ElectionFolder.requireOutside(node.election, node.data);
-    if (line != null) {
-      join(Invitation.parse(line));
+    boolean joinedNow = line != null && join(Invitation.parse(line));
+    if (backup != null && !joinedNow) {
+      backUpAtRestart(backup);
     }
     System.out.println("Election id " + ElectionFolder.readManifest(node.election).idHex());
     return switch (Keyring.read(node.keys)) {
@@ -70,25 +71,41 @@ final class NodeCommand implements Callable<Integer> {
     };
   }
 
-  private void join(Invitation invitation) throws IOException, InterruptedException {
+  /** The backup's disk may be locked away by now, which must not keep a node down. */
+  private void backUpAtRestart(Path copy) throws IOException {
+    Keyring keys = Keyring.read(node.keys);
+    try {
+      backUp(keys, copy);
+    } catch (IOException | IllegalArgumentException e) {
+      System.err.println(
+          "Warning: there is no tested backup in %s: %s".formatted(copy, Failures.describe(e)));
+    }
+  }
+
+  private void backUp(Keyring keys, Path copy) throws IOException {
+    ElectionFolder.requireOutside(node.election, copy);
+    Backup.make(node.keys, copy, keys.card());
+    new TerminalOperator(confirmation).say("The backup in " + copy + " works.");
+  }
+
+  /** Returns false if this party had joined already. */
+  private boolean join(Invitation invitation) throws IOException, InterruptedException {
     Require.that(
         invitation.isForNode(),
         "this invitation is for the %s, who runs no node. Use `quorate election join`."
             .formatted(invitation.role()));
     if (Participant.hasJoined(invitation, node.election)) {
-      return;
+      return false;
     }
     // Joining can take days, so a wrong certificate is refused first.
     var _ = node.publicCertificate();
     Operator operator = new TerminalOperator(confirmation);
     if (backup != null) {
-      ElectionFolder.requireOutside(node.election, backup);
-      Keyring keys = Participant.keysFor(invitation, node.election, node.keys, operator);
-      Backup.make(node.keys, backup, keys.card());
-      operator.say("The backup in " + backup + " works.");
+      backUp(Participant.keysFor(invitation, node.election, node.keys, operator), backup);
     }
     Participant.join(invitation, node.election, node.keys, operator);
     operator.say(
         "Check that the id below is the one that the organiser publishes. The node now starts.");
+    return true;
   }
 }

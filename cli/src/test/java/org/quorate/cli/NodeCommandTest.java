@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.Eventually;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
@@ -121,7 +120,6 @@ class NodeCommandTest {
   }
 
   @Test
-  @KnownBug(id = "B974", failsWith = "no copy and no warning")
   void aBackupThatIsFirstAskedForAtARestartIsNotIgnored() throws Exception {
     try (PortBlock ports = PortBlock.reserve();
         Programs programs = new Programs(dir)) {
@@ -129,10 +127,21 @@ class NodeCommandTest {
       List<String> lines = invite(ports, replica);
       joinAll(lines);
       Path copy = dir.resolve("copy.key");
-      Path log = programs.start(Programs.quorate(List.of(), node(lines.get(2), copy)), replica);
-      assertTrue(
-          Files.exists(copy) || Files.readString(log).contains("copy.key"),
-          "no copy and no warning");
+      var _ = programs.start(Programs.quorate(List.of(), node(lines.get(2), copy)), replica);
+      assertEquals(-1, Files.mismatch(dir.resolve("2.key"), copy));
+    }
+  }
+
+  @Test
+  void aRestartWithTheBackupsDiskAwaySaysSoAndRuns() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        Programs programs = new Programs(dir)) {
+      String replica = ports.nextAddress();
+      List<String> lines = invite(ports, replica);
+      joinAll(lines);
+      Object[] command = node(lines.get(2), dir.resolve("usb/copy.key"));
+      String said = Files.readString(programs.start(Programs.quorate(List.of(), command), replica));
+      assertTrue(said.contains("no tested backup") && said.contains("mounted?"), said);
     }
   }
 

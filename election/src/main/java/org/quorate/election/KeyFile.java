@@ -1,5 +1,7 @@
 package org.quorate.election;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.crypto.Cipher;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Ownership;
 import org.quorate.base.SecretDraft;
 import org.slf4j.LoggerFactory;
 
@@ -89,7 +92,9 @@ public final class KeyFile {
     Path real = file.toRealPath();
     try (SecretDraft draft = SecretDraft.open(real)) {
       draft.stream().write(fields.encode());
-      HexFields.scrub(real, draft::commit);
+      HexFields.scrub(
+          real,
+          () -> draft.commitIf(written -> Ownership.keepGroupsAccess(written, real), ATOMIC_MOVE));
     }
   }
 

@@ -1,7 +1,6 @@
 package org.quorate.client.reading;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -19,6 +18,7 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.FolderDisk;
 import org.quorate.base.InPlace;
+import org.quorate.base.Ownership;
 import org.quorate.base.PendingFile;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
@@ -40,7 +40,7 @@ public final class HeadFile {
   /** Reads the file, and creates it if it is absent. */
   public HeadFile(Path folder, String name, Policy policy) throws IOException {
     file = folder.resolve(name);
-    FileChannel.open(file, CREATE, WRITE).close();
+    Ownership.PUBLIC.open(file).close();
     PendingFile.syncFolder(folder);
     written = Files.size(file) > 0;
     try (InputStream in = new ByteArrayInputStream(read(file))) {

@@ -11,7 +11,6 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.lab.fixture.LocalElection;
@@ -32,7 +31,6 @@ class StrictUmaskTest {
   }
 
   @Test
-  @KnownBug(id = "B971", failsWith = "but was: <rwxr-x--->")
   void whoeverCanListTheElectionCanListItsExtensions(@TempDir Path dir, @TempDir Path election)
       throws Exception {
     Files.write(

@@ -13,6 +13,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.Ownership;
 import org.quorate.base.PendingFile;
 
 /**
@@ -53,7 +54,8 @@ final class FolderStamp {
     }
     Path next = folder.resolve("stamp.next");
     Files.deleteIfExists(next);
-    FileTime born = born(Files.createFile(next));
+    Ownership.PUBLIC.create(next, file).close();
+    FileTime born = born(next);
     Files.write(next, stating(born.toMillis()));
     Files.setLastModifiedTime(next, born);
     try (FileChannel written = FileChannel.open(next, WRITE)) {
