@@ -6,5 +6,5 @@ State: fixed
 - **How it showed:** `roll correct` with a street, a city and a zip code said that she was in no section.
 - **Cause:** A whole address empties every postal column, the section's too.
 - **Fix:** A new address leaves the section's cell, unless it gives another.
-- **Test:** `OpenRegistrarBugsTest.aNewAddressKeepsTheStateThatIsHerSection`.
+- **Test:** `MemberRowTest.aNewAddressKeepsTheStateThatIsHerSection`.
 - **Cost:** None.

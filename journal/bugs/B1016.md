@@ -1,9 +1,10 @@
 # B1016: `keys passphrase` and `roll backup`, run as root, lock the files' owner out
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
 - **How it showed:** Both exited 0, and the owner then got "permission denied".
 - **Cause:** The new file, or the lock file, is the caller's, with mode 0600.
-- **Test:** None yet: it takes two users.
-- **Meanwhile:** Run them as the files' owner, or `chown` afterwards.
+- **Fix:** Lock files, logs and the desk's file are made through `Ownership`, as replaced files are ([B971](B971.md)).
+- **Test:** `LatestBackupTest.rootLeavesEveryFileToTheRegistrar`, which runs only as root.
+- **Cost:** None.

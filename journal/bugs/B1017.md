@@ -1,9 +1,10 @@
 # B1017: After a new passphrase, an old copy of the register can replace a newer backup
 
-State: open
+State: fixed
 
 - **Found by:** a model, reading the code.
 - **How it showed:** By reading: it does so once its journal has grown as long as the backup's.
 - **Cause:** Their lines cannot be compared without both passphrases.
-- **Test:** `RegisterBackupTest.aNewerBackupIsKeptThoughTheOldCopyHasANewPassphrase` is expected to fail.
-- **Meanwhile:** After a restore or a new passphrase, back up under a new name.
+- **Fix:** Journals under different keys are opened and compared, or the backup is refused. `keys passphrase` compares the latest backup before it changes the keys, and then replaces it, so the old passphrase is seldom needed.
+- **Test:** `RegisterBackupTest.aNewerBackupIsKeptThoughTheOldCopyHasANewPassphrase` and `LatestBackupTest.itGetsANewPassphraseWithItsRegister`.
+- **Cost:** A backup that was away during a change of passphrase is replaced only at a terminal, with both.

@@ -8,5 +8,4 @@ State: fixed
 - **Fix:** Nothing is compared. Every lost or interrupted addition after a revocation that a ballot has overtaken needs `--another-person`. Commands do not wait 10 s for those.
 - **Test:** `LostChangesTest.anAdditionAfterARevokedCodeThatHasVotedWaitsForTheRegistrarsWord` failed before: the addition was posted. The first reproduction passes.
 - **Cost:** Unrelated additions need the option too. One that is never vouched for cannot be revoked: its code stays dead, each command names it, and `waiting` lists it.
-- **Left:** By reading only: if a revoked id was given to another person, both changes are lost and the old code votes, `lookup` takes that ballot for the newcomer's. She needs another id.
-- **Since:** The fix of [B500](B500.md) has replaced this one and its tests.
+- **Since:** The fix of [B500](B500.md) has replaced this one and its tests. It also keeps `lookup` from crediting a lost revocation's ballot to the id's next holder, as `MemberRowTest.aBallotOfAnIdsFormerHolderIsNotTheNewcomers` shows.

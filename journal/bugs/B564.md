@@ -9,3 +9,4 @@ State: fixed
 - **Test:** `LostChangesTest.aSpareThatTheSecondRegistrarHasUsedIsNotRequestedAgain` and `norIsItRequestedWhenNoOtherSpareIsLeft` each failed before.
 - **Cost:** A request that a ballot overtakes uses up its spare, as it would have if it had won.
 - **Tried and failed:** Taking such a spare last. The bug came back once no other was left, and the stuck request would also bar that member's revocation.
+- **Since:** A request can be withdrawn ([B918](B918.md)).

@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** The page names every like member and waiting request. The request stores their ids, and the approval runs every guard and waives only those ids. `roll add` names all like members too, both when it refuses and when `--another-person` passes them.
 - **Test:** `OneOwnerTest.anotherPersonWaivesOnlyThoseWhoWereShown` and `aRequestThatARestoreBringsBackGivesNoSecondCode`.
 - **Cost:** On an old copy only the registrar's command can add a member. A ticked request of format 4 names nobody, so it must be asked for again.
+- **Since:** The command's option is as narrow ([B1205](B1205.md)).

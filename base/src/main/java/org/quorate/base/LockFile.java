@@ -9,11 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
@@ -40,22 +37,29 @@ public final class LockFile implements AutoCloseable {
   private static final int NAME_BYTES = 100;
 
   private final Path path;
+  private final Path guarded;
   private final Semaphore threads;
   private final FutureTask<FileLock> locking = new FutureTask<>(() -> channel().lock());
   private @Nullable FileChannel file;
   private boolean isFirstInProcess;
 
-  private LockFile(Path given) throws IOException {
+  private LockFile(Path given, Path guarded) throws IOException {
     path =
         requireNonNull(given.toAbsolutePath().getParent())
             .toRealPath()
             .resolve(given.getFileName());
+    this.guarded = given.equals(guarded) ? path : guarded;
     threads = THREADS.computeIfAbsent(path, _ -> new Semaphore(1, true));
   }
 
   /** Locks a file, which it creates if need be, or fails with {@code ifHeld} as its message. */
   public static LockFile take(Path path, String ifHeld) throws IOException {
-    LockFile lock = new LockFile(path);
+    return take(path, path, ifHeld);
+  }
+
+  /** The same, for a lock that guards another file, and belongs to that one's owner. */
+  public static LockFile take(Path path, Path guarded, String ifHeld) throws IOException {
+    LockFile lock = new LockFile(path, guarded);
     try {
       if (!lock.acquire(Duration.ZERO)) {
         throw new IOException(ifHeld);
@@ -71,11 +75,11 @@ public final class LockFile implements AutoCloseable {
    * Waits for the lock, and tells who holds it if that takes long. It then writes its own command's
    * name into the file, for the next to wait.
    *
-   * @param what names the thing that the lock guards
+   * @param what the file that the lock guards
    */
-  public static LockFile await(Path path, String what, Duration patience, Consumer<String> tell)
+  public static LockFile await(Path path, Path what, Duration patience, Consumer<String> tell)
       throws IOException {
-    LockFile lock = new LockFile(path);
+    LockFile lock = new LockFile(path, what);
     try {
       if (!lock.acquire(QUIET)) {
         if (patience.compareTo(QUIET) > 0) {
@@ -106,12 +110,7 @@ public final class LockFile implements AutoCloseable {
         if (!isFirstInProcess) {
           return false;
         }
-        file =
-            FileChannel.open(
-                path,
-                Set.of(
-                    StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        file = Ownership.PRIVATE.open(path, guarded);
         if (file.tryLock() != null) {
           return true;
         }

@@ -23,7 +23,8 @@ class LockFileTest {
     private LockHolder() {}
 
     public static void main(String[] args) throws IOException {
-      try (var _ = LockFile.await(Path.of(args[2]), "it", Duration.ofMinutes(1), _ -> {})) {
+      try (var _ =
+          LockFile.await(Path.of(args[2]), Path.of("it"), Duration.ofMinutes(1), _ -> {})) {
         System.out.println("held");
         System.in.transferTo(OutputStream.nullOutputStream());
       }
@@ -49,12 +50,13 @@ class LockFileTest {
       IOException end =
           assertThrows(
               IOException.class,
-              () -> LockFile.await(file, "it", Duration.ofMillis(2100), told::add));
+              () -> LockFile.await(file, Path.of("it"), Duration.ofMillis(2100), told::add));
       String holder = "process " + other.pid() + " (`quorate roll waiting`)";
       assertEquals(List.of("waiting up to 2 s for " + holder + ", which is using it."), told);
       assertTrue(end.toString().contains(holder), end::toString);
       assertThrows(IOException.class, () -> LockFile.take(file, "held"));
-      LockFile.await(file, "it", Duration.ofMinutes(1), _ -> other.destroyForcibly()).close();
+      LockFile.await(file, Path.of("it"), Duration.ofMinutes(1), _ -> other.destroyForcibly())
+          .close();
     } finally {
       other.destroyForcibly();
     }

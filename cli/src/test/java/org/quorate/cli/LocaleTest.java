@@ -29,8 +29,7 @@ class LocaleTest {
       strings = {"LANG=zz_ZZ.UTF-8", "LC_CTYPE=UTF-8", "LANG=C.UTF-8 LC_TIME=zz_ZZ", "LANG=C"})
   void theLauncherKeepsAccentsWhateverLocaleIsNamed(String locale, @TempDir Path dir)
       throws Exception {
-    Path launcher = Files.copy(Path.of("../quorate"), dir.resolve("quorate"));
-    Files.createSymbolicLink(dir.resolve("scripts"), Path.of("../scripts").toAbsolutePath());
+    Path launcher = MixedReleasesTest.launcherIn(dir);
     var classes = new Manifest();
     classes.getMainAttributes().putValue("Manifest-Version", "1.0");
     classes

@@ -174,7 +174,8 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
         proposal.member(),
         () -> {
           DeskRefusal.unless(!staff.name().equals(proposal.by()), Reason.OWN_PROPOSAL);
-          DeskRefusal.unless(book.find(proposal.by()).isPresent(), Reason.ASKER_GONE);
+          DeskRefusal.unless(
+              book.hasStayed(proposal.by(), proposal.member().id()), Reason.ASKER_GONE);
           if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
             Holder old = member(proposal.member().id());
             // First, so that no kill leaves an address changed and its owner untold.

@@ -11,6 +11,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import org.quorate.base.Ownership;
 import org.quorate.base.Require;
 import org.quorate.election.KeyFile;
 import org.quorate.organiser.Database;
@@ -99,7 +100,7 @@ public final class DeskBook implements AutoCloseable {
     this.clock = clock;
     Path file = beside(secret);
     if (!Files.exists(file)) {
-      Database.openPrivate(file).close();
+      Ownership.PRIVATE.open(file, secret).close();
     }
     KeyFile.requirePrivate(file, "the help desk's file");
     database = new Database(file);
@@ -143,6 +144,21 @@ public final class DeskBook implements AutoCloseable {
           database.run("DELETE FROM staff WHERE name = ?", Staff.plain(name));
           insert(by, Act.REMOVE_STAFF, Staff.plain(name), Ending.DONE, "");
         });
+  }
+
+  /** Whether whoever last asked about this member under this name has stayed on the staff since. */
+  synchronized boolean hasStayed(String name, String member) throws IOException {
+    long asked =
+        database.number(
+            "SELECT coalesce(max(number), 0) FROM log WHERE act IN ('ASK_CORRECTION', 'ASK_ADDITION') AND member = ? AND who = ? AND outcome <> 'FAILED'",
+            member,
+            name);
+    // Format 1 has the removed name under "who".
+    long removed =
+        database.number(
+            "SELECT coalesce(max(number), 0) FROM log WHERE act = 'REMOVE_STAFF' AND iif(member = '', who, member) = ?",
+            Staff.plain(name));
+    return find(name).isPresent() && removed <= asked;
   }
 
   public synchronized List<Staff> staff() throws IOException {

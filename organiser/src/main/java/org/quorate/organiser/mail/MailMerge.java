@@ -278,7 +278,7 @@ public final class MailMerge {
           : Use.LIVE;
     }
     int index = index(member);
-    if (state.revoked().get(index)) {
+    if (state.revoked().get(index) || (corrections != null && corrections.isRevoked(index))) {
       return Use.REVOKED;
     }
     return state.voted().get(index)

@@ -23,8 +23,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.LockFile;
+import org.quorate.base.Ownership;
 import org.quorate.base.PendingFile;
-import org.quorate.organiser.Database;
 import org.quorate.tlog.Sha256;
 
 /**
@@ -72,12 +72,13 @@ public final class SentLog implements AutoCloseable {
   }
 
   static SentLog open(Path file) throws IOException {
-    FileChannel channel = Database.openPrivate(file);
+    FileChannel channel = Ownership.PRIVATE.open(file);
     LockFile lock = null;
     try {
       lock =
           LockFile.take(
               Path.of(file.toRealPath() + ".lock"),
+              file.toRealPath(),
               "another command is sending these messages, and holds "
                   + file
                   + ". To send another file beside it, give that its own --log.");

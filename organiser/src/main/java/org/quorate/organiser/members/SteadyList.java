@@ -28,17 +28,27 @@ public final class SteadyList {
     long[] before = first;
     LongStream.Builder seen = LongStream.builder();
     int[] count = {0};
-    list.forEach(
-        what,
-        progress,
+    boolean[] visiting = {false};
+    MemberList.Visitor checking =
         row -> {
           if (before == null) {
             seen.add(fingerprint(row));
           } else if (count[0] == before.length || before[count[0]++] != fingerprint(row)) {
             throw changed();
           }
+          visiting[0] = true;
           visitor.visit(row);
-        });
+          visiting[0] = false;
+        };
+    try {
+      list.forEach(what, progress, checking);
+    } catch (IllegalArgumentException e) {
+      if (before == null || visiting[0]) {
+        throw e;
+      }
+      // The first reading found no such fault.
+      throw new IOException(changed().getMessage(), e);
+    }
     if (before == null) {
       first = seen.build().toArray();
     } else if (count[0] < before.length) {

@@ -2,6 +2,8 @@ package org.quorate.organiser.registrar;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Tells a mailer which rows of a file of codes have an address that the register has given up. It
@@ -12,6 +14,7 @@ public final class CorrectedAddresses {
   private final RegisterTurns turns;
   private Map<String, Object> readAt = Map.of();
   private Map<Integer, Holder> byIndex = Map.of();
+  private Set<Integer> revoked = Set.of();
 
   public CorrectedAddresses(HelpDesk desk) throws IOException {
     turns = desk.turns();
@@ -22,6 +25,10 @@ public final class CorrectedAddresses {
     if (!readAt.equals(turns.touched())) {
       try (Register register = turns.openPatiently()) {
         byIndex = register.correctedByIndex();
+        revoked =
+            register.journal().logged().stream()
+                .map(change -> change.holder().index())
+                .collect(Collectors.toSet());
         readAt = turns.touched();
       }
     }
@@ -43,5 +50,11 @@ public final class CorrectedAddresses {
         byPost && !hers.details().postalHeadings().isEmpty()
             ? AddressCheck.of(code, hers.email(), hers.details())
             : AddressCheck.ofEmail(code, hers.email()));
+  }
+
+  /** Whether the register has seen this code revoked. No correction reaches its row any more. */
+  public synchronized boolean isRevoked(int index) throws IOException {
+    var _ = current();
+    return revoked.contains(index);
   }
 }

@@ -60,7 +60,8 @@ public record Holder(
       throw new IllegalArgumentException(
           "a member's id is 1 to " + MAX_ID_CHARS + " characters on one line.");
     }
-    Stream.of(List.of(name, email), details.headings(), details.cells())
+    // The headings are the roll's own, or are refused for not being so.
+    Stream.of(List.of(name, email), details.cells())
         .flatMap(List::stream)
         .forEach(DisplayText::requireUngarbled);
     return this;

@@ -125,7 +125,8 @@ final class LatestBackup {
         return "";
       }
       Require.that(Files.isRegularFile(path), path + " is not there.");
-      try (var _ = LockFile.take(RegisterLock.BACKUPS.beside(register), "one is being made.");
+      try (var _ =
+              LockFile.take(RegisterLock.BACKUPS.beside(register), register, "one is being made.");
           var _ = RegisterBackup.lockIfUsed(path)) {
         Require.that(
             RegisterBackup.isStoredLike(path, own.database),

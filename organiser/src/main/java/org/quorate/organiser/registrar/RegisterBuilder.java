@@ -16,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
+import org.quorate.base.Ownership;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.CredentialSeed;
 import org.quorate.organiser.Database;
@@ -49,7 +50,7 @@ final class RegisterBuilder implements AutoCloseable {
   RegisterBuilder(Path target, List<String> head, RegisterKey key) throws IOException {
     Path scratch = Path.of(target + ".building");
     Files.deleteIfExists(scratch);
-    file = Database.openPrivate(scratch);
+    file = Ownership.PRIVATE.open(scratch);
     Database database;
     try {
       database = new Database(scratch);

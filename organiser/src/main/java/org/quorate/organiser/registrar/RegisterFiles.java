@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.HexFields;
+import org.quorate.election.KeyFile;
 import org.quorate.election.Passphrase;
 import org.quorate.protocol.definition.Manifest;
 
@@ -100,6 +101,27 @@ public final class RegisterFiles {
       } catch (IOException e) {
         tell.accept("the backup " + copy + " keeps its passphrase: " + e.getMessage());
       }
+    }
+  }
+
+  /** Gives a new seed the passphrase, if any, of the seed or register whose place it is to take. */
+  public static void lockLike(Path earlier, Path seed) throws IOException {
+    String passphrase = passphraseOf(earlier);
+    if (passphrase != null && KeyFile.passphraseOf(seed) == null) {
+      KeyFile.relock(seed, () -> passphrase);
+    }
+  }
+
+  private static @Nullable String passphraseOf(Path secret) throws IOException {
+    if (!isRegister(secret)) {
+      return KeyFile.passphraseOf(secret);
+    }
+    if (isText(secret)) {
+      var _ = TextRegister.identity(secret);
+      return startsWith(secret, TextRegister.LOCKED_ANY) ? Passphrase.of(secret) : null;
+    }
+    try (RegisterTables tables = RegisterTables.open(secret, RegisterKey.NONE)) {
+      return tables.key.isLocked() ? Passphrase.of(secret) : null;
     }
   }
 

@@ -34,6 +34,6 @@ enum RegisterLock {
 
   LockFile await(Path register, Duration patience, Consumer<String> tell) throws IOException {
     KeyFile.requirePrivate(register, "the registrar's secret");
-    return LockFile.await(beside(register), register.toString(), patience, tell);
+    return LockFile.await(beside(register), register, patience, tell);
   }
 }

@@ -283,6 +283,9 @@ public final class Participant {
   private void installSecret(String hash, Definition definition, MemberList list)
       throws IOException {
     String pending = pendingSecret(secret, hash).toString();
+    if (Files.exists(secret) && Files.exists(Path.of(pending))) {
+      RegisterFiles.lockLike(secret, Path.of(pending));
+    }
     try (Stream<Path> siblings =
         Files.list(Objects.requireNonNull(pendingSecret(secret, hash).getParent()))) {
       for (Path file : siblings.filter(path -> path.toString().startsWith(pending)).toList()) {

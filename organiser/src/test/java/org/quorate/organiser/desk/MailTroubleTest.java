@@ -255,4 +255,16 @@ class MailTroubleTest {
     }
     assertEquals(1, work.live().proposals().size());
   }
+
+  @Test
+  void aRemovedClerksRequestStaysVoidWhenHerNameIsGivenAgain() throws Exception {
+    Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
+    work.book().add("olive", carl);
+    Holder seen = roll.member("M1");
+    work.askCorrection(carl, seen, new Holder(seen.index(), "M1", "Al", HERS, "", seen.details()));
+    work.book().remove("olive", "carl");
+    work.book().add("olive", carl);
+    Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
+    assertRefused("ASKER_GONE", () -> work.approve(olive, work.live().proposals().getFirst()));
+  }
 }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 
 import com.google.zxing.common.BitMatrix;
 import com.google.zxing.qrcode.decoder.Decoder;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,6 +24,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.CorrectedAddresses;
+import org.quorate.organiser.registrar.OpenRoll;
 
 class LettersTest extends MailFixture {
   private String write(boolean everyone, String... address) throws IOException {
@@ -209,5 +215,24 @@ class LettersTest extends MailFixture {
         List.of(),
         unchecked(new Messages(manifest.definition(), List.of(), Kind.LETTER, templates, ""))
             .check(Progress.NONE));
+  }
+
+  @Test
+  void noLetterHasACodeThatTheRegisterReplacedThoughTheBoardIsSilent() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 4, 1);
+    roll.amend(Amender.Action.REPLACE, OpenRoll.id("M1").with(Map.of("Street", "9 New Road")));
+    var definition = roll.manifest.definition();
+    MailMerge merge =
+        new MailMerge(
+            MemberList.of(roll.codes(1)),
+            roll.manifest,
+            new Messages(definition, List.of(), Kind.LETTER, List.of(), ""),
+            () -> VotingState.atStart(definition));
+    merge.follow(new CorrectedAddresses(roll.desk(1)));
+    said.addAll(merge.check(Progress.NONE));
+    assertHolds(
+        "replaced or revoked",
+        Letters.write(
+            merge, true, List.of("Street", "Town"), dir.resolve("printed"), Progress.NONE));
   }
 }

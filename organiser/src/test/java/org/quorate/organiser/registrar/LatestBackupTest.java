@@ -3,6 +3,7 @@ package org.quorate.organiser.registrar;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
@@ -12,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,5 +109,20 @@ class LatestBackupTest {
     roll.correct(CORRECTED);
     RegisterFiles.relock(roll.secret(1), () -> "for tests only", _ -> {});
     assertEquals(-1, Files.mismatch(roll.secret(1), backup));
+  }
+
+  @Test
+  void rootLeavesEveryFileToTheRegistrar(@TempDir Path hers) throws IOException {
+    assumeTrue(Files.getAttribute(hers, "unix:uid").equals(0), "only root can give files away");
+    Path secret = Files.copy(roll.secret(1), hers.resolve("roll.secret"));
+    Files.setAttribute(hers, "unix:uid", 1234);
+    Files.setAttribute(secret, "unix:uid", 1234);
+    RegisterBackup.make(secret, hers.resolve("backup"), _ -> {});
+    RegisterFiles.relock(secret, () -> "for tests only", _ -> {});
+    try (Stream<Path> files = Files.list(hers)) {
+      for (Path file : files.toList()) {
+        assertEquals(1234, Files.getAttribute(file, "unix:uid"), file::toString);
+      }
+    }
   }
 }

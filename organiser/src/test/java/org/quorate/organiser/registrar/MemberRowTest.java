@@ -2,15 +2,20 @@ package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.Progress;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.SteadyList;
 
 class MemberRowTest {
   private static final Holder M1 = OpenRoll.id("M1");
@@ -76,5 +81,55 @@ class MemberRowTest {
     roll.board.loseAmendments();
     roll.board.vote(first);
     assertHolds("has a code that the board has lost", roll.desk(1).lookUp("M1"));
+  }
+
+  @Test
+  void aRefusedMoveSaysThatHerAddressKeepsItsState() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "State");
+    roll.board.posts = MemoryBoard.Posts.OVER_LIMIT;
+    Holder moved = M1.with(Map.of("Street", "2 Oak St", "Town", "Dayton", "State", "South"));
+    assertHolds(
+        "\"State\" stays \"North\"",
+        roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE)
+            .run(List.of(moved), _ -> {})
+            .refusals());
+  }
+
+  @Test
+  void aGarbledHeadingOfTheRollStopsNothing() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "R\uFFFDgion");
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      assertTrue(roll.board.canVote(desk.replace(roll.member("M1")).holder().index()));
+    }
+  }
+
+  @Test
+  void aMoveThatWasCutShortCannotBeDeclinedAndIsFinishedAloud() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      Holder seen = roll.member("M1");
+      var move =
+          DeskProposal.change(
+              "carl",
+              DeskProposal.Kind.MOVE,
+              seen,
+              M1.with(Map.of("Branch", "South")).over(seen, desk.banding));
+      desk.propose(move);
+      roll.board.posts = MemoryBoard.Posts.LOST;
+      assertRefused("did not answer", () -> desk.move(move));
+      assertRefused("cut short", () -> desk.decline(move));
+    }
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertHolds("finishes an earlier move", roll.notes);
+  }
+
+  @Test
+  void aFileOfCodesThatBecomesUnreadableIsCalledChanged() throws IOException {
+    Path file = Files.writeString(dir.resolve("list.csv"), "member_id,name\n1,\"Al\"\n");
+    SteadyList list = new SteadyList(MemberList.of(file));
+    list.forEach("", Progress.NONE, _ -> {});
+    Files.writeString(file, "member_id,name\n1,\"A");
+    assertRefused("has changed", () -> list.forEach("", Progress.NONE, _ -> {}));
   }
 }

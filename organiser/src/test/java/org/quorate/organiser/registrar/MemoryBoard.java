@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.quorate.client.orders.LogMarks;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.Proven;
 import org.quorate.lab.fixture.LocalElection;
@@ -58,7 +59,11 @@ public final class MemoryBoard implements Network {
   volatile CredentialStates shown = states;
 
   private final List<byte[]> log = new ArrayList<>();
-  private final byte[] head;
+  final byte[] head;
+
+  /** No answer comes before this. */
+  volatile CompletableFuture<Boolean> connected = CompletableFuture.completedFuture(true);
+
   private final Map<String, byte[]> receipts = new HashMap<>();
 
   MemoryBoard(LocalElection parties) {
@@ -93,7 +98,7 @@ public final class MemoryBoard implements Network {
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     try {
-      return answer(request).now();
+      return connected.isDone() ? answer(request).now() : connected.thenApply(_ -> answer(request));
     } finally {
       if (request.path().equals(CredentialStates.PATH)) {
         afterStates.getAndSet(() -> {}).run();
@@ -107,6 +112,7 @@ public final class MemoryBoard implements Network {
     return switch (request.path()) {
       case "/checkpoint" -> Response.ok(head);
       case CredentialStates.PATH -> Response.ok(shown.encode(parties.folder().definition()));
+      case LogMarks.PATH -> LogMarks.encode(log.size());
       case "/amendments" -> post(request.body());
       case String path ->
           log.stream()

@@ -177,7 +177,8 @@ class OneOwnerTest {
     roll.correct(MOVED);
     assertEquals("North", roll.member("M1").details().get("Branch"));
     assertRefused("interrupted", () -> roll.amend(Amender.Action.ADD, NIA.withId("S1")));
-    assertRefused("interrupted", () -> roll.amend(Amender.Action.REPLACE, M1));
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertHolds("is withdrawn", roll.notes);
     moveToNewId(1);
     moveToNewId(2);
     moveToNewId(1);
@@ -235,6 +236,7 @@ class OneOwnerTest {
       assertRefused("LIKE_A_MEMBER", () -> desk.propose(daughter("77")));
       desk.propose(daughter("77", "M1"));
       assertRefused("\"77\"", () -> desk.propose(daughter("0077", "M1")));
+      assertRefused("\"M1\"", () -> roll.amend(Amender.Action.ADD, daughter("88").member()));
       roll.amender(1, Amender.Action.ADD, Amender.Permit.ANOTHER_PERSON)
           .run(List.of(daughter("88").member()), roll.handed::addAll);
       assertRefused("\"88\"", () -> desk.add(daughter("77", "M1")));
@@ -270,8 +272,8 @@ class OneOwnerTest {
   }
 
   @Test
-  @KnownBug(id = "B1012", failsWith = "printed twice")
-  void aRegisterFromASnapshotPrintsNoCodeTwice() throws IOException {
+  @KnownBug(id = "B1200", failsWith = "printed twice")
+  void aRegisterFromASnapshotPrintsNoCodeTwiceEvenWithNoBackup() throws IOException {
     killAfter(Step.HELD, Amender.Action.REPLACE, M1);
     byte[] snapshot = Files.readAllBytes(roll.secret(1));
     roll.amend(Amender.Action.REPLACE, M1);

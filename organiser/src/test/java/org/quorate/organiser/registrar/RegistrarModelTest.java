@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -67,6 +68,8 @@ class RegistrarModelTest {
   private final List<String> story = new ArrayList<>();
   private OpenRoll roll;
   private Random random;
+  private Path latest;
+  private byte[] snapshot;
   private int registrars;
   private int unique = 100;
 
@@ -86,9 +89,10 @@ class RegistrarModelTest {
       roll.find(one.id).ifPresent(row -> one.codes.add(row.index()));
       people.add(one);
     }
+    backUp();
     for (int step = 0; step < STEPS; step++) {
       Person her = people.get(random.nextInt(people.size()));
-      int act = random.nextInt(12);
+      int act = random.nextInt(14);
       story.add("act " + act + " for " + her.name);
       try {
         play(act, her);
@@ -98,6 +102,42 @@ class RegistrarModelTest {
       check();
     }
     assertTrue(roll.board.amendments() > 2, this::told);
+    for (Person her : people) {
+      assertSheIsNotStuck(her, true);
+    }
+  }
+
+  /** Whatever has happened, a member whose code can vote can get another. */
+  private void assertSheIsNotStuck(Person her, boolean mayStopOnce) throws IOException {
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    roll.desk(1).printWaiting(OutputStream.nullOutputStream());
+    check();
+    if (roll.find(her.id)
+        .filter(row -> row.hasCode() && roll.board.canVote(row.index()))
+        .isEmpty()) {
+      return;
+    }
+    List<Amender.NewCode> last = new ArrayList<>();
+    for (int k : List.of(1, 2, 1)) {
+      if (last.isEmpty()) {
+        Amender amender = roll.amender(k, Amender.Action.REPLACE, Amender.Permit.NONE);
+        try {
+          amender.run(List.of(OpenRoll.id(her.id)), k == 1 ? last::addAll : _ -> {});
+        } catch (IllegalArgumentException refusal) {
+          if (mayStopOnce && refusal.toString().contains("put back")) {
+            assertSheIsNotStuck(her, false);
+            return;
+          }
+          // One registrar can finish any change that she has begun.
+          assertTrue(
+              registrars == 1 && refusal.toString().contains("Run that again"),
+              () -> refusal + "\n" + told());
+          return;
+        }
+      }
+    }
+    assertTrue(
+        last.size() == 1 && roll.board.canVote(last.getFirst().holder().index()), this::told);
   }
 
   private void play(int act, Person her) throws IOException {
@@ -118,6 +158,8 @@ class RegistrarModelTest {
       case 6 -> amend(Amender.Action.ADD, her.asNewcomer(her.id));
       case 7 -> addWithRestore(her);
       case 8, 9 -> clerk(her);
+      case 11 -> loseTheDisk();
+      case 12 -> oldCopyAfterHerNewCode(her);
       case 10 -> amend(Amender.Action.REVOKE, OpenRoll.id(her.id));
       default ->
           her.codes.stream()
@@ -133,11 +175,39 @@ class RegistrarModelTest {
    */
   private void addWithRestore(Person her) throws IOException {
     Path backup = dir.resolve("backup" + unique++);
-    roll.backUpAndDetach(backup);
+    Files.copy(roll.secret(1), backup);
     amend(Amender.Action.ADD, her.asNewcomer("N" + unique++));
     if (registrars == 1 && random.nextInt(3) == 0) {
       story.add("restore");
-      Files.copy(backup, roll.secret(1), StandardCopyOption.REPLACE_EXISTING);
+      restore(backup);
+    }
+  }
+
+  private void backUp() throws IOException {
+    latest = dir.resolve("backup" + unique++);
+    RegisterBackup.make(roll.secret(1), latest, _ -> {});
+    snapshot = Files.readAllBytes(roll.secret(1));
+  }
+
+  private void restore(Path copy) throws IOException {
+    Files.copy(copy, roll.secret(1), StandardCopyOption.REPLACE_EXISTING);
+    backUp();
+  }
+
+  /** Nothing that was confirmed may be lost, since the latest backup is kept. */
+  private void loseTheDisk() throws IOException {
+    if (random.nextBoolean()) {
+      restore(latest);
+    } else {
+      Files.write(roll.secret(1), snapshot);
+    }
+  }
+
+  private void oldCopyAfterHerNewCode(Person her) throws IOException {
+    Path old = Files.copy(roll.secret(1), dir.resolve("old" + unique++));
+    amend(Amender.Action.REPLACE, OpenRoll.id(her.id));
+    if (registrars == 1) {
+      restore(old);
     }
   }
 

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.Eventually;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.HexFields;
+import org.quorate.election.KeyFile;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.group.SigningKey;
@@ -381,5 +382,15 @@ class CoordinatorTest {
 
     Files.write(definition, real);
     assertEquals("Anual meeting", join("authority North").result.get().definition().title());
+  }
+
+  @Test
+  void aLockedSecretDoesNotGiveWayToAnUnlockedOne() throws Exception {
+    var _ = assertAllHaveOneElection(coordinate(FILE), joinAll(PARTIES));
+    Path secret = dir.resolve("registrar/secret");
+    KeyFile.relock(secret, () -> "for tests only");
+    coordinate(FILE.replace("Anual", "Annual"));
+    joinAll(PARTIES).getLast().assertFails("needs a passphrase");
+    assertTrue(Files.readString(secret).contains("locked-keys"));
   }
 }
