@@ -6,6 +6,7 @@ import { TabMemory } from "./device/tab-memory.ts";
 import { startClient } from "./device/worker-link.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { CheckerPage } from "./ui/checker-page.ts";
+import { askBeforeLeaving } from "./ui/dom.ts";
 import { Frame, type PageName, type Starters } from "./ui/frame.ts";
 import { inHerLanguage } from "./ui/language.ts";
 import { receiptPage } from "./ui/receipt-page.ts";
@@ -48,6 +49,7 @@ async function start(): Promise<void> {
   };
   const checker: Starters = { checker: (screen) => new CheckerPage(site, screen, tab).start() };
   new Frame(site, page === "checker" ? checker : members).mount(page as PageName);
+  askBeforeLeaving(() => site.isNeeded);
   site.outbox.resume().catch(console.error);
   await client;
 }

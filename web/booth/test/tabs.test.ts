@@ -125,6 +125,39 @@ test("offline past the deadline, her ballot is still sent after Leave, and check
   await page.getByText("saved on this device is now in the public record").waitFor();
 });
 
+test("the next member's Leave does not stop the sending of the last one's ballot", async () => {
+  const page = await castOffline();
+  await press(page, "Leave, and check later");
+  await page.getByLabel("Voting code").fill(nextCode());
+  await press(page, "Continue");
+  const isGuarded = () => !dispatchEvent(new Event("beforeunload", { cancelable: true }));
+  const wasGuarded = await page.evaluate(isGuarded);
+  await press(page, "Leave without voting");
+  await heading(page, "Enter your voting code");
+  await page.context().setOffline(false);
+  await page.getByText("saved on this device is now in the public record").waitFor();
+  assert.deepEqual([wasGuarded, await page.evaluate(isGuarded)], [true, false]);
+});
+
+test("silence and a fast clock do not hide a ballot that can still be cast", async () => {
+  const page = await newDevice(browser, PHONE);
+  await page.clock.install();
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await heading(page, "Your ballot");
+  await page.route(/^https:/, (route) => route.abort());
+  await page.clock.fastForward("03:00");
+  // She touches the page often enough to keep it from locking.
+  for (let step = 0; step < 6; step++) {
+    await page.keyboard.press("Shift");
+    await page.clock.fastForward("12:00");
+  }
+  await page.getByText("voting has probably ended").waitFor();
+  assert.equal(await page.getByRole("heading", { level: 1 }).innerText(), "Your ballot");
+  await page.unrouteAll();
+  await answer(page, () => true);
+  await cast(page);
+});
+
 test("one who first comes in the grace period gets no ballot, until the deadline moves", async () => {
   const page = await newDevice(browser, PHONE);
   await greetAsLate(page, lastMember);

@@ -34,6 +34,10 @@ export class Outbox {
     return post.verdict;
   }
 
+  get isSending(): boolean {
+    return [...this.fates.values()].includes("waiting");
+  }
+
   ballotOf(member: number): Bytes | undefined {
     return this.posts.get(member)?.ballot;
   }

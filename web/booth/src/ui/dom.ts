@@ -44,6 +44,15 @@ export function form(onSubmit: () => void, ...children: Child[]): HTMLFormElemen
 
 export const submit = (label: string) => h("button", { class: "button" }, label);
 export const actions = (...children: Child[]) => h("div", { class: "actions" }, ...children);
+/** The browser asks her before it closes or reloads the page, whenever this holds. */
+export function askBeforeLeaving(holds: () => boolean): void {
+  window.addEventListener("beforeunload", (event) => {
+    if (!holds()) return;
+    event.preventDefault();
+    event.returnValue = true;
+  });
+}
+
 export const hint = (text: string) => h("p", { class: "hint" }, text);
 
 export type Tone = "good" | "warn" | "bad";

@@ -54,6 +54,11 @@ export class Site {
     return this.silent && navigator.onLine && Date.now() >= this.deadline + this.manifest.grace;
   }
 
+  /** A ballot of any member that can still count depends on this page's staying open. */
+  get isNeeded(): boolean {
+    return this.outbox.isSending && !this.ended;
+  }
+
   /** The ending that this device has seen, if any. */
   get ended(): Ending | undefined {
     return this.endings.soFar;

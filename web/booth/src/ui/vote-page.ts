@@ -10,7 +10,7 @@ import { findSlip, type Mistyped, readCode, readOneCode } from "../protocol/code
 import { bandOf } from "../protocol/sections.ts";
 import { BallotForm } from "./ballot-form.ts";
 import { codeView } from "./code-view.ts";
-import { button, type Child, h, notice } from "./dom.ts";
+import { askBeforeLeaving, button, type Child, h, notice } from "./dom.ts";
 import { explained } from "./explanations.ts";
 import { entryFor, type Frame } from "./frame.ts";
 import { outcomeView } from "./outcome-views.ts";
@@ -110,13 +110,8 @@ export class VotePage {
   private listen(): void {
     window.addEventListener("hashchange", () => hasLink() && this.followLink());
     window.addEventListener("popstate", ({ state }) => state && this.form?.arrive(state));
-    window.addEventListener("beforeunload", (event) => {
-      const unsent = this.state.name === "ballot" && this.tab.visit.answered;
-      if (unsent || this.posting) {
-        event.preventDefault();
-        event.returnValue = true;
-      }
-    });
+    const hasAnswers = () => this.state.name === "ballot" && this.tab.visit.answered === true;
+    askBeforeLeaving(() => hasAnswers() || this.posting !== undefined);
     window.addEventListener("pagehide", ({ persisted }) => persisted && this.blank());
     this.otherTabs.listen((news) => this.hearOtherTab(news));
     // A tab that the browser had put to sleep may have missed the news.
@@ -242,9 +237,11 @@ export class VotePage {
   private leave(): void {
     const { member } = this.tab.visit;
     if (member !== undefined) this.otherTabs.tellLeft(member);
-    if (this.posting) {
-      // Offline, a reload would leave no page to send her ballot.
-      this.hideMember();
+    if (this.posting || this.site.isNeeded || !navigator.onLine) {
+      // A reload that failed would leave no page to send her ballot, or an earlier member's.
+      this.casting?.dropAnswers();
+      this.forgetMember("code");
+      this.tab.replace({});
       this.askCode();
     } else this.restart({});
   }
