@@ -34,6 +34,7 @@ function tour(screen: Screen): void {
   const band = h("select", { class: "field" }, ...names);
   const begin = () => {
     const form = new BallotForm(site, at(bands, band.selectedIndex), show, {
+      member: 0,
       review() {},
       check: (_, showMark) => showMark(new Uint8Array(32)),
       test: (showDisclosure) => showDisclosure(new Uint8Array(33)),

@@ -5,12 +5,11 @@ import { after, before, test } from "node:test";
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import type { Browser, Page } from "playwright-core";
 import { bundleInto } from "../bundle.ts";
-import type { Verdict } from "../src/client/board.ts";
-import { hasMark } from "../src/client/device-check.ts";
 import { at } from "../src/protocol/bytes.ts";
-import { readIndex } from "../src/protocol/code.ts";
+import { markLink } from "../src/protocol/check-link.ts";
 import { decryptDisclosure, encryptDisclosure } from "../src/protocol/disclosure-key.ts";
 import {
+  castMark,
   heading,
   launch,
   newDevice,
@@ -20,8 +19,6 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
-import { knownBug } from "./support/known-bug.ts";
-import { manifestOf } from "./support/member.ts";
 import { quorate } from "./support/programs.ts";
 import { serve } from "./support/static-site.ts";
 
@@ -121,7 +118,15 @@ async function typeKey(second: Page, key: string): Promise<void> {
   await press(second, "Continue");
 }
 
+async function failsFor(second: Page, why: string): Promise<void> {
+  await press(second, "No, I did not");
+  await heading(second, "The check has failed");
+  await second.getByText(why).waitFor();
+}
+
 const bytesOf = (link: string) => hexToBytes(link.replace(/.*-/, ""));
+
+const pointOf = (link: string) => bytesOf(link).slice(0, 32);
 
 test("a test shows her answers on the second device, which then finds the ballot that she casts", async () => {
   const [first, second] = [await firstDevice(1), await secondDevice(1)];
@@ -148,7 +153,7 @@ test("a test shows her answers on the second device, which then finds the ballot
   await second.getByLabel("Or paste").fill(await square(first, "mark"));
   await press(second, "Continue");
   await press(second, "I will cast it");
-  await press(first, "Cast my ballot");
+  await castMark(first);
   await heading(first, "Your ballot is cast");
   await heading(second, "That ballot was cast");
 });
@@ -164,20 +169,20 @@ test("a mark that is cast under another's index, or opened to other answers, fai
   await press(second, "I will test it");
   await press(hers, "Test");
   const [link, key] = [await square(hers, "disclosure"), await keyOf(hers)];
-  const changed = decryptDisclosure(key, bytesOf(mark), bytesOf(link)) ?? assert.fail();
+  const changed = decryptDisclosure(key, pointOf(mark), bytesOf(link)) ?? assert.fail();
   // Each ranking of Chair is in the first byte of the answers.
   changed[32] = 0x3f;
-  const lie = bytesToHex(encryptDisclosure(key, bytesOf(mark), changed));
+  const lie = bytesToHex(encryptDisclosure(key, pointOf(mark), changed));
   await follow(second, `${checker.address}#disclosure-${lie}`);
   await typeKey(second, key);
   await second.getByText("does not fit the first").waitFor();
 
   const again = await secondDevice(2);
   await press(hers, "Continue");
-  await follow(again, await square(accomplice, "mark"));
+  await follow(again, checker.address + markLink(pointOf(await square(accomplice, "mark")), 2));
   await press(again, "I will cast it");
-  for (const page of [accomplice, hers]) await press(page, "Cast my ballot");
-  await again.getByText("it is not the one whose square you scanned").waitFor();
+  for (const page of [accomplice, hers]) await castMark(page);
+  await failsFor(again, "it is not the one whose square you scanned");
 });
 
 test("if her sealer fails after Cast, no ballot is sealed until she has seen its mark", async () => {
@@ -185,10 +190,10 @@ test("if her sealer fails after Cast, no ballot is sealed until she has seen its
   await follow(second, await square(first, "mark"));
   await press(second, "I will cast it");
   await first.route("**/respond", (route) => route.abort(), { times: 1 });
-  await press(first, "Cast my ballot");
+  await castMark(first);
   await first.getByText("this is a new square").waitFor();
   await follow(second, await square(first, "mark"));
-  await second.getByText("neither tested nor cast").waitFor();
+  await failsFor(second, "neither tested nor cast");
   await press(first, "Cast my ballot");
   await heading(first, "Your ballot is cast");
 });
@@ -203,54 +208,91 @@ test("after a test she can change her answers, and cast with no check", async ()
   await heading(first, "Your ballot is cast");
 });
 
-knownBug(
-  "B1100",
-  /The check has failed/,
-  "an honest device passes after a change of answers",
-  async () => {
-    const [first, second] = [await firstDevice(7), await secondDevice(7)];
-    await follow(second, await square(first, "mark"));
-    await heading(second, "Test it, or cast it?");
-    for (const name of ["Change my answers", "Review my answers", "Check this device"]) {
-      await press(first, name);
-    }
-    const title = second.getByRole("heading", { level: 1 });
-    const before = await title.elementHandle();
-    await follow(second, await square(first, "mark"));
-    await before?.waitForElementState("hidden");
-    assert.equal(await title.innerText(), "Test it, or cast it?");
-  },
-);
+async function goBack(first: Page, andThen: string): Promise<void> {
+  for (const name of ["Change my answers", "Review my answers", andThen]) await press(first, name);
+}
 
-knownBug("B1101", /another member's index/, "a slip in her seven characters is noticed", () => {
-  const start = at(cluster.codes, 1).slice(0, 8);
-  const slipped = `${start.slice(0, 6)}1${start.slice(7)}`;
-  assert.equal(readIndex(manifestOf(cluster), start), 1);
-  assert.equal(readIndex(manifestOf(cluster), slipped), undefined, "another member's index");
+test("an honest device passes, whatever she had chosen when she went back", async () => {
+  const [first, second] = [await firstDevice(7), await secondDevice(7)];
+  await follow(second, await square(first, "mark"));
+  for (const choice of [undefined, "I will test it", "I will cast it"]) {
+    await (choice ? press(second, choice) : heading(second, "Test it, or cast it?"));
+    await goBack(first, "Check this device");
+    await follow(second, await square(first, "mark"));
+    await heading(second, "Did you choose to go back?");
+    await second.reload();
+    await press(second, "Yes, it was my own idea");
+  }
+  await press(second, "I will cast it");
+  await goBack(first, "Cast my ballot");
+  await heading(second, "Did you choose to go back?");
+  await scan(second, "checker-why");
+  await press(second, "Yes, it was my own idea");
+  await heading(second, "Your ballot was not checked");
 });
 
-knownBug("B1102", /answers unseen/, "one slip beside Test casts no answers", async () => {
+test("a slip in her seven characters is noticed, and only she can mend it", async () => {
+  // The slip spells the index of a member who has voted.
+  const [first, second] = [await firstDevice(6), await secondDevice(1)];
+  await follow(second, await square(first, "mark"));
+  for (const member of [1, 6]) {
+    await heading(second, "Type the 7 characters again");
+    await second.getByLabel("The first 7").fill(at(cluster.codes, member).slice(0, 8));
+    await press(second, "Continue");
+  }
+  await heading(second, "Test it, or cast it?");
+});
+
+test("a square's text that is pasted short is refused, and taken when it is whole", async () => {
+  const [first, second] = [await firstDevice(6), await secondDevice(6)];
+  const pasteTwice = async (link: string) => {
+    await second.getByLabel("Or paste").fill(link.slice(0, -2));
+    await press(second, "Continue");
+    await second.getByText("Copy all of it").waitFor();
+    await second.getByLabel("Or paste").fill(link);
+    await press(second, "Continue");
+  };
+  await pasteTwice(await square(first, "mark"));
+  await press(second, "I will test it");
+  await press(first, "Test");
+  await pasteTwice(await square(first, "disclosure"));
+  await typeKey(second, await keyOf(first));
+  await heading(second, "These answers were sealed");
+});
+
+test("one slip beside Test casts nothing, and shows her answers without the square", async () => {
   const first = await firstDevice(0);
-  await square(first, "mark");
+  const mark = await square(first, "mark");
   const answers = first.getByText("Cy Llewellyn-Jones");
-  const wereShown = await answers.isVisible();
-  await press(first, "Cast my ballot");
-  const receipt = first.getByRole("heading", { name: "Your ballot is cast" });
-  await receipt.or(answers).waitFor();
-  assert.ok(wereShown || !(await receipt.isVisible()), "cast with her answers unseen");
+  assert.equal(await answers.count(), 0);
+  await press(first, "cast my ballot");
+  await answers.waitFor();
+  assert.equal(await first.locator(".square").count(), 0);
+  await scan(first, "device-review");
+  await press(first, "Back to the square");
+  assert.equal(await square(first, "mark"), mark);
+  await first.context().setOffline(true);
+  await press(first, "Test");
+  await first.getByText(/This device is offline.*could not be finished/).waitFor();
 });
 
-knownBug("B1103", /goes on looking/, "the checker stops looking once the board has closed", () => {
-  const found = hasMark(manifestOf(cluster), { kind: "closed" } as Verdict, new Uint8Array(32));
-  assert.notEqual(found, undefined, "it goes on looking");
-});
-
-knownBug("B1104", /off the screen/, "a ranking's error is in view at 200% zoom", async () => {
+test("at 200% zoom a question's error is in view, beside the list that is wrong", async () => {
   const page = await newDevice(browser, { viewport: { width: 160, height: 284 } });
   await page.goto(`${site.address}#${at(cluster.codes, 6)}`);
-  await press(page, "Review my answers");
-  const { y } = (await page.locator("#error-0:not(:empty)").boundingBox()) ?? assert.fail();
-  assert.ok(0 <= y && y < 284, "it is off the screen");
+  const lists = group(page, "Chair").getByRole("combobox");
+  const review = async (wrong: boolean[]) => {
+    await press(page, "Review my answers");
+    const error = (await page.locator("#error-0:not(:empty)").boundingBox()) ?? assert.fail();
+    assert.ok(0 <= error.y && error.y + error.height < 285, "it is off the screen");
+    const marked = await lists.evaluateAll((all) => all.map((it) => it.ariaInvalid === "true"));
+    assert.deepEqual(marked, wrong);
+    const focus = lists.nth(wrong.indexOf(true)).and(page.locator(":focus"));
+    const list = (await focus.boundingBox()) ?? assert.fail();
+    assert.ok(0 <= list.y && list.y + list.height / 2 <= error.y, "the list is hidden");
+  };
+  await review([true, true, true, true]);
+  for (const [i, rank] of [..."1232"].entries()) await lists.nth(i).selectOption(rank);
+  await review([false, true, false, true]);
 });
 
 test("each visit has its own order, with every picture, in a colour that stays readable", async () => {
@@ -292,4 +334,14 @@ test("the monitor passes the checker's own files, and names a changed picture", 
   assert.match(await monitor(), /are as they should be/);
   appendFileSync(`${folder}/${readdirSync(folder).find((name) => name.endsWith(".png"))}`, "x");
   await assert.rejects(monitor(), { code: 3, stdout: /\.png\S* DIFFERS/ });
+});
+
+test("the checker stops looking once the board has closed, and a new one knows of the close", async () => {
+  const [first, second] = [await firstDevice(6), await secondDevice(6)];
+  await follow(second, await square(first, "mark"));
+  await press(second, "I will cast it");
+  await quorate("close", ...cluster.asOperator("officer"), "--yes", "--now");
+  await heading(second, "Voting has closed");
+  await second.getByText("holds no ballot for this code").waitFor();
+  await (await secondDevice(6)).getByText("The returning officer closed the voting").waitFor();
 });

@@ -70,6 +70,8 @@ for (const { way, script, go } of WAYS) {
     await goFrom("Scan this square too");
     await press(page, "Continue");
     await goFrom("Press nothing here");
+    await press(page, "Review and cast my ballot");
+    await goFrom("Back to the square");
 
     // She goes while her ballot is being sealed. Somebody touches the page, and the session is lost.
     await page.route(/^https:/, (route) => route.abort());

@@ -120,7 +120,7 @@ for (const [member, [name, options]] of Object.entries(BROWSERS).entries()) {
     await searchOnceSaved(first);
     await tap(first, "form button");
     await tap(first, "button::-p-text(Check this device)");
-    const mark = await scan(first, "mark");
+    const mark = (await scan(first, "mark")).slice(0, 32);
     await second.bringToFront();
     await tap(second, "button::-p-text(I will test it)");
     await first.bringToFront();
@@ -133,6 +133,7 @@ for (const [member, [name, options]] of Object.entries(BROWSERS).entries()) {
     await see(second, "These answers were sealed");
     await first.bringToFront();
     await tap(first, "button::-p-text(Continue)");
+    await tap(first, "button::-p-text(Review and cast)");
     await tap(first, "button::-p-text(Cast my ballot)");
     await see(first, "Your ballot is cast");
     // She pastes her code where a receipt belongs.

@@ -180,6 +180,7 @@ test("a code is found in a link or a mail, however it was pasted", () => {
     assert.ok(found.includes(code.replaceAll("-", "")), pasted);
   }
   assert.equal(possibleCodes(`${link.slice(0, -1)}.`)[0], code.slice(0, -1));
+  assert.equal(possibleCodes(code.replaceAll("-", "."))[0], code);
 });
 
 test("an older copy agrees with a later path only if they share a history", async () => {

@@ -9,7 +9,7 @@ import { authorityOf, type Manifest } from "../protocol/manifest.ts";
 import { leafHash } from "../tlog/merkle.ts";
 import { checkLeaf, readReceipt } from "../tlog/receipt.ts";
 import { Board, type Verdict } from "./board.ts";
-import { disclosedAnswers, hasMark, MarkedSessions } from "./device-check.ts";
+import { disclosedAnswers, type LoggedMark, loggedMark, MarkedSessions } from "./device-check.ts";
 import { addressOf, type End, ErrandRunner, type Hooks, type Made } from "./errand-runner.ts";
 import { type Peer, server } from "./member/ask.ts";
 import { CheckingMaker } from "./member/checking-maker.ts";
@@ -217,8 +217,8 @@ export class Client {
     return disclosedAnswers(this.board.manifest, member, mark, disclosure);
   }
 
-  async hasMark(member: number, mark: Bytes): Promise<boolean | undefined> {
-    return hasMark(this.board.manifest, await this.lookUp(member), mark);
+  async loggedMark(member: number, mark: Bytes): Promise<LoggedMark | undefined> {
+    return loggedMark(this.board.manifest, await this.lookUp(member), mark);
   }
 
   /** Posts a ballot until the verdict is final, first through its sealer if this tab has just made it. */

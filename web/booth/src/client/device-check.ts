@@ -60,6 +60,17 @@ export function disclosedAnswers(
   }
 }
 
-/** On the second device: whether her logged ballot has the mark. Undefined while she has none. */
-export const hasMark = (manifest: Manifest, found: Verdict | undefined, mark: Bytes) =>
-  found && "logged" in found ? equal(markOfBallot(manifest, found.logged.entry), mark) : undefined;
+/** Her logged ballot has the "same" mark or an "other", or the board proves that she will have none. */
+export type LoggedMark = "same" | "other" | "closed" | "replaced" | "withdrawn";
+
+/** On the second device. Undefined while her ballot may yet come. */
+export function loggedMark(
+  manifest: Manifest,
+  found: Verdict | undefined,
+  mark: Bytes,
+): LoggedMark | undefined {
+  if (found && "logged" in found) {
+    return equal(markOfBallot(manifest, found.logged.entry), mark) ? "same" : "other";
+  }
+  return (["closed", "replaced", "withdrawn"] as const).find((kind) => kind === found?.kind);
+}

@@ -6,7 +6,13 @@ import { answersOf, type Choice, isGraded, layoutOf, type Rule } from "../protoc
 import { type Band, isWeighted } from "../protocol/sections.ts";
 import { actions, button, type Child, form, h, hint, notice, setText, submit } from "./dom.ts";
 import { type Explanation, type Explanations, explained } from "./explanations.ts";
-import { gradeComplaint, gradeInputs, gradeInstruction, gradeReview } from "./grade-views.ts";
+import {
+  gradeComplaint,
+  gradeInputs,
+  gradeInstruction,
+  gradeReview,
+  markGrades,
+} from "./grade-views.ts";
 import { picture } from "./look.ts";
 import { commonRuleText, ruleText } from "./majority.ts";
 import type { Orders } from "./option-order.ts";
@@ -153,6 +159,7 @@ export function questionsView(
     ].filter((note) => note !== false);
     const changed = () => {
       error.textContent = complaint(rule, choices[q], false);
+      markGrades(rule, group, false);
       summary.textContent = "";
     };
     const group = h(
@@ -165,12 +172,15 @@ export function questionsView(
       error,
     );
     const isMistaken = () => complaint(rule, choices[q], false) !== "";
-    return { q, error, group, isMistaken, fault: () => complaint(rule, choices[q], true) };
+    return { q, rule, error, group, isMistaken, fault: () => complaint(rule, choices[q], true) };
   });
   const next = () => {
     const wrong = rows.filter(({ fault }) => fault());
     if (wrong.length === 0) return review();
-    for (const { error, fault } of wrong) error.textContent = fault();
+    for (const { rule, error, group, fault } of wrong) {
+      error.textContent = fault();
+      markGrades(rule, group, true);
+    }
     const sentence = (key: Key, some: typeof wrong) =>
       some.length === 0 ? [] : t(key, { numbers: listOf(some.map(({ q }) => number(q + 1))) });
     const missing = wrong.filter(({ isMistaken }) => !isMistaken());
@@ -181,7 +191,10 @@ export function questionsView(
     ]
       .flat()
       .join(" ");
-    wrong[0]?.group.querySelector<HTMLElement>("input, select")?.focus();
+    const first = (control: string) => at(wrong, 0).group.querySelector<HTMLElement>(control);
+    const toMend = first('[aria-invalid="true"]') ?? first("input, select");
+    toMend?.focus({ preventScroll: true });
+    toMend?.scrollIntoView({ block: "center" });
   };
   const list = h("ol", { class: "rows" }, ...rows.map(({ group }) => h("li", {}, group)));
   return {

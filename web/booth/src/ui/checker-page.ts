@@ -3,21 +3,22 @@
 // point anywhere. So a link's tab only passes them on, and the verdict is in the tab that she opened.
 // Links and storage reach the disk, so a disclosure comes encrypted, under a key that she types.
 import { hexToBytes } from "@noble/hashes/utils.js";
+import type { LoggedMark } from "../client/device-check.ts";
 import { sleep } from "../client/timing.ts";
 import { permitted, storageKey } from "../device/storage.ts";
 import type { TabMemory } from "../device/tab-memory.ts";
 import type { Bytes } from "../protocol/bytes.ts";
+import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
+import { readCheckLink } from "../protocol/check-link.ts";
 import { readIndex } from "../protocol/code.ts";
 import { decryptDisclosure } from "../protocol/disclosure-key.ts";
 import { choicesOf } from "../protocol/questions.ts";
 import { shapeOf } from "../protocol/shape.ts";
 import { answerList, type Choices } from "./ballot-views.ts";
-import { actions, button, type Child, form, h, hint, notice, submit } from "./dom.ts";
+import { actions, button, type Child, form, h, hint, notice, setText, submit } from "./dom.ts";
 import type { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
-import { type Key, t } from "./texts.ts";
-
-const MESSAGE = /#(mark|disclosure)-((?:[0-9a-f]{2}){32,176})$/;
+import { type Key, t, withConnection } from "./texts.ts";
 
 /** Milliseconds between looks for her ballot: at first, and at most. */
 const [FIRST_GAP, LONGEST_GAP] = [1000, 30_000];
@@ -26,6 +27,10 @@ const [FIRST_GAP, LONGEST_GAP] = [1000, 30_000];
 interface Check {
   readonly member: number;
   readonly mark?: string;
+  /** The index that came with the mark. Hers is only ever the one that she types. */
+  readonly claimed?: number;
+  /** The mark came in place of an unsettled one, and she has yet to say why. */
+  readonly dropped?: boolean;
   readonly chosen?: "test" | "cast";
   /** The mark's disclosure, which waits for its key. */
   readonly encrypted?: string;
@@ -67,20 +72,24 @@ export class CheckerPage {
     const hideAnswers = () => this.answers.isConnected && this.go(this.check);
     window.addEventListener("pagehide", hideAnswers);
     setInterval(() => this.tab.isIdle && hideAnswers(), 1000);
+    this.run(this.watchHours());
+    setInterval(() => this.run(this.watchHours()), CROWDED_HOURS_GAP);
     this.go(this.check);
     this.hear(takeLink());
     collect();
   }
 
-  /** Returns whether it is a mark or a disclosure at all. */
+  /** Returns whether it is a whole mark or disclosure. */
   private hear(text: string): boolean {
-    const [message, kind, hex = ""] = MESSAGE.exec(text.replace(/\s/g, "")) ?? [];
     const { check } = this;
-    if (message === undefined || check === undefined) return false;
-    if (message === this.lastHeard || hex === check.mark || hex === check.encrypted) return true;
-    this.lastHeard = message;
-    if (kind === "mark" && check.mark === undefined) this.go({ ...check, mark: hex });
-    else if (kind === "mark") this.fail("checker.dropped");
+    if (check === undefined) return false;
+    const { member } = check;
+    const link = readCheckLink(text, shapeOf(this.site.manifest, member).layout.answers);
+    if (link === undefined) return false;
+    const hex = "mark" in link ? link.mark : link.encrypted;
+    if ([this.lastHeard, check.mark, check.encrypted].includes(hex)) return true;
+    this.lastHeard = hex;
+    if ("mark" in link) this.go({ member, ...link, dropped: check.mark !== undefined });
     else if (check.chosen !== "test") this.fail("checker.early");
     else if (check.encrypted !== undefined) this.fail("checker.unopened");
     else this.go({ ...check, encrypted: hex });
@@ -92,6 +101,9 @@ export class CheckerPage {
     if (check === undefined) this.askIndex();
     else if (check.mark === undefined)
       this.show("checker.scan.title", ...this.scanning("checker.scan"));
+    else if (check.dropped)
+      this.askWhy("checker.dropped", () => this.go({ ...check, dropped: false }));
+    else if (check.claimed !== check.member) this.askIndexAgain(check);
     else if (check.encrypted !== undefined)
       this.askKey(check.member, hexToBytes(check.mark), hexToBytes(check.encrypted));
     else if (check.chosen === "test")
@@ -121,6 +133,20 @@ export class CheckerPage {
       "checker.title",
       hint(t("checker.hint")),
       field("checker.index", "checker.index.wrong", take),
+    );
+  }
+
+  private askIndexAgain(check: Check): void {
+    const take = (typed: string) => {
+      const member = readIndex(this.site.manifest, typed);
+      if (member !== undefined) this.go({ ...check, member });
+      return member !== undefined;
+    };
+    this.show(
+      "checker.mismatch.title",
+      notice("warn", t("checker.mismatch")),
+      field("checker.index", "checker.index.wrong", take),
+      this.restart(),
     );
   }
 
@@ -161,21 +187,46 @@ export class CheckerPage {
   }
 
   private async find(check: Check): Promise<void> {
-    this.show("checker.cast.title", h("p", {}, t("checker.cast")), this.restart());
+    const offline = h("p", { class: "notice warn", role: "status" });
+    this.show("checker.cast.title", offline, h("p", {}, t("checker.cast")), this.restart());
     const client = await this.site.client;
     for (let gap = FIRST_GAP; this.check === check; gap = Math.min(LONGEST_GAP, 1.2 * gap)) {
-      const matches = await client.hasMark(check.member, hexToBytes(check.mark ?? ""));
-      if (matches === undefined || this.check !== check) await sleep(gap);
-      else if (!matches) this.fail("checker.other");
-      else {
-        this.keep(undefined);
-        this.screen.show({
-          title: "checker.found.title",
-          mark: "tick",
-          body: [h("p", {}, t("checker.found")), this.restart()],
-        });
-      }
+      setText(offline, withConnection("").trim());
+      const logged = await client.loggedMark(check.member, hexToBytes(check.mark ?? ""));
+      if (logged === undefined || this.check !== check) await sleep(gap);
+      else this.conclude(logged);
     }
+  }
+
+  private conclude(logged: LoggedMark): void {
+    this.keep(undefined);
+    if (logged === "same") {
+      const body = [h("p", {}, t("checker.found")), this.restart()];
+      this.screen.show({ title: "checker.found.title", mark: "tick", body });
+    } else if (logged === "other") {
+      this.askWhy("checker.other", () =>
+        this.show("checker.unchecked.title", h("p", {}, t("checker.unchecked")), this.restart()),
+      );
+    } else if (logged === "closed") {
+      this.show("late.title", notice("bad", t("closed.text")), this.restart());
+    } else this.show("revoked.title", notice("bad", t(`revoked.${logged}`)), this.restart());
+  }
+
+  /** A device escapes a test by dropping its mark. Only she knows whether that was her own doing. */
+  private askWhy(what: Key, excuse: () => void): void {
+    this.show(
+      "checker.why.title",
+      notice("warn", t(what)),
+      h("p", {}, t("checker.why")),
+      actions(
+        button(t("checker.why.no"), () => this.fail(what)),
+        button(t("checker.why.yes"), excuse, true),
+      ),
+    );
+  }
+
+  private async watchHours(): Promise<void> {
+    if (!document.hidden) await this.site.checkHours();
   }
 
   private fail(why: Key): void {

@@ -22,6 +22,16 @@ export function gradeComplaint(rule: Rule, choice: Choice | undefined, done: boo
   return done && grades.includes(UNSET) ? t("questions.missing.each") : "";
 }
 
+/** Marks the lists whose ranks clash and, once she is `done`, those that she has left out. */
+export function markGrades(rule: Rule, group: HTMLElement, done: boolean): void {
+  const lists = [...group.querySelectorAll("select")];
+  for (const list of lists) {
+    const alike = lists.filter(({ selectedIndex }) => selectedIndex === list.selectedIndex);
+    const isWrong = list.selectedIndex === 0 ? done : isRanked(rule) && alike.length > 1;
+    list.setAttribute("aria-invalid", String(isWrong));
+  }
+}
+
 /** Grading an option clears Abstain, and the reverse. */
 export function gradeInputs(
   rule: Rule,

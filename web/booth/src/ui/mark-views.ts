@@ -1,16 +1,27 @@
 // "Check this device", on the device that is being checked: the mark, and then Test or Cast.
-import { bytesToHex } from "@noble/hashes/utils.js";
 import { renderSVG } from "uqr";
 import type { Bytes } from "../protocol/bytes.ts";
+import { disclosureLink, markLink } from "../protocol/check-link.ts";
 import { drawDisclosureKey, encryptDisclosure } from "../protocol/disclosure-key.ts";
 import { actions, button, type Child, h, hint, notice } from "./dom.ts";
 import type { View } from "./screen.ts";
-import { t } from "./texts.ts";
+import { t, withConnection } from "./texts.ts";
 
 export interface MarkSource {
+  readonly member: number;
   /** `show` is called again if the session is lost. */
   check(answers: boolean[], show: (mark: Bytes) => void): void;
   test(show: (disclosure: Bytes | undefined) => void): void;
+}
+
+/** The ballot whose marks are shown. */
+export interface Checked {
+  readonly checker: string;
+  readonly answers: boolean[];
+  /** The same, in words. */
+  readonly list: HTMLElement;
+  /** She has gone back from an earlier check, whose mark the second device may still hold. */
+  readonly isRepeat: boolean;
 }
 
 type Stage =
@@ -23,17 +34,18 @@ export class MarkViews {
   /** She has pressed Cast, so her answers stand. */
   private isFinal = false;
   private wasLost = false;
+  /** Her answers stand in the mark's place, since she may have made them up for a test. */
+  private isReviewing = false;
 
   constructor(
-    private readonly checker: string,
-    private readonly answers: boolean[],
+    private readonly checked: Checked,
     private readonly source: MarkSource,
     private readonly form: Record<"draw" | "cast" | "change", () => void>,
   ) {}
 
   /** It changes when the view does. */
   get name(): string {
-    return JSON.stringify(this.stage);
+    return JSON.stringify([this.stage, this.isReviewing]);
   }
 
   get canChange(): boolean {
@@ -42,7 +54,7 @@ export class MarkViews {
 
   begin(): void {
     this.go({ name: "waiting" });
-    this.source.check(this.answers, (mark) => this.go({ name: "mark", bytes: mark }));
+    this.source.check(this.checked.answers, (mark) => this.go({ name: "mark", bytes: mark }));
   }
 
   view(): View {
@@ -58,32 +70,40 @@ export class MarkViews {
       case "waiting":
         return { ...view(h("p", {}, t("wait.sealing"))), mark: "spinner" };
       case "failed":
-        return view(notice("bad", t("device.failed")), next());
+        return view(notice("bad", withConnection(t("device.failed"))), next());
       case "disclosure":
         return view(
           h("p", {}, t("device.disclosure")),
-          ...this.square(stage),
+          ...this.square(disclosureLink(stage.bytes)),
           h("p", {}, t("device.key")),
           h("p", { class: "key", dir: "ltr", translate: "no" }, h("code", {}, stage.key)),
           next(),
         );
-      case "mark":
+      case "mark": {
+        const cast = button(t("review.cast"), () => this.cast());
+        if (this.isReviewing) {
+          const back = button(t("device.back"), () => this.review(false), true);
+          const body = [hint(t("review.hint")), this.checked.list, actions(cast, change, back)];
+          return { ...view(...body), title: "review.title" };
+        }
         return view(
           this.wasLost && notice("warn", t("device.lost")),
+          this.checked.isRepeat && notice("warn", t("device.anew")),
           h("p", {}, t("device.mark")),
-          ...this.square(stage),
+          ...this.square(markLink(stage.bytes, this.source.member)),
           hint(t("device.choose")),
           actions(
             button(t("device.test"), () => this.test(stage.bytes)),
-            button(t("review.cast"), () => this.cast()),
+            this.isFinal ? cast : button(t("device.cast"), () => this.review(true), true),
             change,
           ),
         );
+      }
     }
   }
 
-  private square({ name, bytes }: { name: string; bytes: Bytes }): Child[] {
-    const link = `${this.checker}#${name}-${bytesToHex(bytes)}`;
+  private square(fragment: string): Child[] {
+    const link = this.checked.checker + fragment;
     const src = `data:image/svg+xml,${encodeURIComponent(renderSVG(link, { border: 4 }))}`;
     const text = h("p", { dir: "ltr" }, h("code", {}, link));
     return [
@@ -109,6 +129,11 @@ export class MarkViews {
   private go(stage: Stage): void {
     this.wasLost = this.stage.name !== "waiting";
     this.stage = stage;
+    this.review(false);
+  }
+
+  private review(isReviewing: boolean): void {
+    this.isReviewing = isReviewing;
     this.form.draw();
   }
 }

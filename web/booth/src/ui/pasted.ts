@@ -24,7 +24,9 @@ function unescaped(text: string): string {
 export function possibleCodes(pasted: string): [string, ...string[]] {
   const text = visible(unescaped(unescaped(pasted.slice(0, MAX_PASTED_CODE))));
   const fragment = text.includes("#") ? text.split("#")[1]?.split(/[?&]/)[0] : text;
-  const likeliest = (fragment ?? "").replace(/^[^\p{L}\p{N}]+|[^\p{L}\p{N}]+$/gu, "");
+  const likeliest = (fragment ?? "")
+    .replace(/^[^\p{L}\p{N}]+|[^\p{L}\p{N}]+$/gu, "")
+    .replace(/\p{P}/gu, "-");
   const words = text.match(/[\p{L}\p{N}]+/gu) ?? [];
   const runs = words.map((_, first) => {
     let run = "";

@@ -282,6 +282,7 @@ export class VotePage {
         this.tab.update({ answered: false });
         const band = bandOf(this.site.manifest.sections, member);
         const form = new BallotForm(this.site, band, (view) => this.showForm(view), {
+          member,
           review: (answers) => this.run(casting.review(answers)),
           cast: (answers) => this.run(casting.cast(answers)),
           check: (answers, show) => this.run(casting.check(answers, show)),

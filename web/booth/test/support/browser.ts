@@ -84,6 +84,12 @@ export const heading = (page: Page, name: string) =>
 
 export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
 
+/** Casts the ballot whose square is shown. */
+export async function castMark(page: Page): Promise<void> {
+  await press(page, "Review and cast my ballot");
+  await press(page, "Cast my ballot");
+}
+
 /** From the questions to the review. */
 export async function answer(page: Page, choose: (question: number) => boolean): Promise<void> {
   await heading(page, "Your ballot");

@@ -128,7 +128,7 @@ class WalkThroughTest {
     Path work = Files.createDirectory(dir.resolve("work"));
     String output = runFederation(script, work);
     assertTrue(
-        output.matches("(?s).*were sealed.*1\\) Ivy.*whose mark you gave.*has another ballot.*"),
+        output.matches("(?s).*were sealed.*1\\) Ivy.*whose mark you gave.*is for another code.*"),
         output);
 
     assertTrue(output.contains("(line 1): she voted online"), output);

@@ -1,7 +1,6 @@
 package org.quorate.client.terminal;
 
 import java.io.IOException;
-import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -25,7 +24,7 @@ final class CheckedTerminal {
   }
 
   /** Shows her marks to test or cast, until the visit has its ballot or needs none. */
-  void run(Visit visit, boolean[] answers, GatheredEvidence evidence)
+  void run(Visit visit, int member, boolean[] answers, GatheredEvidence evidence)
       throws IOException, InterruptedException {
     dialogue.say("On a second device, open the checker at the address in your letter or mail.");
     Consumer<HeldSession> listener = held -> next.complete(held);
@@ -34,7 +33,7 @@ final class CheckedTerminal {
         instanceof HeldSession held) {
       next = new CompletableFuture<>();
       Point mark = held.session().mark();
-      show("mark", mark.encode());
+      show(new CheckLink.Mark(mark, member));
       if (!dialogue.choosesTest("Once the second device has that, and has asked you:")) {
         var _ = visit.seal(answers);
         continue;
@@ -54,11 +53,11 @@ final class CheckedTerminal {
 
   private void disclose(Point mark, byte[] disclosure) {
     DisclosureKey key = DisclosureKey.draw();
-    show("disclosure", key.encrypt(mark, disclosure));
+    show(new CheckLink.Disclosure(key.encrypt(mark, disclosure)));
     dialogue.say("Then type this key on the second device: " + key.typed());
   }
 
-  private void show(String kind, byte[] bytes) {
-    dialogue.say(showLink.apply(checker + "#" + kind + "-" + HexFormat.of().formatHex(bytes)));
+  private void show(CheckLink link) {
+    dialogue.say(showLink.apply(checker + link.fragment()));
   }
 }

@@ -7,7 +7,12 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.VotingClient;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.quorate.client.terminal.CheckLink.Disclosure;
+import org.quorate.client.terminal.CheckLink.Mark;
 import org.quorate.client.member.Verdict;
 import org.quorate.group.Entropy;
 import org.quorate.group.Point;
@@ -19,7 +24,7 @@ import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.DisclosureKey;
 
 /** The second device of "Check this device", at a terminal. */
-public record TerminalChecker(Manifest manifest, VotingClient client, Dialogue dialogue) {
+public record TerminalChecker(Manifest manifest, IntFunction<CompletableFuture<Optional<Verdict>>> lookUp, Dialogue dialogue) {
   private static final Duration BOARD_PATIENCE = Duration.ofMinutes(2);
 
   static String address(Definition definition) {
@@ -32,39 +37,90 @@ public record TerminalChecker(Manifest manifest, VotingClient client, Dialogue d
   /** Takes marks until one is cast. Throws if the check fails. */
   public void run() throws IOException, InterruptedException {
     var _ = address(manifest.definition());
-    int member =
-        Credential.indexOf(
-            manifest,
-            dialogue.ask("The first 7 characters of your code, from your letter or mail: "));
-    OwnQuestions own = OwnQuestions.of(manifest, member, Entropy.secure());
-    Point mark = Point.decode(link("mark"));
-    while (dialogue.choosesTest("Toss a coin, and then tell the first device too:")) {
-      boolean[] answers =
-          DeviceMark.open(manifest.parameters().shape(member), mark, disclosure(mark));
-      dialogue.say("These answers were sealed. If they are not yours, do not vote on that device.");
-      dialogue.showAnswers(
-          own,
-          manifest.definition().wordings().getFirst(),
-          IntStream.range(0, own.places().size())
-              .mapToObj(q -> own.layout().marked(answers, q))
-              .toList());
-      mark = Point.decode(link("mark"));
+    int member = askIndex();
+    for (Mark mark = askMark(member); mark != null; mark = settle(member, mark.point())) {
+      while (member != mark.claimed()) {
+        dialogue.say(
+            "That mark is for another code than the one that you typed. If you had the characters"
+                + " right, the check has failed: do not vote on that device.");
+        member = askIndex();
+      }
     }
-    var _ = dialogue.ask("Press Enter once the first device shows its receipt. ");
-    if (!(Futures.awaitIo(client.lookUp(member, client.anyReplica()), BOARD_PATIENCE).orElse(null)
-        instanceof Verdict.AlreadyVoted logged)) {
-      throw new IllegalStateException(
-          "the check has failed: the board has no ballot for your code");
+  }
+
+  private int askIndex() throws IOException {
+    return Credential.indexOf(
+        manifest, dialogue.ask("The first 7 characters of your code, from your letter or mail: "));
+  }
+
+  /** Sees the mark tested or cast. Gives the next mark, if there is one. */
+  private @Nullable Mark settle(int member, Point mark) throws IOException, InterruptedException {
+    boolean tests = dialogue.choosesTest("Toss a coin, and then tell the first device too:");
+    while (true) {
+      String typed =
+          dialogue.ask(
+              tests
+                  ? "The link with #disclosure from the first device: "
+                  : "Press Enter once the first device shows its receipt. ");
+      switch (read(typed, member).orElse(null)) {
+        case Mark next when !next.point().equals(mark) -> {
+          requireHerOwnDoing("the last mark was neither tested nor cast");
+          return next;
+        }
+        case Disclosure(byte[] encrypted) when tests -> {
+          showAnswers(member, mark, decrypt(mark, encrypted));
+          return askMark(member);
+        }
+        case Disclosure _ -> throw failure("that link is from a test that you had not chosen");
+        case null, default -> {
+          if (!tests && typed.isBlank()) {
+            find(member, mark);
+            return null;
+          }
+        }
+      }
+    }
+  }
+
+  /** A device escapes a test by dropping its mark. Only she knows whose doing that was. */
+  private void requireHerOwnDoing(String what) throws IOException {
+    String question =
+        "That is a new mark. Did you go back by your own choice, and not because the first device"
+            + " led you to? Type yes or no: ";
+    if (!dialogue.ask(question).strip().equalsIgnoreCase("yes")) {
+      throw failure(what);
+    }
+  }
+
+  private void showAnswers(int member, Point mark, byte[] disclosure) {
+    OwnQuestions own = OwnQuestions.of(manifest, member, Entropy.secure());
+    boolean[] answers = DeviceMark.open(manifest.parameters().shape(member), mark, disclosure);
+    dialogue.say("These answers were sealed. If they are not yours, do not vote on that device.");
+    dialogue.showAnswers(
+        own,
+        manifest.definition().wordings().getFirst(),
+        IntStream.range(0, own.places().size())
+            .mapToObj(q -> own.layout().marked(answers, q))
+            .toList());
+  }
+
+  private void find(int member, Point mark) throws IOException, InterruptedException {
+    Verdict verdict = Futures.awaitIo(lookUp.apply(member), BOARD_PATIENCE).orElse(null);
+    if (verdict instanceof Verdict.Closed) {
+      throw new IllegalStateException("voting has closed, with no ballot for your code");
+    }
+    if (!(verdict instanceof Verdict.AlreadyVoted logged)) {
+      throw failure("the board has no ballot for your code");
     }
     if (!DeviceMark.of(manifest, EscrowBallot.decode(manifest.parameters(), logged.ballot()))
         .equals(mark)) {
       throw new IllegalStateException(
-          "the check has failed: the board has another ballot for your code");
+          "the board has another ballot for your code. If you chose to go back before you cast, that"
+              + " made a new ballot, which was not checked. Otherwise the check has failed");
     }
   }
 
-  private byte[] disclosure(Point mark) throws IOException {
-    byte[] encrypted = link("disclosure");
+  private byte[] decrypt(Point mark, byte[] encrypted) throws IOException {
     while (true) {
       var opened =
           new DisclosureKey(dialogue.ask("The key that the first device shows with it: "))
@@ -77,14 +133,25 @@ public record TerminalChecker(Manifest manifest, VotingClient client, Dialogue d
     }
   }
 
-  private byte[] link(String kind) throws IOException {
-    Pattern form = Pattern.compile("#" + kind + "-((?:[0-9a-f]{2}){32,176})$");
+  private Mark askMark(int member) throws IOException {
     while (true) {
-      Matcher found =
-          form.matcher(dialogue.ask("The link with #" + kind + " from the first device: ").strip());
-      if (found.find()) {
-        return HexFormat.of().parseHex(found.group(1));
+      String typed = dialogue.ask("The link with #mark from the first device: ");
+      if (read(typed, member).orElse(null) instanceof Mark mark) {
+        return mark;
       }
     }
+  }
+
+  private Optional<CheckLink> read(String typed, int member) {
+    Optional<CheckLink> link =
+        CheckLink.read(typed, manifest.parameters().shape(member).layout().answers());
+    if (link.isEmpty() && !typed.isBlank()) {
+      dialogue.say("That is not a whole link. Copy all of it.");
+    }
+    return link;
+  }
+
+  private static IllegalStateException failure(String why) {
+    return new IllegalStateException("the check has failed: " + why);
   }
 }

@@ -254,7 +254,7 @@ public final class TerminalVote {
         if (checked == null) {
           var _ = visit.seal(hers);
         } else {
-          checked.run(visit, hers, evidence);
+          checked.run(visit, member, hers, evidence);
         }
         evidence.add(Fact.ANSWERED);
       }

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.UUID;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
+import org.quorate.client.terminal.CheckLink;
 import org.quorate.client.terminal.Pasted;
+import org.quorate.group.Point;
 import org.quorate.election.HexFields;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.fleet.HostList;
@@ -85,6 +87,13 @@ final class FileDecoders {
                 "Hi\n> c2sp.org/tlog-proof@v1\n> index 1\n> %1$s=\n>\n> quorate/ab\n> 2\n> %1$s=\n>\n> — quorate/ab %2$s=\n"
                     .formatted("h".repeat(43), "s".repeat(91))),
             input -> Pasted.receipt(new String(input, UTF_8))));
+    targets.add(
+        new Target(
+            "check-link",
+            utf8(new CheckLink.Mark(Point.BASE, 1).fragment()),
+            input ->
+                CheckLink.read(new String(input, UTF_8), 3)
+                    .orElseThrow(() -> new IllegalArgumentException("not a whole link"))));
     targets.add(
         new Target(
             "invitation",
