@@ -5,8 +5,8 @@ import type { Browser, Page } from "playwright-core";
 import { answer, cast, heading, launch, newDevice, PHONE, press, scan } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { lookUpInTime } from "./support/look-up.ts";
-import { nodeNetwork } from "./support/member.ts";
-import { eventually, java, quorate, ROOT } from "./support/programs.ts";
+import { amend } from "./support/member.ts";
+import { quorate } from "./support/programs.ts";
 
 const MEMBERS = 6;
 
@@ -68,17 +68,7 @@ test("in the grace period voting is not called open, until the deadline is moved
 test("a code that was replaced or withdrawn is told so, at its link or when it casts", async () => {
   const reading = await follow(2);
   await answer(reading, () => true);
-  const pairs = [2, MEMBERS, 3, -1].map(String);
-  const entries = await java(
-    `${ROOT}web/booth/test/support/Amend.java`,
-    cluster.path("made"),
-    ...pairs,
-  );
-  const address = cluster.addresses.get("replica-1") ?? "";
-  for (const hex of entries.trim().split("\n")) {
-    const post = { address, path: "/amendments", body: Buffer.from(hex, "hex"), timeout: 12_000 };
-    await eventually("an amendment", async () => (await nodeNetwork(cluster)(post)).status === 200);
-  }
+  await amend(cluster, 2, MEMBERS, 3, -1);
   await press(reading, "Cast my ballot");
   await reading.getByText("It was replaced by a newer code").waitFor();
   await scan(reading, "replaced-phone");

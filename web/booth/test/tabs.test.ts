@@ -1,6 +1,7 @@
 // What she is told in one tab of what happened in another, and when she comes after the deadline.
 // The tests run in order: the election begins in its grace period, and is then extended.
 import assert from "node:assert/strict";
+import { writeFileSync } from "node:fs";
 import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at, header } from "../src/protocol/bytes.ts";
@@ -18,8 +19,10 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
-import { manifestOf, nodeNetwork } from "./support/member.ts";
+import { amend, manifestOf, nodeNetwork } from "./support/member.ts";
 import { java, quorate, ROOT } from "./support/programs.ts";
+
+const MEMBERS = 24;
 
 const cluster = new Cluster();
 let browser: Browser;
@@ -55,7 +58,7 @@ async function greetAsLate(page: Page, member: number): Promise<void> {
 }
 
 before(async () => {
-  const plan = { title: "Tabs", questions: ["Agreed?"], members: 24, authorities: 3 };
+  const plan = { title: "Tabs", questions: ["Agreed?"], members: MEMBERS, authorities: 3 };
   await cluster.setUp({ ...plan, replicas: 1, opensInHours: -2, overdue: true });
   await cluster.start(...cluster.addresses.keys());
   browser = await launch(cluster.certificateHash);
@@ -141,6 +144,8 @@ test("the next member's Leave does not stop the sending of the last one's ballot
 
 test("silence and a fast clock do not hide a ballot that can still be cast", async () => {
   const page = await newDevice(browser, PHONE);
+  // A machine with only a loopback calls itself offline.
+  await page.addInitScript('Object.defineProperty(navigator, "onLine", { value: true })');
   await page.clock.install();
   await page.goto(`${cluster.site}#${nextCode()}`);
   await heading(page, "Your ballot");
@@ -156,6 +161,26 @@ test("silence and a fast clock do not hide a ballot that can still be cast", asy
   await page.unrouteAll();
   await answer(page, () => true);
   await cast(page);
+});
+
+test("a code whose amendment the board lacks is told so, and its ballot counts once that comes", async () => {
+  const [onPage, atTerminal] = [MEMBERS, MEMBERS + 1];
+  writeFileSync(cluster.path("code"), at(cluster.codes, atTerminal));
+  const vote = () =>
+    quorate(
+      ...["vote", "--election", cluster.election, "--id", cluster.id, "--answers", "yes"],
+      ...["--code-file", cluster.path("code"), "--data", cluster.path("terminal")],
+    );
+  const page = await newDevice(browser, PHONE);
+  await page.goto(`${cluster.site}#${at(cluster.codes, onPage)}`);
+  await answer(page, () => true);
+  await press(page, "Cast my ballot");
+  await heading(page, "This code is not active");
+  await scan(page, "inactive-phone");
+  await assert.rejects(vote(), { code: 1, stderr: /this code is not active.*help desk/ });
+  await amend(cluster, -1, onPage, -1, atTerminal);
+  await heading(page, "Your ballot is cast");
+  assert.match(await vote(), /Your ballot is cast/);
 });
 
 test("one who first comes in the grace period gets no ballot, until the deadline moves", async () => {

@@ -208,7 +208,10 @@ for (const version of [1, 2, 3]) {
     );
     if (version === 1) return;
     assert.equal(readExtension(frozen("extension")), extended);
-    assert.deepEqual(readAmendment(frozen("amendment")), { revoked: 1, activates: true });
+    assert.deepEqual(readAmendment(frozen("amendment")), {
+      revoked: 1,
+      activated: manifest.members,
+    });
     assert.equal(at(at(manifest.wordings, 1).questions, 2), "Présidence");
   });
 }

@@ -2,7 +2,7 @@
 // counts only once f + 1 have given it. An honest one says "not yet" only after a quorum has shown
 // it to be up to date.
 import { type Bytes, check, equal, Reader, unlessInvalid } from "../protocol/bytes.ts";
-import { type Close, readClose, readExtension } from "../protocol/entries.ts";
+import { type Close, readAmendment, readClose, readExtension } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { checkConsistency, leafHash, splitHashes, type TreeHead } from "../tlog/merkle.ts";
 import {
@@ -71,6 +71,18 @@ export class Board {
     };
     if (this.manifest.format.hasTerms) await this.tryOnce("/extension", judge);
     return this.closes;
+  }
+
+  /** Whether her code is a spare for which a quorum of replicas have no amendment. */
+  async isInactive(member: number): Promise<boolean> {
+    if (member < this.manifest.members) return false;
+    const enough = this.vouched(true, this.manifest.quorum);
+    const found = ok((body) => {
+      check(readAmendment(this.proven(body).entry).activated === member, "another spare");
+      return false;
+    });
+    const judge = (reply: Reply) => (reply.status === 404 ? enough() : found(reply));
+    return (await this.tryOnce(`/spares/${member}`, judge)) ?? false;
   }
 
   takeExtension(body: Bytes): void {

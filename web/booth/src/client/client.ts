@@ -309,6 +309,10 @@ export class Client {
     return unlessInvalid(verify) ?? false;
   }
 
+  isInactive(member: number): Promise<boolean> {
+    return this.board.isInactive(member);
+  }
+
   deadline(): Promise<number> {
     return this.board.deadline();
   }

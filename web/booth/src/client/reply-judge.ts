@@ -97,8 +97,8 @@ export class ReplyJudge {
   }
 
   private revoked(body: Bytes): Answer {
-    const { revoked, activates } = readAmendment(this.board.proven(body).entry);
+    const { revoked, activated } = readAmendment(this.board.proven(body).entry);
     check(revoked === this.member, "the amendment does not revoke her code");
-    return settled({ kind: activates ? "replaced" : "withdrawn" });
+    return settled({ kind: activated === undefined ? "withdrawn" : "replaced" });
   }
 }

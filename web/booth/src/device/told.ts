@@ -20,7 +20,11 @@ export type Fact =
   | "no-log"
   | "invalid"
   | "not-running"
-  | "late";
+  | "late"
+  | "extended"
+  | "inactive"
+  | "silent"
+  | "unsaved";
 
 export interface Evidence extends Partial<Record<Source, Whose>> {
   /** The finished ballot that this device has. */
@@ -35,8 +39,8 @@ export type Told =
       readonly source: Source;
       readonly unused: boolean;
     }
-  | { readonly kind: "posting"; readonly unused: boolean }
-  | { readonly kind: "revoked" | "closed" | "ended" | "invalid" | "not-running" }
+  | { readonly kind: "posting" | "unanswered"; readonly unused: boolean }
+  | { readonly kind: "revoked" | "closed" | "ended" | "invalid" | "not-running" | "inactive" }
   | { readonly kind: "awaits-copy" | "late" | "open" };
 
 /** A proof beats the word of f + 1 replicas, and that beats silence, in whatever order they came. */
@@ -53,8 +57,17 @@ export function tell(evidence: Evidence): Told {
     return { kind: whose === "these" ? "cast" : "cast-earlier", source, unused };
   }
   if (refusal) return { kind: refusal };
-  const unsigned = (["not-running", "invalid"] as const).find((each) => facts.has(each));
+  const unsigned = (["not-running", "invalid", "inactive"] as const).find((each) =>
+    facts.has(each),
+  );
   if (unsigned) return { kind: facts.has("searched") ? unsigned : "awaits-copy" };
+  if (facts.has("ended") && facts.has("silent"))
+    return { kind: "unanswered", unused: isUnused(made) };
   if (made) return { kind: "posting", unused: isUnused(made) };
-  return { kind: (["ended", "late"] as const).find((each) => facts.has(each)) ?? "open" };
+  if (facts.has("ended")) return { kind: "ended" };
+  return { kind: facts.has("late") && !facts.has("extended") ? "late" : "open" };
 }
+
+/** The facts that hold. */
+export const factsOf = (known: Partial<Record<Fact, boolean>>) =>
+  new Set((Object.keys(known) as Fact[]).filter((fact) => known[fact]));

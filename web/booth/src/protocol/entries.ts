@@ -35,9 +35,9 @@ export function readClose(manifest: Manifest, entry: Bytes, position: number): C
 /** The new deadline in an extension. */
 export const readExtension = (entry: Bytes): number => Reader.of(Tag.extension, entry).u64();
 
-/** The credential that an amendment revokes, if any, and whether it activates another. */
-export function readAmendment(entry: Bytes): { revoked: number | undefined; activates: boolean } {
+/** The credentials that an amendment revokes and activates, if any. */
+export function readAmendment(entry: Bytes): Record<"revoked" | "activated", number | undefined> {
   const input = Reader.of(Tag.amendment, entry);
-  const revoked = input.u8() === 1 ? input.u32() : undefined;
-  return { revoked, activates: input.u8() === 1 };
+  const index = () => (input.u8() === 1 ? input.u32() : undefined);
+  return { revoked: index(), activated: index() };
 }

@@ -79,6 +79,14 @@ export function outcomeView(
         title: "revoked.title",
         body: [notice("bad", t(`revoked.${outcome.kind}`)), done],
       };
+    case "inactive":
+      return {
+        title: "inactive.title",
+        body: [
+          notice("bad", t("inactive.text")),
+          actions(button(t("leave.posting"), finish, true)),
+        ],
+      };
     case "invalid":
       return {
         title: "invalid.title",

@@ -80,7 +80,7 @@ export function findReceipt(
 ): { proof: string } | { lacks: "header" | "index" | "head" | "signatures" } {
   const words = pasted
     .slice(0, MAX_PASTED_RECEIPT)
-    .replace(/\p{Cf}/gu, "")
+    .replace(/\p{Cf}|<mailto:[^<>]*>/gu, "")
     .replace(/[\s\u0085>]+/g, " ")
     .replace(NAME, (name) => name.replaceAll(" ", ""));
   if (!words.includes(RECEIPT_HEADER)) return { lacks: "header" };

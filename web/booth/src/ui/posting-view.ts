@@ -1,11 +1,10 @@
+import { SLOW_POST } from "../device/casting.ts";
+import { factsOf, tell } from "../device/told.ts";
 import { actions, button, h, notice, setText } from "./dom.ts";
 import { lineText } from "./line-view.ts";
 import type { View } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { t, withConnection } from "./texts.ts";
-
-/** After this many milliseconds without a receipt, she is told what happens if she goes. */
-const SLOW_POST = 4000;
 
 /** The wait between a finished ballot and the verdict on it. */
 export class PostingView {
@@ -13,6 +12,7 @@ export class PostingView {
   private readonly line = h("p", { role: "status" });
   private readonly silence = h("p", { class: "notice warn", role: "status" });
   private slow = false;
+  private unsaved = false;
   private gaveUp: boolean | undefined;
   private readonly leaving = h("div");
 
@@ -26,8 +26,9 @@ export class PostingView {
   ) {
     setTimeout(async () => {
       const slow = unused ? "saved.waiting" : "wait.slow";
-      this.progress.textContent = t((await saved) ? slow : "wait.unsaved");
-      if (await saved) this.leaving.append(actions(button(t("leave.posting"), leave, true)));
+      this.unsaved = !(await saved);
+      this.progress.textContent = t(this.unsaved ? "wait.unsaved" : slow);
+      if (!this.unsaved) this.leaving.append(actions(button(t("leave.posting"), leave, true)));
       this.slow = true;
     }, SLOW_POST);
   }
@@ -43,7 +44,8 @@ export class PostingView {
   draw(): void {
     const { ended, seemsOver } = this.site;
     setText(this.silence, seemsOver ? t("silent.late") : withConnection("").trim());
-    const gaveUp = this.slow && ended !== undefined;
+    const facts = factsOf({ silent: this.slow, ended: ended !== undefined, unsaved: this.unsaved });
+    const gaveUp = tell({ made: "these", facts }).kind === "unanswered";
     if (gaveUp === this.gaveUp) return;
     this.gaveUp = gaveUp;
     const unused = this.unused && notice("warn", t("posting.unused"));

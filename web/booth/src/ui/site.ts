@@ -46,6 +46,11 @@ export class Site {
     return Date.now() >= this.deadline;
   }
 
+  /** The log proves a later deadline, which her clock has not reached. */
+  get isExtended(): boolean {
+    return this.deadline > this.manifest.closes && !this.overdue;
+  }
+
   /**
    * The grace period has passed too, and nobody answered though she is online. It is only a guess:
    * her clock may be wrong, or the deadline may have moved.

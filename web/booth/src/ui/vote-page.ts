@@ -237,7 +237,7 @@ export class VotePage {
   private leave(): void {
     const { member } = this.tab.visit;
     if (member !== undefined) this.otherTabs.tellLeft(member);
-    if (this.posting || this.site.isNeeded || !navigator.onLine) {
+    if (this.posting || this.site.isNeeded) {
       // A reload that failed would leave no page to send her ballot, or an earlier member's.
       this.casting?.dropAnswers();
       this.forgetMember("code");

@@ -87,7 +87,7 @@ final class MakeElection {
     }
     LocalElection election = builder.create(Path.of(args[0]));
     System.out.println(election.folder().manifest().idHex());
-    IntStream.range(0, members)
+    IntStream.range(0, election.folder().manifest().parameters().voters())
         .forEach(i -> System.out.println(election.credentials().credential(i).code(election.folder().manifest())));
   }
 }

@@ -8,6 +8,7 @@ import { type Call, type Network, NO_REPLY, type Reply } from "../../src/client/
 import { at } from "../../src/protocol/bytes.ts";
 import { type Manifest, readManifest } from "../../src/protocol/manifest.ts";
 import type { Cluster } from "./cluster.ts";
+import { eventually, java, ROOT } from "./programs.ts";
 
 /** Stands between her and the nodes. `send` passes a call on. */
 export type Meddler = (call: Call, send: Network) => Promise<Reply>;
@@ -35,6 +36,17 @@ export function nodeNetwork(cluster: Cluster): Network {
       sent.on("timeout", () => sent.destroy()).on("error", () => give(NO_REPLY));
       sent.end(body);
     });
+}
+
+/** Logs amendments, from pairs of a credential to revoke and one to activate, or -1. */
+export async function amend(cluster: Cluster, ...pairs: number[]): Promise<void> {
+  const tool = `${ROOT}web/booth/test/support/Amend.java`;
+  const entries = await java(tool, cluster.path("made"), ...pairs.map(String));
+  const address = cluster.addresses.get("replica-1") ?? "";
+  for (const hex of entries.trim().split("\n")) {
+    const post = { address, path: "/amendments", body: Buffer.from(hex, "hex"), timeout: 12_000 };
+    await eventually("an amendment", async () => (await nodeNetwork(cluster)(post)).status === 200);
+  }
 }
 
 export const manifestOf = (cluster: Cluster): Manifest =>

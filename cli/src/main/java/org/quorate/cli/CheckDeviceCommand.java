@@ -29,7 +29,11 @@ final class CheckDeviceCommand implements Callable<Integer> {
     Manifest manifest = election.manifest();
     try (Network network = election.network(manifest);
         VotingClient client = new VotingClient(manifest, network, 1)) {
-      new TerminalChecker(manifest, member -> client.lookUp(member, client.anyReplica()), Dialogue.standard(spec.commandLine().getErr())).run();
+      new TerminalChecker(
+              manifest,
+              member -> client.lookUp(member, client.anyReplica()),
+              Dialogue.standard(spec.commandLine().getErr()))
+          .run();
     }
     System.out.println("Your ballot on the board is the one whose mark you gave.");
     return 0;

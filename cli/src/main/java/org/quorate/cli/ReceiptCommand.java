@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.quorate.base.Futures;
@@ -49,7 +50,7 @@ final class ReceiptCommand {
     @Spec CommandSpec spec;
     @Mixin PinnedElection election;
 
-    @Parameters(paramLabel = "FILE", description = "The receipt, or a text that holds it.")
+    @Parameters(paramLabel = "FILE", description = "The receipt, or a text that holds one or more.")
     Path file;
 
     @Option(
@@ -59,8 +60,18 @@ final class ReceiptCommand {
 
     @Override
     public Integer call() throws IOException {
-      byte[] receipt = Pasted.receipt(SmallFile.readText(file, Pasted.MAX_BYTES));
+      List<byte[]> receipts = Pasted.receipts(SmallFile.readText(file, Pasted.MAX_BYTES));
       Manifest manifest = election.manifest();
+      for (int i = 0; i < receipts.size(); i++) {
+        if (receipts.size() > 1) {
+          spec.commandLine().getOut().printf("Receipt %d of %d:%n", i + 1, receipts.size()).flush();
+        }
+        check(receipts.get(i), manifest);
+      }
+      return 0;
+    }
+
+    private void check(byte[] receipt, Manifest manifest) throws IOException {
       try {
         if (fromCopy) {
           checkCopy(
@@ -68,7 +79,6 @@ final class ReceiptCommand {
         } else {
           checkBoard(receipt, manifest);
         }
-        return 0;
       } catch (ReceiptCheck.Forked forked) {
         Path evidence = file.resolveSibling(forked.evidence().fileName());
         PendingFile.replace(evidence, forked.evidence().encode());

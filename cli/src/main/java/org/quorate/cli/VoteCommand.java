@@ -109,16 +109,27 @@ public final class VoteCommand implements Callable<Integer> {
     try (Network network = election.network(manifest);
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
-      Callable<String> deadline = () -> BoardNotice.deadline(manifest, network);
+      Callable<BoardNotice.Deadline> deadline = () -> BoardNotice.deadline(manifest, network);
       VotingClient hers = client.atHome(network, ROUND_TRIP, new Standing());
       IntFunction<Optional<Proven>> inCopy =
           member -> MirroredBallots.find(VotingSite.recordOf(election.source), manifest, member);
-      TerminalVote vote = new TerminalVote(manifest, hers, inCopy, deadline, dialogue, wording);
+      TerminalVote vote =
+          new TerminalVote(
+              manifest,
+              hers,
+              inCopy,
+              deadline,
+              member -> BoardNotice.isInactive(manifest, network, member),
+              dialogue,
+              wording);
       if (check) {
         vote.checkDevice(
             link -> (CommandLine.Help.Ansi.AUTO.enabled() ? QrCode.forTerminal(link) : "") + link);
       }
       return report(vote.run(code, answers, data));
+    } catch (TerminalVote.Unanswered closed) {
+      spec.commandLine().getOut().printf("%s%n", closed.getMessage()).flush();
+      return CLOSED;
     }
   }
 

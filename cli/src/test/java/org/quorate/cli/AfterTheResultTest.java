@@ -7,14 +7,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.lab.fixture.Cli;
 
 /** The nodes are off, and the site has the finished record. */
 @Timeout(240)
 class AfterTheResultTest extends DeskFixture {
   @Test
-  @KnownBug(id = "B1107", failsWith = "Agreed?")
   void oneWhoHasNotVotedIsToldOfTheCloseAndAskedNoQuestion() throws Exception {
     open(1, 10, "");
     small.vote(0, firstCode(0));

@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -69,10 +70,12 @@ class TerminalTest extends ClientFixture {
   private IntFunction<Optional<Proven>> inCopy;
   private CompletableFuture<String> deadline;
   private Callable<String> notice;
+  private Optional<Instant> extension;
 
   @BeforeEach
   void sitDown(@TempDir Path own) {
     folder = own;
+    extension = Optional.empty();
     inCopy = _ -> Optional.empty();
     deadline = CompletableFuture.completedFuture("The deadline is far off.");
     notice = () -> deadline.get();
@@ -259,6 +262,19 @@ class TerminalTest extends ClientFixture {
             IllegalStateException.class, () -> session(client, "").run(code, null, folder));
     assertTrue(late.getMessage().contains("too late to begin"), late.getMessage());
     assertFalse(screen.toString().contains("First?"), screen::toString);
+  }
+
+  @Test
+  void aProvenExtensionOutweighsAuthoritiesThatHaveNotHeardOfIt() {
+    cluster.clock.now = Parties.CLOSES.plusSeconds(2);
+    extension = Optional.of(Parties.CLOSES.plusSeconds(3600));
+    notice =
+        () -> {
+          eventually("their word", () -> screen.toString().contains("too late to begin"));
+          return "";
+        };
+    assertThrows(IOException.class, () -> session(client, "").run(code, null, folder));
+    assertTrue(screen.toString().contains("First?"), screen::toString);
   }
 
   @Test
@@ -493,7 +509,7 @@ class TerminalTest extends ClientFixture {
   @Test
   void withTheBoardSilentTheDeadlineIsNotGivenAsCertain() throws Exception {
     cluster.conduct = (_, _) -> Cluster.dead();
-    String said = BoardNotice.deadline(parties.manifest, cluster.from(0));
+    String said = BoardNotice.deadline(parties.manifest, cluster.from(0)).sentence();
     assertTrue(said.contains("unless it was extended"), said);
   }
 
@@ -690,7 +706,8 @@ class TerminalTest extends ClientFixture {
         parties.manifest,
         through,
         inCopy,
-        notice,
+        () -> new BoardNotice.Deadline(notice.call(), extension),
+        _ -> false,
         new Dialogue(in, new PrintWriter(screen), null),
         parties.manifest.definition().wordings().getFirst());
   }

@@ -16,11 +16,31 @@ public final class MirroredBallots {
 
   private MirroredBallots() {}
 
-  /** Her ballot, proven. A copy that is missing, unfinished or damaged only withholds it. */
+  /**
+   * Her ballot, or else the close, proven. A copy that is missing, unfinished or damaged only
+   * withholds them, so the close does not show that she has no ballot.
+   */
   public static Optional<Proven> find(String place, Manifest manifest, int member) {
     try (PublicRecord copy = PublicRecord.at(place)) {
       // Until there is a result, the host is not shown which member asks.
       copy.sources().getFirst().open("result", 0).close();
+      CertifiedLog log = new HeadTracker(copy, manifest, _ -> {}).refresh();
+      long close = log.size() - 1;
+      while (Entry.kind(log.entry(close)) == Entry.Kind.OPENING) {
+        close--;
+      }
+      if (Entry.kind(log.entry(close)) != Entry.Kind.CLOSE) {
+        return Optional.empty();
+      }
+      Optional<Proven> ballot = ballot(copy, log, member);
+      return ballot.isPresent() ? ballot : Optional.of(proven(log, close));
+    } catch (IOException | UncheckedIOException | IllegalArgumentException withheld) {
+      return Optional.empty();
+    }
+  }
+
+  private static Optional<Proven> ballot(PublicRecord copy, CertifiedLog log, int member) {
+    try {
       byte[] list = copy.read(FOLDER + "/" + member / MEMBERS_IN_A_FILE, 1 + 4 * MEMBERS_IN_A_FILE);
       int at = 1 + 4 * (member % MEMBERS_IN_A_FILE);
       int position =
@@ -28,18 +48,17 @@ public final class MirroredBallots {
       if (position <= 0) {
         return Optional.empty();
       }
-      CertifiedLog log = new HeadTracker(copy, manifest, _ -> {}).refresh();
-      byte[] entry = log.entry(position);
-      if (Entry.kind(entry) != Entry.Kind.BALLOT
-          || Entry.member(entry) != member
-          || Entry.kind(log.entry(log.size() - 1)) != Entry.Kind.OPENING) {
-        return Optional.empty();
-      }
-      Receipt receipt =
-          new Receipt(position, log.tree().inclusion(position, log.size()), log.head());
-      return Optional.of(new Proven(entry, receipt.encode()));
+      return Optional.of(proven(log, position))
+          .filter(it -> Entry.kind(it.entry()) == Entry.Kind.BALLOT)
+          .filter(it -> Entry.member(it.entry()) == member);
     } catch (IOException | UncheckedIOException | IllegalArgumentException withheld) {
       return Optional.empty();
     }
+  }
+
+  private static Proven proven(CertifiedLog log, long position) throws IOException {
+    byte[] entry = log.entry(position);
+    Receipt receipt = new Receipt(position, log.tree().inclusion(position, log.size()), log.head());
+    return new Proven(entry, receipt.encode());
   }
 }

@@ -35,14 +35,30 @@ public final class BoardNotice {
     }
   }
 
+  /** The current deadline in words, and the extension that the log proves, if any. */
+  public record Deadline(String sentence, Optional<Instant> extension) {}
+
   private BoardNotice() {}
 
   /**
-   * A sentence with the current deadline.
+   * Whether her code is a spare for which a quorum of replicas have no amendment. Fewer could all
+   * be liars, or behind.
+   */
+  public static boolean isInactive(Manifest manifest, Network network, int member) {
+    try {
+      return member >= manifest.definition().members()
+          && new BoardQuery(manifest, network).lacksActivation(member, PATIENCE);
+    } catch (IOException interrupted) {
+      return false;
+    }
+  }
+
+  /**
+   * The current deadline.
    *
    * @throws NotRunning if more than f replicas are joining, so that there is no quorum
    */
-  public static String deadline(Manifest manifest, Network network)
+  public static Deadline deadline(Manifest manifest, Network network)
       throws IOException, InterruptedException {
     Definition definition = manifest.definition();
     BoardQuery board = new BoardQuery(manifest, network);
@@ -57,9 +73,11 @@ public final class BoardNotice {
     boolean claimed = replicas.stream().anyMatch(r -> r.deadline().isAfter(definition.closes()));
     Optional<Instant> later = claimed ? board.provenDeadline(PATIENCE) : Optional.empty();
     boolean isSure = replicas.size() >= definition.quorum() && claimed == later.isPresent();
-    return "The deadline is "
-        + Zones.text(later.orElse(definition.closes()), definition.zone())
-        + (isSure ? "." : ", unless it was extended: too few replicas answer.");
+    return new Deadline(
+        "The deadline is "
+            + Zones.text(later.orElse(definition.closes()), definition.zone())
+            + (isSure ? "." : ", unless it was extended: too few replicas answer."),
+        later);
   }
 
   private static List<ReplicaStatus> statuses(BoardQuery board) throws IOException {

@@ -52,6 +52,14 @@ record Evidence(Map<Source, Whose> ballots, @Nullable Whose made, Set<Fact> fact
     /** f + 1 replicas say that they have no log yet. */
     NOT_RUNNING,
     /** t authorities say that she came after the deadline. */
-    LATE
+    LATE,
+    /** A certified extension names a time that her clock has not reached. */
+    EXTENDED,
+    /** Her code is a spare, and a quorum of replicas have no amendment that activates it. */
+    INACTIVE,
+    /** The board has been asked for a while, and has given no verdict. */
+    SILENT,
+    /** The device could not save her ballot or her receipt. */
+    UNSAVED
   }
 }

@@ -118,6 +118,12 @@ final class GatheredEvidence {
           requireNonNull(refusals.get(has(Fact.REVOKED) ? Fact.REVOKED : Fact.CLOSED));
       case INVALID -> requireNonNull(refusals.get(Fact.INVALID));
       case NOT_RUNNING -> throw new BoardNotice.NotRunning();
+      case INACTIVE ->
+          throw new IllegalStateException(
+              "this code is not active: the board lacks the registrar's change that issued it. Your"
+                  + " ballot is saved here, and is not cast. Tell the help desk or the organiser, and"
+                  + " once they have mended it, run this command again");
+      case UNANSWERED -> throw new TerminalVote.Unanswered(made != null);
       case AWAITS_COPY, POSTING, ENDED, LATE, OPEN ->
           throw new IllegalStateException("no verdict yet: " + told.kind());
     };

@@ -2,7 +2,9 @@ package org.quorate.client.terminal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,7 +14,8 @@ public final class Pasted {
   /** A whole mail, with its quoted history. */
   public static final int MAX_BYTES = 256 * 1024;
 
-  private static final Pattern INVISIBLE = Pattern.compile("\\p{Cf}");
+  /** With the link that a mail program adds to a receipt's first line, which has an @. */
+  private static final Pattern INVISIBLE = Pattern.compile("\\p{Cf}|<mailto:[^<>]*+>");
 
   /** As a link scanner spells the link inside its own, once or twice over. */
   private static final Pattern ESCAPED_MARK = Pattern.compile("(?i)%(?:25)?23");
@@ -83,6 +86,24 @@ public final class Pasted {
   private static String plain(String pasted) {
     String text = INVISIBLE.matcher(pasted).replaceAll("");
     return ESCAPED_DASH.matcher(ESCAPED_MARK.matcher(text).replaceAll("#")).replaceAll("-");
+  }
+
+  /** Every different receipt in the text, as {@link #receipt} reads each. */
+  public static List<byte[]> receipts(String pasted) {
+    String[] parts = INVISIBLE.matcher(pasted).replaceAll("").split(Pattern.quote(HEADER), -1);
+    if (parts.length <= 2) {
+      return List.of(receipt(pasted));
+    }
+    Set<String> all = new LinkedHashSet<>();
+    for (int i = 1; i < parts.length; i++) {
+      try {
+        all.add(new String(receipt(HEADER + parts[i]), UTF_8));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "receipt %d of %d: %s".formatted(i, parts.length - 1, e.getMessage()), e);
+      }
+    }
+    return all.stream().map(text -> text.getBytes(UTF_8)).toList();
   }
 
   /**

@@ -2,18 +2,15 @@ package org.quorate.client.terminal;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HexFormat;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.quorate.base.Futures;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.client.member.Verdict;
 import org.quorate.client.terminal.CheckLink.Disclosure;
 import org.quorate.client.terminal.CheckLink.Mark;
-import org.quorate.client.member.Verdict;
 import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.protocol.definition.Definition;
@@ -24,7 +21,10 @@ import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.DisclosureKey;
 
 /** The second device of "Check this device", at a terminal. */
-public record TerminalChecker(Manifest manifest, IntFunction<CompletableFuture<Optional<Verdict>>> lookUp, Dialogue dialogue) {
+public record TerminalChecker(
+    Manifest manifest,
+    IntFunction<CompletableFuture<Optional<Verdict>>> lookUp,
+    Dialogue dialogue) {
   private static final Duration BOARD_PATIENCE = Duration.ofMinutes(2);
 
   static String address(Definition definition) {

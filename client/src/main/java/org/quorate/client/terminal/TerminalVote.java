@@ -17,6 +17,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
@@ -39,6 +40,7 @@ import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
+import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
@@ -58,6 +60,19 @@ public final class TerminalVote {
 
   /** The verdict, and the file that holds her receipt if one could be saved. */
   public record Ending(Verdict verdict, @Nullable Path receipt) {}
+
+  /** Voting has closed, and there is no verdict on her. */
+  public static final class Unanswered extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    Unanswered(boolean hasBallot) {
+      super(
+          "Voting has closed, and the board does not answer. "
+              + (hasBallot
+                  ? "So this cannot tell whether your ballot arrived in time. Try again later, or ask the organiser."
+                  : "No ballot was cast from this computer. If you voted elsewhere, that ballot stands."));
+    }
+  }
 
   private static final String BALLOT = "ballot";
 
@@ -82,6 +97,9 @@ public final class TerminalVote {
   /** Between searches of the site's copy, whose host may fail or be given the result later. */
   private static final Duration COPY_GAP = Duration.ofSeconds(10);
 
+  /** How long a post goes without a verdict before she first asks whether her code is active. */
+  private static final Duration SLOW_POST = Duration.ofSeconds(4);
+
   private static final DateTimeFormatter WHEN =
       DateTimeFormatter.ofPattern("d MMMM uuuu 'at' HH:mm", Locale.ENGLISH);
 
@@ -89,7 +107,8 @@ public final class TerminalVote {
   private final Definition definition;
   private final VotingClient client;
   private final IntFunction<Optional<Proven>> inCopy;
-  private final FutureTask<String> deadline;
+  private final FutureTask<BoardNotice.Deadline> deadline;
+  private final IntPredicate isInactive;
   private final Dialogue dialogue;
   private final Wording wording;
   private final Set<Delay> explained = ConcurrentHashMap.newKeySet();
@@ -100,18 +119,22 @@ public final class TerminalVote {
   private @Nullable CheckedTerminal checked;
 
   /**
-   * @param inCopy finds a member's ballot in the site's finished copy of the record. It may block
+   * @param inCopy finds a member's ballot in the site's finished copy of the record, or else the
+   *     close. It may block
    * @param deadline from {@link BoardNotice}, which can take seconds. It is asked once she has
    *     given her code, and her hello or her post does not wait for it
+   * @param isInactive from {@link BoardNotice} too, for a member whose post brings no verdict
    */
   public TerminalVote(
       Manifest manifest,
       VotingClient client,
       IntFunction<Optional<Proven>> inCopy,
-      Callable<String> deadline,
+      Callable<BoardNotice.Deadline> deadline,
+      IntPredicate isInactive,
       Dialogue dialogue,
       Wording wording) {
     this.inCopy = inCopy;
+    this.isInactive = isInactive;
     this.evidence = new GatheredEvidence(manifest.policy());
     this.deadline = new FutureTask<>(deadline);
     this.wording = wording;
@@ -186,7 +209,7 @@ public final class TerminalVote {
       return;
     }
     if (hers != null) {
-      awaitPost(client.post(member, hers, client.anyReplica()));
+      awaitPost(member, client.post(member, hers, client.anyReplica()));
     } else if (saved != null) {
       judgeOnBoard(member, saved, file);
     } else {
@@ -201,30 +224,28 @@ public final class TerminalVote {
     if (source == null) {
       return new Ending(verdict, null);
     }
-    boolean isSaved = source == Source.SAVED;
-    if (isSaved) {
+    if (source == Source.SAVED) {
       dialogue.say(told.kind() == Kind.LOST ? LOST : whyFromBefore());
     } else {
-      isSaved = save(told, evidence.proof(source), folder);
+      save(told, evidence.proof(source), folder);
     }
     warnOfFork(folder);
-    return new Ending(verdict, isSaved ? folder.resolve(RECEIPT) : null);
+    return new Ending(verdict, evidence.has(Fact.UNSAVED) ? null : folder.resolve(RECEIPT));
   }
 
   /** Her ballot counts whether or not this works, so a failure must not hide the verdict. */
-  private boolean save(Told told, Proven logged, DataFolder folder) {
+  private void save(Told told, Proven logged, DataFolder folder) {
     try {
       if (told.kind() == Kind.ALREADY_VOTED) {
         folder.write(OTHER_BALLOT, logged.entry());
       }
       folder.write(RECEIPT, logged.proof());
-      return true;
     } catch (IOException e) {
       dialogue.say(
           "Your receipt could not be saved ("
               + e.getMessage()
               + "). Once that is mended, run the same command again to get it.");
-      return false;
+      evidence.add(Fact.UNSAVED);
     }
   }
 
@@ -249,6 +270,10 @@ public final class TerminalVote {
     try {
       tellDeadline();
       awaitGreeting(visit, ticket);
+      if (evidence.told().kind() == Kind.ENDED) {
+        afterClose(member);
+        return;
+      }
       if (!visit.prepared().isDone() && !evidence.endsVisit()) {
         boolean[] hers = answers != null ? answers : ask(visit, questionsOf(credential));
         if (checked == null) {
@@ -265,7 +290,7 @@ public final class TerminalVote {
         case Prepared.Ballot made -> {
           folder.write(BALLOT, made.bytes());
           evidence.made(made.bytes(), Whose.THESE);
-          awaitPost(client.post(member, made, observer));
+          awaitPost(member, client.post(member, made, observer));
         }
       }
     } finally {
@@ -294,7 +319,11 @@ public final class TerminalVote {
     if (!toldDeadline) {
       toldDeadline = true;
       try {
-        dialogue.say(Futures.await(deadline));
+        BoardNotice.Deadline known = Futures.await(deadline);
+        dialogue.say(known.sentence());
+        if (known.extension().filter(Instant.now()::isBefore).isPresent()) {
+          evidence.add(Fact.EXTENDED);
+        }
       } catch (BoardNotice.NotRunning down) {
         evidence.add(Fact.NOT_RUNNING);
       }
@@ -309,12 +338,21 @@ public final class TerminalVote {
   /** Blocks until it finds her ballot or the run ends. Nothing that could succeed waits for it. */
   private void searchCopy(int member) {
     try {
-      Optional<Proven> found;
       do {
-        found = inCopy.apply(member);
-        found.ifPresent(ballot -> evidence.add(Source.COPY, ballot));
+        boolean hadEnded = evidence.has(Fact.ENDED);
+        Proven found = inCopy.apply(member).orElse(null);
+        if (found != null && Entry.kind(found.entry()) == Entry.Kind.BALLOT) {
+          evidence.add(Source.COPY, found);
+          return;
+        }
+        if (found != null) {
+          evidence.add(Fact.ENDED);
+        }
         evidence.add(Fact.SEARCHED);
-      } while (found.isEmpty() && !over.await(COPY_GAP.toMillis(), TimeUnit.MILLISECONDS));
+        if (hadEnded) {
+          evidence.add(Fact.SILENT);
+        }
+      } while (!over.await(COPY_GAP.toMillis(), TimeUnit.MILLISECONDS));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
@@ -445,13 +483,27 @@ public final class TerminalVote {
     }
   }
 
-  private void awaitPost(CompletableFuture<Verdict> post) throws InterruptedException {
+  private void awaitPost(int member, CompletableFuture<Verdict> post) throws InterruptedException {
     tellDeadline();
     if (!evidence.endsVisit()) {
       dialogue.say("Posting the ballot. It is not cast until there is a receipt.");
       dialogue.say("If this is interrupted, run the same command again.");
     }
+    Thread.startVirtualThread(() -> watchCode(member));
     evidence.await(post).ifPresent(evidence::add);
+  }
+
+  /** To her post, a board that lacks her code's amendment only looks busy. */
+  private void watchCode(int member) {
+    try {
+      for (long gap = SLOW_POST.toMillis(); !over.await(gap, TimeUnit.MILLISECONDS); gap *= 2) {
+        if (isInactive.test(member)) {
+          evidence.add(Fact.INACTIVE);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** The authorities' word that it is too early stops her only if her own clock agrees. */

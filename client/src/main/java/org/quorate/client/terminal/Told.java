@@ -26,8 +26,11 @@ record Told(Kind kind, @Nullable Source source, boolean unused) {
     CLOSED,
     NOT_RUNNING,
     INVALID,
-    /** One of the last two, unless the site's copy turns out to have her ballot. */
+    INACTIVE,
+    /** One of the last three, unless the site's copy turns out to have her ballot. */
     AWAITS_COPY,
+    /** Voting has ended, and no replica says whether she has a ballot. */
+    UNANSWERED,
     POSTING,
     ENDED,
     LATE,
@@ -59,9 +62,17 @@ record Told(Kind kind, @Nullable Source source, boolean unused) {
     if (refused) {
       return plain(facts.contains(Fact.REVOKED) ? Kind.REVOKED : Kind.CLOSED);
     }
-    if (facts.contains(Fact.NOT_RUNNING) || facts.contains(Fact.INVALID)) {
-      Kind unsigned = facts.contains(Fact.NOT_RUNNING) ? Kind.NOT_RUNNING : Kind.INVALID;
-      return plain(facts.contains(Fact.SEARCHED) ? unsigned : Kind.AWAITS_COPY);
+    if (facts.contains(Fact.NOT_RUNNING)) {
+      return unsigned(facts, Kind.NOT_RUNNING);
+    }
+    if (facts.contains(Fact.INVALID)) {
+      return unsigned(facts, Kind.INVALID);
+    }
+    if (facts.contains(Fact.INACTIVE)) {
+      return unsigned(facts, Kind.INACTIVE);
+    }
+    if (facts.contains(Fact.ENDED) && facts.contains(Fact.SILENT)) {
+      return new Told(Kind.UNANSWERED, null, isUnused(facts, evidence.made()));
     }
     if (evidence.made() != null) {
       return new Told(Kind.POSTING, null, isUnused(facts, evidence.made()));
@@ -69,7 +80,12 @@ record Told(Kind kind, @Nullable Source source, boolean unused) {
     if (facts.contains(Fact.ENDED)) {
       return plain(Kind.ENDED);
     }
-    return plain(facts.contains(Fact.LATE) ? Kind.LATE : Kind.OPEN);
+    boolean isLate = facts.contains(Fact.LATE) && !facts.contains(Fact.EXTENDED);
+    return plain(isLate ? Kind.LATE : Kind.OPEN);
+  }
+
+  private static Told unsigned(Set<Fact> facts, Kind word) {
+    return plain(facts.contains(Fact.SEARCHED) ? word : Kind.AWAITS_COPY);
   }
 
   private static boolean isUnused(Set<Fact> facts, @Nullable Whose whose) {

@@ -60,6 +60,7 @@ class PastedTest {
     for (String mail :
         List.of(
             RECEIPT,
+            RECEIPT.replace("@v1", "@v1<mailto:c2sp.org/tlog-proof@v1>"),
             "Dear Al,\r\n\r\n" + RECEIPT.replace("\n", " \r\n") + "-- \r\nSent from my phone",
             "She wrote:\n" + RECEIPT.replaceAll("(?m)^", "> > ") + "\nThanks",
             RECEIPT.replace('\n', ' ').replace("—", "--"),
@@ -80,6 +81,20 @@ class PastedTest {
         assertEquals(receipt, new String(Pasted.receipt(quoted), UTF_8), quoted);
       }
     }
+  }
+
+  @Test
+  void noReceiptOfSeveralIsPassedOver() {
+    String other = RECEIPT.replace("index ", "index 1");
+    String thread = RECEIPT + "And hers:\n" + other + RECEIPT.replaceAll("(?m)^", "> ");
+    assertEquals(
+        List.of(RECEIPT, other),
+        Pasted.receipts(thread).stream().map(bytes -> new String(bytes, UTF_8)).toList());
+    var cut =
+        assertThrows(
+            IllegalArgumentException.class,
+            () -> Pasted.receipts(RECEIPT + other.substring(0, 60)));
+    assertTrue(cut.getMessage().startsWith("receipt 2 of 2"), cut.getMessage());
   }
 
   @Test

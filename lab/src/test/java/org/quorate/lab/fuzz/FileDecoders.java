@@ -16,9 +16,9 @@ import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
 import org.quorate.client.terminal.CheckLink;
 import org.quorate.client.terminal.Pasted;
-import org.quorate.group.Point;
 import org.quorate.election.HexFields;
 import org.quorate.election.Progress;
+import org.quorate.group.Point;
 import org.quorate.lab.drill.fleet.HostList;
 import org.quorate.lab.drill.workload.WorkloadFile;
 import org.quorate.lab.fuzz.Decoders.Target;
@@ -86,7 +86,7 @@ final class FileDecoders {
             utf8(
                 "Hi\n> c2sp.org/tlog-proof@v1\n> index 1\n> %1$s=\n>\n> quorate/ab\n> 2\n> %1$s=\n>\n> — quorate/ab %2$s=\n"
                     .formatted("h".repeat(43), "s".repeat(91))),
-            input -> Pasted.receipt(new String(input, UTF_8))));
+            input -> Pasted.receipts(new String(input, UTF_8))));
     targets.add(
         new Target(
             "check-link",
