@@ -16,6 +16,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -187,13 +190,18 @@ class DeskPagesTest extends ServedDeskFixture {
       small.vote(0, mailedCode("ada@example.org"));
       assertHolds("has been used", member.get(link));
 
+      Instant hour = Instant.now().truncatedTo(ChronoUnit.HOURS);
       for (int tries = 4; tries <= 20; tries++) {
         member.post("/", "who", "2");
         assertEquals(tries < 20 ? 200 : 429, member.status);
       }
       requireNonNull(desk).destroy();
       desk.waitFor();
-      assertEquals(Collections.nCopies(3, "bo@example.org"), mails.stream().map(Mail::to).toList());
+      // Three for the day, and one for each hour in which she asked.
+      int links =
+          Duration.between(hour, Instant.now()).toHours() == 0 ? 4 : Math.clamp(mails.size(), 4, 5);
+      assertEquals(
+          Collections.nCopies(links, "bo@example.org"), mails.stream().map(Mail::to).toList());
       assertEquals(1, small.states().revoked().cardinality());
     }
   }

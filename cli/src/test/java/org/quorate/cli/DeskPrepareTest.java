@@ -220,6 +220,7 @@ class DeskPrepareTest extends ServedDeskFixture {
     olive.get("/approvals");
     olive.post("/approve");
     assertEquals(List.of(), codesIn(mails.take().text()));
+    assertHolds("no member has a code yet", press(organiser, "codes", "send_reminders"));
     assertHolds("2 sent", press(organiser, "codes", "send_codes"));
     assertHolds("0 sent, 2 sent before", press(organiser, "codes", "send_codes"));
     Mail bos =
@@ -246,11 +247,18 @@ class DeskPrepareTest extends ServedDeskFixture {
 
     organiser.get("/member?id=1");
     organiser.post("/new-code");
-    small.vote(0, mailedCode("al@example.org"));
+    String als = mailedCode("al@example.org");
     organiser.get("/add");
     organiser.post("/add", "id", "9", "name", "Kit", "email", "kit@example.org");
     olive.get("/approvals");
     olive.post("/approve");
-    small.vote(0, mailedCode("kit@example.org"));
+    String kits = mailedCode("kit@example.org");
+    assertHolds("2 sent", press(organiser, "codes", "send_reminders"));
+    assertEquals(
+        List.of("al@example.org", "kit@example.org"),
+        mails.stream().map(Mail::to).sorted().toList());
+    mails.clear();
+    small.vote(0, als);
+    small.vote(0, kits);
   }
 }

@@ -53,6 +53,7 @@ class NewIdTest extends DeskFixture {
     open(1, 10, "");
     roll(0, 1, "replace", "01", "--new-id=N1", SITE);
     Path codes = dir.resolve("new.csv");
+    refused("has the id \"N1\" now", "add", "01", SITE);
     roll(0, 1, "add", "01", "--another-person", SITE, "--out", codes);
     assertFalse(Files.readString(codes).contains("ada@example.org"), Files.readString(codes));
   }
@@ -62,6 +63,7 @@ class NewIdTest extends DeskFixture {
     open(1, 10, "");
     roll(0, 1, "replace", "01", "--new-id=N1", SITE);
     roll(0, 1, "replace", "N1", "--new-id=N2", SITE);
+    refused("has the id \"N2\" now", "add", "N1", SITE);
     roll(0, 1, "add", "N1", "--name=Other", "--another-person", SITE);
     assertHolds("has the id \"N2\" now", roll(0, 1, "lookup", "01"));
     refused("has the id \"N2\" now", "replace", "01", "--new-id=N1", SITE);

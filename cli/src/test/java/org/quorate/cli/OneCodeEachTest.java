@@ -305,12 +305,14 @@ class OneCodeEachTest extends DeskFixture {
         """);
     Object[] add = {"add", SITE, "--out", dir.resolve("new.csv"), "--list"};
     String columns = "member_id,name,email,Address 1,Address 2,Town,Postcode\n";
-    refused("the member \"1\"", with(new Object[] {file(columns + "9,Al,A@x.org,,,,\n")}, add));
     refused(
-        "the member \"1\"",
+        "and address of the member \"1\"",
+        with(new Object[] {file(columns + "9,Al,A@x.org,,,,\n")}, add));
+    refused(
+        "and address of the member \"1\"",
         with(new Object[] {file(columns + "9,Al,,Flat C,1 Ash Rd,Leeds,LS1\n")}, add));
     refused(
-        "the member \"2\"",
+        "and address of the member \"2\"",
         with(new Object[] {file(columns + "9,Bo,,2 Oak Rd,,Leeds,LS1\n")}, add));
     for (String row : List.of("9,Al,1,Ash Rd", "9,Bo,2,Oak Rd")) {
       Path own = dir.resolve(row + ".csv");
@@ -324,10 +326,13 @@ class OneCodeEachTest extends DeskFixture {
       };
       Path list = file("Member No,Name,House number,Street,Town,Postcode\n" + row + ",Leeds,LS1\n");
       roll(0, 1, with(parts, "convert", list, "--out", own));
-      refused("the member \"" + (row.contains("Al") ? 1 : 2), with(new Object[] {own}, add));
+      refused(
+          "and address of the member \"" + (row.contains("Al") ? 1 : 2),
+          with(new Object[] {own}, add));
     }
     String namesake =
         "member_id,Name,Address 1,Address 2,Town,Postcode\n9,Al,7 Ash Rd,Morley,Leeds,LS1\n";
-    roll(0, 1, with(new Object[] {file(namesake)}, add));
+    refused("has the name of the member", with(new Object[] {file(namesake)}, add));
+    roll(0, 1, with(new Object[] {file(namesake), "--another-person"}, add));
   }
 }

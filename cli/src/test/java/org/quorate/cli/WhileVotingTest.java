@@ -154,7 +154,10 @@ class WhileVotingTest {
     small.vote(0, second);
 
     Files.copy(backup, secret, StandardCopyOption.REPLACE_EXISTING);
+    // The first command takes what it can from the board.
+    roll(0, "waiting");
     refusedWithNoChange("old copy", "add", "09", SITE);
+    refusedWithNoChange("old copy", "add", "10", SITE);
     String third = codesIn(roll(0, "add", "10", SITE, "--another-person")).getFirst();
     assertNotEquals(undelivered[0], third);
     assertNotEquals(second, third);

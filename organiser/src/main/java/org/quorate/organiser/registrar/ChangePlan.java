@@ -121,6 +121,10 @@ final class ChangePlan {
     List<String> faults = new ArrayList<>(mistakes.lines());
     if (!doubts.arePassed()) {
       faults.addAll(doubts.lines());
+      if (doubts.anotherPerson) {
+        faults.add(
+            "--another-person passes only doubts that you have been shown. Check these, and run this again.");
+      }
       if (delivery.isFinal()) {
         doubts.noteShown();
       }

@@ -21,7 +21,7 @@ final class Doubts {
 
   private final Register register;
   private final Path file;
-  private final boolean anotherPerson;
+  final boolean anotherPerson;
 
   /** Each one's words, by its hash. */
   private final Map<String, String> found = new LinkedHashMap<>();

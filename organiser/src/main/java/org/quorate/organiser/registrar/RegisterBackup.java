@@ -164,6 +164,8 @@ public final class RegisterBackup {
           in.transferTo(draft.stream());
         }
       }
+      // What a kill left beside an earlier backup would be played back into the new one.
+      RegisterFiles.eraseRollbackFile(target);
       SecretDraft.Check sound = written -> requireSound(written, path, replaces);
       if (replaces) {
         HexFields.scrub(target, () -> draft.commitIf(sound, StandardCopyOption.ATOMIC_MOVE));

@@ -171,7 +171,8 @@ public final class RegisterFiles {
    * a turn, after a read that succeeded: SQLite has then no more need of the file.
    */
   static void eraseRollbackFile(Path register) throws IOException {
-    Path rollback = Path.of(register.toRealPath() + "-journal");
+    Path rollback =
+        Path.of((Files.exists(register) ? register.toRealPath() : register) + "-journal");
     if (Files.exists(rollback)) {
       HexFields.scrub(rollback, () -> Files.delete(rollback));
     }
