@@ -253,7 +253,7 @@ class DeskPrepareTest extends ServedDeskFixture {
     olive.get("/approvals");
     olive.post("/approve");
     String kits = mailedCode("kit@example.org");
-    assertHolds("2 sent", press(organiser, "codes", "send_reminders"));
+    assertHolds("2 sent, 0 sent before", press(organiser, "codes", "send_reminders"));
     assertEquals(
         List.of("al@example.org", "kit@example.org"),
         mails.stream().map(Mail::to).sorted().toList());
