@@ -85,9 +85,12 @@ public final class KeyFile {
 
   /** The passphrase that the user gives for this file, or null if it has none. */
   public static @Nullable String passphraseOf(Path file) throws IOException {
-    if (!HexFields.read(file, HexFields::kind).equals(LOCKED)) { return null; }
-// A mistyped one must not lock another file.
-var _ = HexFields.read(file, fields -> unlocked(file, fields)); return Passphrase.of(file);
+    if (!HexFields.read(file, HexFields::kind).equals(LOCKED)) {
+      return null;
+    }
+    // A mistyped one must not lock another file.
+    var _ = HexFields.read(file, fields -> unlocked(file, fields));
+    return Passphrase.of(file);
   }
 
   private static void rewrite(Path file, HexFields fields) throws IOException {

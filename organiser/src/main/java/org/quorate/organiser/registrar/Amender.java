@@ -236,7 +236,6 @@ public final class Amender {
                 .toList()
             : handOut(
                 register,
-                states,
                 plan.withNewCodes(
                     toMake == null || toMake.isDoneIn(register) ? members : List.of()),
                 delivery);
@@ -303,8 +302,7 @@ public final class Amender {
     return new Report(List.of(), described(named), refusals, sparesLeft(register, states));
   }
 
-  private List<Holder> handOut(
-      Register register, CredentialStates states, List<Holder> members, Delivery delivery)
+  private List<Holder> handOut(Register register, List<Holder> members, Delivery delivery)
       throws IOException {
 
     int registrar = requestFile == null ? 0 : register.number();
