@@ -1,19 +1,24 @@
 // The frozen election with paper ballots, on a site whose nodes are off.
 import assert from "node:assert/strict";
-import { cpSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { hexToBytes } from "@noble/hashes/utils.js";
 import { bundleInto } from "../bundle.ts";
+import { Board } from "../src/client/board.ts";
+import { MIRROR, NO_REPLY } from "../src/client/network.ts";
 import { fetchPaper, readPaper } from "../src/client/paper.ts";
+import { fetchMirroredEnding } from "../src/client/result.ts";
+import { concat, Invalid, utf8 } from "../src/protocol/bytes.ts";
 import { decryptDisclosure, encryptDisclosure } from "../src/protocol/disclosure-key.ts";
 import { markOfBallot, openMark } from "../src/protocol/escrow/mark.ts";
+import { decodeScalar, sign } from "../src/protocol/group.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
 import { choicesOf } from "../src/protocol/questions.ts";
 import { shapeOf } from "../src/protocol/shape.ts";
+import { percent } from "../src/ui/texts.ts";
 import { launch, newDevice, scan } from "./support/browser.ts";
-import { knownBug } from "./support/known-bug.ts";
 import { quorate, ROOT } from "./support/programs.ts";
 import { serve } from "./support/static-site.ts";
 
@@ -22,7 +27,6 @@ const { id, formats } = JSON.parse(readFileSync(`${frozen}/vectors.json`, "utf8"
 const sample = (name: string) => hexToBytes(formats[name]);
 
 test("the page finds the frozen ballot's mark, and opens the frozen test", () => {
-  const manifest = readManifest(new Uint8Array(readFileSync(`${frozen}/record/manifest`)), id);
   assert.deepEqual(markOfBallot(manifest, sample("ballot")), sample("ballot_mark"));
   const shape = shapeOf(manifest, 5);
   assert.deepEqual(choicesOf(shape.layout, openMark(shape, sample("mark"), sample("disclosure"))), [
@@ -46,38 +50,102 @@ test("the page encrypts the frozen disclosure as Java's DisclosureKeyTest does",
   }
 });
 
-function frozenClose() {
-  const manifest = readManifest(new Uint8Array(readFileSync(`${frozen}/record/manifest`)), id);
-  const result = JSON.parse(readFileSync(`${frozen}/record/result`, "utf8"));
-  const close = { closeSize: result.close_size, closeRoot: result.close_root };
-  assert.equal(readPaper(manifest, close, sample("paper_counts")).groups.length, 2);
-  return { manifest, close };
+const manifest = readManifest(new Uint8Array(readFileSync(`${frozen}/record/manifest`)), id);
+const outcome = () => JSON.parse(readFileSync(`${frozen}/record/result`, "utf8"));
+
+/** What the page makes of the frozen record with this `result`, while no node answers. */
+async function resultFrom(published: object) {
+  const board = new Board(manifest, async ({ address, path }) => {
+    if (address !== MIRROR || !existsSync(`${frozen}/record${path}`)) return NO_REPLY;
+    const body =
+      path === "/result"
+        ? utf8(JSON.stringify(published))
+        : readFileSync(`${frozen}/record${path}`);
+    return { status: 200, body };
+  });
+  return (await fetchMirroredEnding(board)).count.result;
 }
 
-knownBug(
-  "B1041",
-  /taken for no counts/,
-  "a failing host is told from one with no paper counts",
-  async () => {
-    const { manifest, close } = frozenClose();
-    const answerTo = (status: number) =>
-      fetchPaper(manifest, async () => ({ status, body: new Uint8Array() }), close).catch(String);
-    assert.notDeepEqual(
-      await answerTo(503),
-      await answerTo(404),
-      "a failure is taken for no counts",
-    );
-  },
-);
+const online = (await resultFrom(outcome())) ?? assert.fail("the frozen result is refused");
 
-knownBug("B1042", /more votes than papers/, "signed paper counts must fit their envelopes", () => {
-  const { manifest, close } = frozenClose();
-  // The South's two papers have ten votes, which is too many if each weighs 1.
-  const bands = manifest.sections.bands.map((band) => ({ ...band, weight: 1 }));
-  const unweighted = { ...manifest, sections: { ...manifest.sections, bands } };
-  assert.throws(
-    () => readPaper(unweighted, close, sample("paper_counts")),
-    "more votes than papers",
+test("a host that fails, or has wrong counts, is told from one with none (B1041)", async () => {
+  const news = (status: number, text = "") =>
+    fetchPaper(manifest, async () => ({ status, body: utf8(text) }), online);
+  assert.deepEqual(
+    await Promise.all([
+      news(404),
+      news(200, "<!doctype html>"),
+      news(503),
+      news(0),
+      news(200, "junk"),
+    ]),
+    ["none", "none", "unread", "unread", "unread"],
+  );
+});
+
+test("the site's counts must be those of the openings, in groups that could be (B1042)", async () => {
+  // Each is a path into the result, and what is added there.
+  const damages: Record<string, number>[] = [
+    { "groups.0.yes.0": 2, "groups.1.yes.0": -2 },
+    { "groups.0.yes.0": 1, "groups.1.yes.0": -1 },
+    { "groups.2.yes.0": 10, "yes.0": 10 },
+    { "groups.2.turnout.cast.0": -1 },
+    { "groups.0.turnout.cast.1": 1 },
+    { "groups.0.turnout.ballots": 1, "groups.2.turnout.ballots": -1 },
+    { "groups.0.sections.0": 2, "groups.2.sections.0": -2 },
+    {
+      ballots: 1,
+      "groups.0.turnout.ballots": 1,
+      "groups.0.turnout.weight": 1,
+      "groups.0.turnout.cast.0": 1,
+    },
+  ];
+  for (const damage of damages) {
+    const published = outcome();
+    for (const [path, more] of Object.entries(damage)) {
+      const steps = path.split(".");
+      steps.slice(0, -1).reduce((part, step) => part[step], published)[`${steps.at(-1)}`] += more;
+    }
+    assert.equal(await resultFrom(published), undefined, JSON.stringify(damage));
+  }
+});
+
+/** The frozen counts with one byte raised, and signed again by the paper officer. */
+function signedWith(index: number, more: number) {
+  const body = sample("paper_counts")
+    .slice(0, -64)
+    .map((byte, i) => (i === index ? byte + more : byte));
+  const key = {
+    secret: decodeScalar(sample("paper_key")),
+    publicKey: manifest.paperVoting?.key ?? assert.fail(),
+  };
+  return concat(body, sign(key, "paper-counts", concat(manifest.id, body)));
+}
+
+/** After the header, the time, the head and the envelopes' hash. */
+const FIGURES = 2 + 8 + 40 + 32;
+
+test("signed paper counts must fit their envelopes (B1042)", () => {
+  const { groups } = readPaper(manifest, online, signedWith(0, 0));
+  assert.deepEqual(
+    groups.map(({ spoilt }) => spoilt[0]),
+    [1, 0],
+  );
+  for (let index = FIGURES; index < sample("paper_counts").length - 64; index++) {
+    assert.throws(
+      () => readPaper(manifest, online, signedWith(index, 100)),
+      Invalid,
+      `byte ${index}`,
+    );
+  }
+});
+
+test("exactly the share that is needed is rounded towards its decision (B1045)", () => {
+  const exact = (numerator: number, denominator: number, inclusive: boolean) =>
+    percent(numerator, denominator, { numerator, denominator, inclusive });
+  assert.deepEqual(
+    [exact(2, 3, false), exact(5, 6, true), exact(1, 2, true)],
+    ["66.6%", "83.4%", "50.0%"],
   );
 });
 
@@ -92,27 +160,52 @@ test("the status page decides nothing without signed paper counts, and with them
   const page = await newDevice(browser);
   await page.route("https://**", (route) => route.abort());
 
+  rmSync(`${folder}/record/paper`);
+  await page.clock.install();
+  await page.goto(`${address}status.html`);
+  await page.getByText("Nothing is decided until the paper ballots").waitFor();
+  assert.equal(await page.locator("main .tag").count(), 0);
+  await page.getByText("This counts online ballots only").waitFor();
+  await page.getByText("Ballots: 6. Ballots count by their weight. Votes cast: 14.").waitFor();
+
   writeFileSync(
     `${folder}/record/paper`,
     sample("paper_counts").map((byte, i) => (i === 9 ? byte ^ 1 : byte)),
   );
-  await page.goto(`${address}status.html`);
-  await page.getByText("Nothing is decided until the paper ballots").waitFor();
+  await page.reload();
+  await page.getByText("cannot get valid paper counts").waitFor();
   assert.equal(await page.locator("main .tag").count(), 0);
 
   writeFileSync(`${folder}/record/paper`, sample("paper_counts"));
   await page.reload();
   await page.getByText("Online ballots: 6. Paper ballots: 5.").waitFor();
-  const [total, online, paper] = (await page.locator("ol.rows").allInnerTexts()).map((text) =>
+  const [total, logged, paper] = (await page.locator("ol.rows").allInnerTexts()).map((text) =>
     text.replace(/\s+/g, " "),
   );
   assert.match(
     `${total}`,
     /Carried Yes: 15 .* No: 11 .* Treasurer: D Not elected Yes: 7 .* No: 19 .* B Elected Votes: 1 .* these figures do not/,
   );
-  assert.match(`${online}`, /^1. Accounts. Yes: 3 .* No: 11 /);
+  assert.match(`${logged}`, /^1. Accounts. Yes: 3 .* No: 11 /);
   assert.match(`${paper}`, /^1. Accounts. Yes: 12 /);
   assert.doesNotMatch(`${paper}`, /Isles/);
   await page.getByText("The quorum of 10 ballots was met").waitFor();
+  assert.match(`${total}`, /Spoilt on paper: 1\. .* Only some sections were asked this/);
+  await page.getByText("What follows is about the online figures alone").waitFor();
   await scan(page, "paper-result");
+
+  // The open tab learns of a recount, and no older count or failing host takes that back.
+  const signed = page.getByText("who signed them on");
+  const first = await signed.innerText();
+  writeFileSync(`${folder}/record/paper`, signedWith(5, 1));
+  await page.clock.fastForward(20_000);
+  await signed.filter({ hasNotText: first }).waitFor();
+  const recount = await signed.innerText();
+  writeFileSync(`${folder}/record/paper`, sample("paper_counts"));
+  for (const fails of [false, true]) {
+    if (fails) await page.route("**/record/paper", (route) => route.fulfill({ status: 503 }));
+    await Promise.all([page.waitForResponse("**/record/paper"), page.reload()]);
+    await page.getByText("the result is out").waitFor();
+    assert.equal(await signed.innerText(), recount);
+  }
 });

@@ -173,7 +173,9 @@ for (const version of [1, 2, 3]) {
     const { close, openings } = (await record.ending(log)) ?? assert.fail();
     const entries = await Promise.all(times(close.position, (position) => log.entry(position)));
     assert.equal(entries.filter((entry) => isBallot(manifest, entry)).length, vectors.ballots);
-    assert.ok(manifest.threshold <= openings && openings <= manifest.authorities.length);
+    assert.ok(
+      manifest.threshold <= openings.length && openings.length <= manifest.authorities.length,
+    );
     assert.equal(voterOf(manifest, frozen("ballot")), 2);
 
     const other = vectorsOf(version === 3 ? 2 : 3);

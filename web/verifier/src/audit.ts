@@ -10,11 +10,12 @@ import { atEntry, demand, Fault } from "./fault.ts";
 import { Folder, type MemberFile } from "./files.ts";
 import { type Head, Policy } from "./head.ts";
 import type { Output, Posted } from "./jobs.ts";
-import { readManifest } from "./manifest.ts";
+import { type Election, readManifest } from "./manifest.ts";
 import type { Place } from "./period.ts";
 import { Pool } from "./pool.ts";
 import type { Help } from "./protocol.ts";
 import { checkReceipt } from "./receipt.ts";
+import { readLayout } from "./version-3/layout.ts";
 import { addPaper } from "./version-3/paper.ts";
 
 /** Entries in one job: enough to make each point cheap, and few enough to search quickly. */
@@ -104,7 +105,13 @@ async function check(
   const claimed = mirrored && parsed(mirrored);
   const { result, published, online } = count.finish({ hints: [...hints, claimed], progress });
   apart("result", () => {
-    if (!mirrored || isDeepStrictEqual(claimed, published)) return;
+    if (!mirrored) return;
+    if (
+      isDeepStrictEqual(claimed, published) &&
+      online &&
+      mirrored.length <= longestResult(election, online.yes.length)
+    )
+      return;
     const now = policy.certifiedHead(folder.read("checkpoint"));
     if (now.size !== head.size) throw new Error("the record has grown since the audit began");
     throw new Fault("it differs from this count");
@@ -125,10 +132,15 @@ async function check(
   };
 }
 
+function longestResult(election: Election, answers: number): number {
+  const { sections, papers } = readLayout(election);
+  return Math.min(2 ** 18 + 20 * sections.length * (answers + papers.length + 5), 2 ** 28);
+}
+
 /** Undefined if it is not JSON. */
 function parsed(json: Bytes): unknown {
   try {
-    return JSON.parse(Buffer.from(json).toString());
+    return JSON.parse(new TextDecoder().decode(json));
   } catch {
     return undefined;
   }

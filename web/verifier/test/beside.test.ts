@@ -25,6 +25,15 @@ for (const version of [2, 3]) {
       writeFileSync(`${copy}/result`, JSON.stringify({ ...right, ...field }));
     change({ yes: right.yes.map((count: number) => count ^ 1) });
     assert.deepEqual(await both(), [3, 3]);
+    const text = JSON.stringify(right);
+    for (const [saved, status] of [
+      [`\ufeff{"ballots":77,${text.slice(1).replace(/"ballots":\d+/, "$&.0")}\r\n`, 0],
+      [`${text}${" ".repeat(600_000)}${version === 2 ? "junk" : ""}`, 3],
+      [Buffer.from(`\ufeff${text}`, "utf16le"), 3],
+    ] as const) {
+      writeFileSync(`${copy}/result`, saved);
+      assert.deepEqual(await both(), [status, status], `${saved}`.slice(0, 40));
+    }
     for (const field of Object.keys(right)) {
       change({ [field]: [7] });
       assert.equal((await audit(copy)).beside?.[0]?.verdict, "wrong", field);

@@ -20,7 +20,7 @@ import { random, shuffled } from "./member/turns.ts";
 import { type Answer, type Carriers, FAILED, type World } from "./member/world.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
-import { fetchPaper, type Paper } from "./paper.ts";
+import { fetchPaper, type PaperNews } from "./paper.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
 import { PublicRecord } from "./record.ts";
 import { ReplyJudge } from "./reply-judge.ts";
@@ -321,7 +321,7 @@ export class Client {
     return fetchMirroredEnding(this.board);
   }
 
-  paper(result: Result): Promise<Paper | undefined> {
+  paper(result: Result): Promise<PaperNews> {
     return fetchPaper(this.board.manifest, this.board.network, result);
   }
 

@@ -1,11 +1,12 @@
-// The paper officer's counts, from the site's copy of the record. The page checks her signature and
-// that they are for this close. Only an audit checks the envelopes.
+// The paper officer's counts, from the site's copy of the record. The page checks her signature, that
+// they are for this close, and that so many papers could give them. Only an audit checks the envelopes.
 import { bytesToHex } from "@noble/curves/utils.js";
 import {
   at,
   type Bytes,
   check,
   concat,
+  fromUtf8,
   Reader,
   Tag,
   times,
@@ -14,25 +15,33 @@ import {
 import { checkSignature } from "../protocol/group.ts";
 import { type Manifest, SIGNATURE_BYTES } from "../protocol/manifest.ts";
 import { questionsOf, total as sum } from "../protocol/sections.ts";
+import { added, arePossible } from "./figures.ts";
 import { MAX_REPLY_BYTES, MIRROR, type Network } from "./network.ts";
 import type { Group, Result } from "./result.ts";
 import { REQUEST } from "./timing.ts";
 
+/** Its weight cast on a question leaves out the weight that is spoilt on it. */
+export type PaperGroup = Group & { readonly spoilt: number[] };
+
 export interface Paper {
+  readonly closeRoot: string;
   readonly signedAt: number;
-  /** A group's weight cast on a question leaves out the papers that are spoilt on it. */
-  readonly groups: Group[];
+  readonly groups: PaperGroup[];
   /** The questions whose counts only stand in for the real ones, and must not be shown. */
   readonly withheld: number[];
 }
 
-type Close = Pick<Result, "closeSize" | "closeRoot">;
+/** "none" is the site's word that it has no counts. "unread" says nothing of whether there are any. */
+export type PaperNews = Paper | "none" | "unread";
+
+/** Some hosts answer for a file that they lack with one of these, or with a page for people. */
+const ABSENT = [403, 404, 410];
 
 export async function fetchPaper(
   manifest: Manifest,
   network: Network,
-  close: Close,
-): Promise<Paper | undefined> {
+  online: Result,
+): Promise<PaperNews> {
   const {
     layout,
     sections: { sections, bands },
@@ -46,10 +55,12 @@ export async function fetchPaper(
     timeout: REQUEST,
     limit,
   });
-  return status === 200 ? unlessInvalid(() => readPaper(manifest, close, body)) : undefined;
+  if (status !== 200) return ABSENT.includes(status) ? "none" : "unread";
+  if (fromUtf8(body).trimStart().startsWith("<")) return "none";
+  return unlessInvalid(() => readPaper(manifest, online, body)) ?? "unread";
 }
 
-export function readPaper(manifest: Manifest, close: Close, file: Bytes): Paper {
+export function readPaper(manifest: Manifest, online: Result, file: Bytes): Paper {
   const { paperVoting, sections, layout, id } = manifest;
   check(paperVoting !== undefined && file.length > SIGNATURE_BYTES, "no paper counts");
   const body = file.slice(0, -SIGNATURE_BYTES);
@@ -57,15 +68,20 @@ export function readPaper(manifest: Manifest, close: Close, file: Bytes): Paper 
   return Reader.whole(Tag.paperCounts, body, (input) => {
     const signedAt = input.u64();
     check(
-      input.u64() === close.closeSize && bytesToHex(input.bytes32()) === close.closeRoot,
+      input.u64() === online.closeSize && bytesToHex(input.bytes32()) === online.closeRoot,
       "the paper counts are for another log",
     );
     input.bytes32(); // The envelopes' hash.
-    const bands = times(input.u16(), () => ({
-      ...at(sections.bands, input.u16()),
-      ballots: input.u32(),
-    }));
-    const groups = times(input.u16(), (): Group => {
+    let last = -1;
+    const bands = times(input.u16(), () => {
+      const [number, ballots] = [input.u16(), input.u32()];
+      const band = sections.bands[number];
+      check(band !== undefined && number > last, "a band is unknown or out of order");
+      check(0 < ballots && ballots <= band.members + band.spares, "too many envelopes");
+      last = number;
+      return { ...band, ballots };
+    });
+    const groups = times(input.u16(), (): PaperGroup => {
       const own = times(input.u16(), input.u16);
       const cast: number[] = [];
       const yes = layout.firstAnswers.flatMap((first, q) => {
@@ -76,13 +92,33 @@ export function readPaper(manifest: Manifest, close: Close, file: Bytes): Paper 
       });
       const held = bands.filter(({ section }) => own.includes(section));
       const total = sum(held.map(({ ballots, weight }) => ballots * weight));
+      const spoilt = cast.map((valid) => 0 - valid);
+      for (const { section, ballots, weight } of held) {
+        for (const q of questionsOf(sections, section))
+          spoilt[q] = at(spoilt, q) + ballots * weight;
+      }
+      check(
+        spoilt.every((weight) => weight >= 0),
+        "more votes than papers",
+      );
+      check(
+        new Set(held.map(({ section }) => section)).size === own.length,
+        "a section has no envelope",
+      );
       return {
+        spoilt,
         sections: own,
         ballots: sum(held.map(({ ballots }) => ballots)),
         yes,
         weights: { total, cast },
       };
     });
+    check(
+      arePossible(manifest, groups) &&
+        added(manifest, groups).ballots === sum(bands.map(({ ballots }) => ballots)) &&
+        added(manifest, [online, ...groups]).ballots <= online.members,
+      "no papers could give these counts",
+    );
     const byWeight = layout.rules.map(() => new Map<number, number>());
     for (const { section, weight, ballots } of bands.filter(({ isPublic }) => !isPublic)) {
       for (const peers of questionsOf(sections, section).map((q) => at(byWeight, q))) {
@@ -92,6 +128,6 @@ export function readPaper(manifest: Manifest, close: Close, file: Bytes): Paper 
     const withheld = [...byWeight.keys()].filter(
       (q) => Math.min(...at(byWeight, q).values()) < paperVoting.minimum,
     );
-    return { signedAt, groups, withheld };
+    return { closeRoot: online.closeRoot, signedAt, groups, withheld };
   });
 }

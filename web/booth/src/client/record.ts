@@ -57,19 +57,18 @@ export class PublicRecord {
     });
   }
 
-  /** The close entry and how many authorities have openings after it, if the log has closed. */
-  async ending(log: TiledLog): Promise<{ close: Close; openings: number } | undefined> {
-    const openers = new Set<number>();
+  /** The close entry and the openings after it, if the log has closed. */
+  async ending(log: TiledLog): Promise<{ close: Close; openings: Bytes[] } | undefined> {
+    const openings: Bytes[] = [];
     for (let position = log.head.size - 1; ; position--) {
       const entry = await log.entry(position);
-      const opener = readOpener(this.manifest, entry);
-      if (opener !== undefined) {
-        openers.add(opener);
+      if (readOpener(this.manifest, entry) !== undefined) {
+        openings.unshift(entry);
         continue;
       }
       if (entry[1] !== Tag.close && entry[1] !== Tag.signedClose) return undefined;
       const close = readClose(this.manifest, entry, position);
-      return { close, openings: openers.size };
+      return { close, openings };
     }
   }
 

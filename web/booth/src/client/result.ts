@@ -1,12 +1,13 @@
 // How voting ended and what was counted, as far as a browser can learn it. It does not recount.
 import { bytesToHex } from "@noble/curves/utils.js";
-import { at, check, times } from "../protocol/bytes.ts";
-import type { Close } from "../protocol/entries.ts";
+import { check } from "../protocol/bytes.ts";
+import { type Close, readOpener } from "../protocol/entries.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { decide, type QuestionCount } from "../protocol/questions.ts";
-import { isUniform, totalWeight } from "../protocol/sections.ts";
+import { isUniform, total as sumOf } from "../protocol/sections.ts";
 import type { Board } from "./board.ts";
+import { hasOpenedSums, isPossible } from "./figures.ts";
 import { fetchJson, isCount, type Json, MAX_REPLY_BYTES, MIRROR, type Network } from "./network.ts";
+import { areOpened } from "./opened-sums.ts";
 import { PublicRecord } from "./record.ts";
 
 /** Sections that were opened together. */
@@ -70,7 +71,7 @@ const COUNT_BYTES = 20;
 const longestOutcome = ({ layout, sections: { sections, papers } }: Manifest) =>
   MAX_REPLY_BYTES + sections.length * (layout.answers + papers.length + 5) * COUNT_BYTES;
 
-/** The mirror's figures are only the host's word, so they yield to those of t authorities. */
+/** The mirror's figures are partly the host's word, so they yield to those of t authorities. */
 export async function fetchEnding(board: Board): Promise<Ending> {
   const { manifest, network } = board;
   const record = new PublicRecord(manifest, network);
@@ -81,7 +82,7 @@ export async function fetchEnding(board: Board): Promise<Ending> {
     manifest.authorities.map(({ counter }) => outcomeAt(board, counter)),
   );
   const count = countOf(manifest, outcomes.flat(), manifest.threshold);
-  return mirrored && !count.result ? mirrored : { close, count };
+  return { close, count: count.result ? count : (mirrored?.count() ?? count) };
 }
 
 /** A browser cannot pin a node's key, and another election's counter may have the same address. */
@@ -97,24 +98,35 @@ async function outcomeAt({ manifest, network }: Board, counter: string): Promise
 export async function fetchMirroredEnding({ manifest, network }: Board): Promise<Ending> {
   const record = new PublicRecord(manifest, network);
   const mirrored = await mirroredResult(manifest, network, record);
-  return mirrored ?? { close: await mirroredClose(record), count: NO_COUNT };
+  return {
+    close: mirrored?.close ?? (await mirroredClose(record)),
+    count: mirrored?.count() ?? NO_COUNT,
+  };
 }
 
 const mirroredClose = async (record: PublicRecord) =>
   (await record.inMirror((log) => record.ending(log)))?.close;
 
-/** The host's word for the sums, which must be for the close in a certified log that has openings. */
+/**
+ * The host's result, which must be for the close in a certified log. `count` compares it with the
+ * openings there, which is work that is spared while the authorities answer.
+ */
 async function mirroredResult(manifest: Manifest, network: Network, record: PublicRecord) {
   const outcome = await fetchJson(network, MIRROR, "/result", longestOutcome(manifest));
   const count = countOf(manifest, outcome ? [outcome] : [], 1);
   const { result } = count;
   if (result === undefined) return undefined;
-  return record.inMirror(async (log): Promise<Ending> => {
+  return record.inMirror(async (log) => {
     const ending = await record.ending(log);
     check(ending?.close.position === result.closeSize - 1, "the result is for another close");
-    check(ending.openings >= manifest.threshold, "too few authorities have opened");
+    const openers = new Set(ending.openings.map((entry) => readOpener(manifest, entry)));
+    check(openers.size >= manifest.threshold, "too few authorities have opened");
     check(bytesToHex(await log.rootAt(result.closeSize)) === result.closeRoot, "another history");
-    return { close: ending.close, count: { ...count, agreeing: 0 } };
+    const groups = result.groups ?? [{ sections: [0], yes: result.yes }];
+    const holds = () =>
+      !hasOpenedSums(manifest) ||
+      areOpened(manifest, ending.openings, groups, result.used, count.excluded);
+    return { close: ending.close, count: () => (holds() ? { ...count, agreeing: 0 } : undefined) };
   });
 }
 
@@ -158,7 +170,11 @@ function resultOf(manifest: Manifest, outcome: Json): Result[] {
   const weights = weightsOf(manifest, list(outcome.groups));
   if (!weights && !isUniform(manifest.sections)) return [];
   const { amendments, deadline } = (proceedings ?? {}) as Json;
-  const { added, revoked } = (amendments ?? {}) as Json;
+  const { added, revoked, replaced } = (amendments ?? {}) as Json;
+  // The manifest, the close, the ballots and the amendments are all but the extensions.
+  const extensions = close_size - 2 - ballots - sumOf([added, revoked, replaced].filter(isCount));
+  const wasExtended = Date.parse(`${deadline}`) > manifest.closes;
+  if (amendments && Math.sign(extensions) !== Number(wasExtended)) return [];
   const result = {
     ballots,
     members: manifest.members + (isCount(added) && isCount(revoked) ? added - revoked : 0),
@@ -170,59 +186,6 @@ function resultOf(manifest: Manifest, outcome: Json): Result[] {
     closeRoot: typeof close_root === "string" ? close_root : "",
   };
   return isPossible(manifest, result) ? [result] : [];
-}
-
-/** Each question's figures. The page takes a question's total here alone, to show it and to check it. */
-export function questionCounts(
-  manifest: Manifest,
-  { ballots, yes, weights }: Result | Group,
-): QuestionCount[] {
-  const { layout, sections, ballotsForQuorum } = manifest;
-  const { total, cast } = weights ?? { total: ballots, cast: layout.rules.map(() => ballots) };
-  const isQuorate = ballots >= ballotsForQuorum && total >= sections.weightForQuorum;
-  return decide(layout, isQuorate, cast, yes);
-}
-
-/** Several counts as one. */
-export function added({ layout }: Manifest, parts: (Result | Group)[]): Group {
-  const sum = (figure: (part: Result | Group) => number) =>
-    parts.reduce((all, part) => all + figure(part), 0);
-  return {
-    sections: [],
-    ballots: sum(({ ballots }) => ballots),
-    yes: times(layout.answers, (answer) => sum(({ yes }) => at(yes, answer))),
-    weights: {
-      total: sum(({ ballots, weights }) => weights?.total ?? ballots),
-      cast: layout.rules.map((_, q) => sum(({ ballots, weights }) => weights?.cast[q] ?? ballots)),
-    },
-  };
-}
-
-/** Whether any set of valid ballots could give these figures. Only an audit can tell that the log's do. */
-export function isPossible(manifest: Manifest, result: Result): boolean {
-  const { ballots, members, closeSize, yes, used } = result;
-  const { layout, authorities, threshold, sections } = manifest;
-  const { total, cast } = result.weights ?? { total: ballots, cast: [] };
-  const isAuthority = (j: number) => isCount(j) && 1 <= j && j <= authorities.length;
-  const addsUp = ({ votes, voting, abstain, table }: QuestionCount, q: number) => {
-    if (table) return table.flat().every((count) => 0 <= count && count <= voting);
-    const marks = votes.reduce((a, b) => a + b);
-    const inRange = abstain >= 0 && votes.every((count) => 0 <= count && count <= voting);
-    return inRange && voting <= marks && marks <= voting * at(layout.rules, q).choose;
-  };
-  return (
-    ballots <= members &&
-    members <= manifest.rollSize - manifest.registrars &&
-    ballots < closeSize &&
-    ballots <= total &&
-    total <= totalWeight(sections) &&
-    cast.every((weight) => (isUniform(sections) ? weight === ballots : weight <= total)) &&
-    used.every(isAuthority) &&
-    new Set(used).size >= threshold &&
-    yes.length === layout.answers &&
-    yes.every(isCount) &&
-    questionCounts(manifest, result).every(addsUp)
-  );
 }
 
 /** What at least `enough` of these outcomes say. */

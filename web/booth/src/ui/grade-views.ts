@@ -92,10 +92,12 @@ export function gradeTable(rule: Rule, names: HTMLElement[], table: number[][]):
       "tr",
       {},
       h("th", { scope: "row" }, ranked && `${label(o)} `, at(names, o)),
-      ...row.map((votes, c) => h("td", {}, ranked && c === o ? "–" : number(votes))),
+      ...row.map((votes, c) =>
+        h("td", { "data-column": label(c) }, ranked && c === o ? "–" : number(votes)),
+      ),
     ),
   );
   const caption = h("caption", {}, t(ranked ? "result.pairwise" : "result.scores"));
   const whole = h("table", {}, caption, h("tr", {}, h("td"), ...head), ...rows);
-  return h("div", { class: "grid", tabindex: "0" }, whole);
+  return h("div", { class: "grid" }, whole);
 }

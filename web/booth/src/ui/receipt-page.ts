@@ -40,7 +40,9 @@ async function findings(site: Site, text: string): Promise<HTMLElement[]> {
     case "held": {
       const ending = site.learn(finding.ending);
       const open = ending.close === "open" ? "check.open" : "check.unknown";
-      const ended = finding.ending.count.result ? "check.counted" : "check.closed";
+      // With paper, the authorities' count is not yet a result.
+      const isOut = finding.ending.count.result && !site.manifest.paperVoting;
+      const ended = isOut ? "check.counted" : "check.closed";
       return [
         notice("good", t("check.board", { position: finding.position })),
         hasEnded(ending) ? notice("good", t(ended)) : notice("warn", t(open)),

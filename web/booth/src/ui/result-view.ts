@@ -1,15 +1,17 @@
 // Turnout, and each question's result.
-import type { Paper } from "../client/paper.ts";
-import { added, type Group, questionCounts, type Result } from "../client/result.ts";
+
+import { added, questionCounts } from "../client/figures.ts";
+import type { Paper, PaperGroup } from "../client/paper.ts";
+import type { Group, Result } from "../client/result.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import type { Decision, QuestionCount } from "../protocol/questions.ts";
-import { isWeighted } from "../protocol/sections.ts";
+import { isWeighted, total } from "../protocol/sections.ts";
 import { option, optionNames, question } from "./ballot-views.ts";
 import { type Child, h, hint, notice } from "./dom.ts";
 import { gradeTable } from "./grade-views.ts";
 import { ruleText } from "./majority.ts";
-import { type Key, moment, percent, t } from "./texts.ts";
+import { type Key, listOf, moment, percent, t } from "./texts.ts";
 
 function bar(part: number, whole: number): HTMLElement {
   const filled = h("div");
@@ -17,10 +19,11 @@ function bar(part: number, whole: number): HTMLElement {
   return h("div", { class: "bar" }, filled);
 }
 
-export function turnoutParts(ballots: number, members: number): Child[] {
+export function turnoutParts(manifest: Manifest, ballots: number, members: number): Child[] {
+  const quorum = { numerator: manifest.ballotsForQuorum, denominator: members, inclusive: true };
   return [
     h("h2", {}, t("status.turnout")),
-    h("p", { class: "figure" }, percent(ballots, members)),
+    h("p", { class: "figure" }, percent(ballots, members, quorum)),
     bar(ballots, members),
     hint(t("status.ballots", { ballots, members })),
   ];
@@ -50,22 +53,41 @@ export function resultParts(manifest: Manifest, result: Result, paper?: Paper): 
     ...groups(result.groups ?? [], "result.online"),
     ...groups(paper?.groups ?? [], "result.paper", paper?.withheld),
   ];
-  const channel = (name: Key, part: Result | Group, note = "", withheld?: number[]) => [
+  const voted = new Set(
+    [...(result.groups ?? []), ...(paper?.groups ?? [])].flatMap((group) =>
+      group.ballots > 0 ? group.sections : [],
+    ),
+  );
+  const silent = sections.sections.filter((_, s) => !voted.has(s)).map(({ name }) => name);
+  const channel = (name: Key, part: Part, note = "", withheld?: number[]) => [
     h("h2", {}, t(name)),
-    hint(`${t("result.ballots", { ballots: part.ballots })} ${note}`),
+    hint(`${sizeOf(manifest, part)} ${note}`),
     votesOf(manifest, part, withheld),
   ];
   const signed = paper && t("paper.unverified", { time: moment(paper.signedAt, zone) });
   return [
     ...(paperVoting && !paper ? [] : totalParts(manifest, result, paper)),
-    ...(paperVoting ? channel("result.online", result) : []),
-    ...(paper
-      ? channel("result.paper", added(manifest, paper.groups), signed, paper.withheld)
-      : []),
+    ...(paperVoting ? channel("result.online", added(manifest, [result])) : []),
+    ...(paper ? channel("result.paper", allPaper(manifest, paper), signed, paper.withheld) : []),
     shown.length > 0 && h("h2", {}, t("result.sections")),
     ...shown,
+    shown.length > 0 &&
+      silent.length > 0 &&
+      (paper || !paperVoting) &&
+      hint(t("result.nobody", { names: listOf(silent) })),
   ];
 }
+
+type Part = Group & Partial<PaperGroup>;
+
+const allPaper = (manifest: Manifest, { groups }: Paper): PaperGroup => ({
+  ...added(manifest, groups),
+  spoilt: manifest.questions.map((_, q) => total(groups.map(({ spoilt }) => at(spoilt, q)))),
+});
+
+const sizeOf = ({ sections }: Manifest, { ballots, weights }: Group) =>
+  t("result.ballots", { ballots }) +
+  (isWeighted(sections) ? ` ${t("result.weighted", { cast: weights.total })}` : "");
 
 function totalParts(manifest: Manifest, online: Result, paper: Paper | undefined): Child[] {
   const all = added(manifest, [online, ...(paper?.groups ?? [])]);
@@ -73,11 +95,17 @@ function totalParts(manifest: Manifest, online: Result, paper: Paper | undefined
   const [{ weightForQuorum }, cast] = [sections, all.weights.total];
   const byWeight = cast < weightForQuorum ? "result.inquorate.weight" : "result.quorate.weight";
   const alone = questionCounts(manifest, online);
+  const spoilt = paper && allPaper(manifest, paper).spoilt;
   const rows = questionCounts(manifest, all).map((count, q) => {
     const minimum = paper?.withheld.includes(q) ? paperVoting?.minimum : undefined;
     const shown = minimum ? { ...at(alone, q), decisions: count.decisions } : count;
     const note = minimum !== undefined && notice("warn", t("paper.withheld", { minimum }));
-    return h("li", {}, ...questionParts(manifest, q, shown, true), note);
+    return h(
+      "li",
+      {},
+      ...questionParts(manifest, q, shown, minimum ? 0 : (spoilt?.[q] ?? 0), true),
+      note,
+    );
   });
   return [
     h("h2", {}, t("status.result")),
@@ -91,17 +119,17 @@ function totalParts(manifest: Manifest, online: Result, paper: Paper | undefined
 }
 
 /** Some ballots' votes on the questions that they hold, with no decisions. */
-function votesOf(manifest: Manifest, part: Result | Group, withheld: number[] = []): HTMLElement {
+function votesOf(manifest: Manifest, part: Part, withheld: number[] = []): HTMLElement {
   const rows = questionCounts(manifest, part).map(
     (count, q) =>
-      count.voting + count.abstain > 0 &&
+      count.voting + count.abstain + (part.spoilt?.[q] ?? 0) > 0 &&
       !withheld.includes(q) &&
-      h("li", {}, ...questionParts(manifest, q, count, false)),
+      h("li", {}, ...questionParts(manifest, q, count, part.spoilt?.[q] ?? 0, false)),
   );
   return h("ol", { class: "rows" }, ...rows);
 }
 
-/** Its figures are drawn when she opens it, since there may be thousands of groups. */
+/** Its figures are drawn when she opens or prints it, since there may be thousands of groups. */
 function groupPart(
   manifest: Manifest,
   group: Group,
@@ -109,7 +137,6 @@ function groupPart(
   withheld?: number[],
 ): HTMLElement {
   const { sections, minimum } = manifest.sections;
-  const { ballots, weights } = group;
   const names = group.sections.map((section) => at(sections, section).name);
   const part = h(
     "details",
@@ -117,14 +144,16 @@ function groupPart(
     h("summary", {}, h("bdi", {}, names.join(" + ")), channel),
   );
   const draw = () => {
-    const notes = [
-      t("result.ballots", { ballots }),
-      isWeighted(manifest.sections) && t("result.weighted", { cast: weights.total }),
-      names.length > 1 && t("result.merged", { minimum }),
-    ];
+    if (part.childElementCount > 1) return;
+    const notes = [sizeOf(manifest, group), names.length > 1 && t("result.merged", { minimum })];
     part.append(hint(notes.filter(Boolean).join(" ")), votesOf(manifest, group, withheld));
   };
-  part.addEventListener("toggle", draw, { once: true });
+  part.addEventListener("toggle", draw);
+  window.addEventListener("beforeprint", () => {
+    if (!part.isConnected) return;
+    draw();
+    part.open = true;
+  });
   return part;
 }
 
@@ -133,10 +162,13 @@ function questionParts(
   manifest: Manifest,
   q: number,
   count: QuestionCount,
+  spoilt: number,
   decides: boolean,
 ): Child[] {
   const rule = at(manifest.layout.rules, q);
-  const { numerator, denominator } = rule.majority;
+  const { papers, sections } = manifest.sections;
+  const paper = papers.findIndex((questions) => questions.includes(q));
+  const isForAll = sections.every((section) => section.papers.includes(paper));
   const others = rule.options.length - 1;
   const [unit, most] = (
     {
@@ -148,7 +180,7 @@ function questionParts(
   )[rule.method];
   const figures = (i: number) => {
     const votes = at(count.votes, i);
-    return { count: votes, share: percent(votes, count.voting, [numerator, denominator]) };
+    return { count: votes, share: percent(votes, count.voting, rule.majority) };
   };
   const row = (i: number, name: HTMLElement, ...texts: string[]) => {
     const decision = at(count.decisions, i);
@@ -175,7 +207,10 @@ function questionParts(
   const notes = [
     decides && options.length > 0 && t("result.places", { choose: rule.choose }),
     decides && ruleText({ ...rule, abstain: false }),
+    decides && rule.method === "schulze" && t("result.paths"),
+    decides && !isForAll && t("result.some", { cast: count.voting + count.abstain + spoilt }),
     rule.abstain && t("result.abstained", { count: count.abstain }),
+    spoilt > 0 && t("result.spoilt", { count: spoilt }),
   ];
   return [
     ...(options.length > 0

@@ -1,4 +1,5 @@
-import { type Ending, isPossible } from "../client/result.ts";
+import { isPossible } from "../client/figures.ts";
+import type { Ending } from "../client/result.ts";
 import { finalDeadline, hasEnded, KnownEnding } from "../device/known-ending.ts";
 import { type Fate, Outbox } from "../device/outbox.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";

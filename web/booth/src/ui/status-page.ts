@@ -1,8 +1,10 @@
+import { added, hasOpenedSums } from "../client/figures.ts";
 import type { Health, Nodes, Turnout } from "../client/nodes.ts";
-import type { Paper } from "../client/paper.ts";
-import { added, type Count, type Ending } from "../client/result.ts";
+import type { Paper, PaperNews } from "../client/paper.ts";
+import type { Count, Ending } from "../client/result.ts";
 import { sleep } from "../client/timing.ts";
 import { hasEnded } from "../device/known-ending.ts";
+import { KnownPaper } from "../device/known-paper.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { auditPart } from "./audit-view.ts";
@@ -37,9 +39,13 @@ function headline(
   site: Site,
   ending: Ending | undefined,
   nodes: Nodes | undefined,
-  isFinal: boolean,
+  paper: PaperNews | undefined,
 ): [Tone, Key] {
-  if (ending?.count.result) return isFinal ? ["good", "status.final"] : ["warn", "paper.awaited"];
+  if (ending?.count.result) {
+    if (!site.manifest.paperVoting || typeof paper === "object") return ["good", "status.final"];
+    if (paper === undefined) return ["good", "status.loading"];
+    return ["warn", paper === "none" ? "paper.awaited" : "paper.unread"];
+  }
   if (ending && hasEnded(ending)) {
     return ending.count.answered ? ["good", "status.closed"] : ["warn", "status.unread"];
   }
@@ -56,12 +62,14 @@ function headline(
 }
 
 /** Where the figures come from, and what this page has not checked. */
-function sourceParts(manifest: Manifest, { result, agreeing }: Count): Child[] {
+function sourceParts(manifest: Manifest, { result, agreeing }: Count, paper?: Paper): Child[] {
   if (result === undefined) return [];
   const authorities = manifest.authorities.length;
   return [
     h("h2", {}, t("status.checks")),
+    paper && hint(t("paper.checked")),
     hint(agreeing > 0 ? t("status.agreed", { agreeing, authorities }) : t("status.mirrored")),
+    agreeing === 0 && hasOpenedSums(manifest) && hint(t("status.summed")),
     hint(t("status.unchecked")),
     hint(t("status.used", { names: names(manifest, result.used) })),
   ];
@@ -80,16 +88,17 @@ function countParts(
     : running;
   const needed = { threshold: manifest.threshold, authorities: manifest.authorities.length };
   return [
-    !result && hint(t("status.when", needed)),
+    !result && hint(t(manifest.paperVoting ? "paper.when" : "status.when", needed)),
     !result &&
       waitingFor.length > 0 &&
       notice("warn", t("status.waiting", { names: names(manifest, waitingFor) })),
     excluded.length > 0 &&
       notice("bad", t("status.excluded", { names: names(manifest, excluded) })),
-    ...(turnout ? turnoutParts(turnout.ballots, turnout.members) : []),
+    ...(turnout ? turnoutParts(manifest, turnout.ballots, turnout.members) : []),
+    turnout && manifest.paperVoting && !paper && hint(t("paper.turnout")),
     turnout?.confirmed === false && hint(t("status.unconfirmed")),
     ...(result ? resultParts(manifest, result, paper) : []),
-    ...sourceParts(manifest, ending.count),
+    ...sourceParts(manifest, ending.count, paper),
   ];
 }
 
@@ -126,24 +135,39 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
   let ending = site.ended;
   let nodes: Nodes | undefined;
   let turnout: Turnout | undefined;
-  let paper: Paper | undefined;
-  const isFinal = () => Boolean(ending?.count.result && (paper || !site.manifest.paperVoting));
+  const papers = new KnownPaper(site.manifest.idHex);
+  let heard: PaperNews | undefined;
+  let drawn = "";
+  const isCounted = () => Boolean(ending?.count.result);
   const draw = () => {
-    const [tone, key] = headline(site, ending, nodes, isFinal());
+    const result = ending?.count.result;
+    const paper =
+      result && papers.latest(result.closeRoot, typeof heard === "object" ? heard : undefined);
+    const [tone, key] = headline(site, ending, nodes, paper ?? heard);
     setText(state, key === "status.unknown" ? withConnection(t(key)) : t(key));
     state.className = `notice ${tone}`;
     hours.textContent = site.hours();
-    count.replaceChildren(...present(ending ? countParts(site, ending, turnout, paper) : []));
+    // Drawing the same again would shut the sections that she has opened.
+    const figures = JSON.stringify([ending?.count, result ? paper : turnout]);
+    if (figures !== drawn) {
+      count.replaceChildren(...present(ending ? countParts(site, ending, turnout, paper) : []));
+    }
+    drawn = figures;
     audit.hidden = !ending?.count.result;
     // Once the result is out, the servers may be switched off, and that is no fault.
     const matter = nodes && !ending?.count.result ? nodeParts(site.manifest, nodes) : [];
     health.replaceChildren(...present(matter));
   };
+  const askForPaper = async () => {
+    const result = ending?.count.result;
+    if (!result || !site.manifest.paperVoting) return;
+    heard = await (await site.client).paper(result);
+    draw();
+  };
   const ask = async () => {
     const ended = site.refreshEnding().then(async (news) => {
-      const { result } = news.count;
-      if (result && site.manifest.paperVoting) paper = await (await site.client).paper(result);
       ending = news;
+      await askForPaper();
       if (hasEnded(news)) draw();
     });
     const [all] = await Promise.all([(await site.client).nodes(), site.refreshDeadline(), ended]);
@@ -151,6 +175,8 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
   };
   draw();
   screen.show({ title: "status.title", body: [state, hours, count, audit, health, toggle, age] });
+  // A recount of the paper may come at any time.
+  const isFinal = () => isCounted() && !site.manifest.paperVoting;
   for (let first = true; first || !isFinal(); first = false) {
     // Another of the site's pages may have learnt of the close meanwhile.
     if (site.ended && !(ending && hasEnded(ending))) {
@@ -158,7 +184,11 @@ export async function statusPage(site: Site, screen: Screen): Promise<void> {
       draw();
     }
     const isDue = Math.abs(Date.now() - updated) >= REFRESH;
-    if (first || (isDue && live.checked && !document.hidden && live.isConnected)) {
+    const isWanted = isDue && live.checked && !document.hidden && live.isConnected;
+    if (!first && isWanted && isCounted()) {
+      await askForPaper();
+      updated = Date.now();
+    } else if (first || isWanted) {
       const client = await site.client;
       const knew = await client.knowsNotices();
       const asked = await ask();

@@ -1,4 +1,5 @@
 import type english from "../../static/texts.json";
+import type { Majority } from "../protocol/questions.ts";
 
 export type Key = keyof typeof english;
 
@@ -34,13 +35,19 @@ export const number = (value: number) => value.toLocaleString(locale());
 /** The fractions that a reader may compare a share with. */
 const MARKS = [0n, 3n, 4n, 6n, 8n, 9n, 12n].map((twelfths) => [twelfths, 12n] as const);
 
-/** A percentage, with as many decimals as keep it on the true side of every mark. */
-export function percent(part: number, whole: number, ...more: [number, number][]): string {
-  const marks = [...MARKS, ...more.map(([n, d]) => [BigInt(n), BigInt(d)] as const)];
+/**
+ * A percentage, with as many decimals as keep it on the true side of every mark. Exactly the share
+ * that is `needed` is rounded up if that is enough, and otherwise down.
+ */
+export function percent(part: number, whole: number, needed?: Majority): string {
+  const [above, below] = [BigInt(needed?.numerator ?? 0), BigInt(needed?.denominator ?? 1)];
+  const marks = [...MARKS, [above, below] as const];
   const [p, w] = [BigInt(part), BigInt(Math.max(whole, 1))];
   const side = (difference: bigint) => Math.sign(Number(difference));
+  const toDecision = needed?.inclusive ? 2n * w - 1n : 0n;
+  const lift = p * below === above * w ? toDecision : w;
   for (let digits = 1, scale = 1000n; ; digits++, scale *= 10n) {
-    const rounded = (2n * p * scale + w) / (2n * w);
+    const rounded = (2n * p * scale + lift) / (2n * w);
     const misleads = marks.some(([n, d]) => {
       const truth = side(p * d - n * w);
       return truth !== 0 && truth !== side(rounded * d - n * scale);

@@ -68,12 +68,17 @@ export function addPaper(election: Election, online: Online, file: Bytes, envelo
   const quorate =
     online.ballots + total(ballots) >= quorum && onlineWeight + weight >= layout.quorum;
   const answers = counted.map((group) => group.flatMap(({ counts }) => counts));
+  const valid = rules.map((_, q) => total(counted.map((group) => nth(group, q).valid)));
+  const posted = byQuestion(layout, bands, (band) => band.ballots * band.weight);
   const totals = decide(
     rules,
     online.yes.map((count, a) => count + total(answers.map((own) => nth(own, a)))),
-    online.cast.map((cast, q) => cast + total(counted.map((group) => nth(group, q).valid))),
+    online.cast.map((cast, q) => cast + nth(valid, q)),
     quorate,
-  );
+  ).map((figures, q) => {
+    const spoilt = nth(posted, q) - nth(valid, q);
+    return { ...figures, ...(spoilt > 0 && { spoilt }) };
+  });
   const withheld = withheldQuestions(layout, bands);
   const questions = decide(rules, online.yes, online.cast, quorate).map((alone, q) =>
     withheld.includes(q + 1) ? { ...alone, decisions: nth(totals, q).decisions } : nth(totals, q),

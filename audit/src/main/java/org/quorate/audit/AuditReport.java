@@ -177,12 +177,21 @@ public record AuditReport(
   }
 
   private List<String> figures(Definition definition) {
+    List<String> lines = new ArrayList<>();
     if (!questions().isEmpty()) {
-      return BreakdownText.lines(
-          definition.questions(), questions(), breakdown().orElse(null), paperResult());
+      PaperResult posted = paperResult();
+      lines.addAll(
+          BreakdownText.quorum(
+              ballots() + (posted == null ? 0 : posted.ballots()), definition.ballotsForQuorum()));
+      lines.addAll(
+          BreakdownText.lines(
+              definition.questions(), questions(), breakdown().orElse(null), posted));
+      return lines;
     }
     List<QuestionCount> online = outcome.questions(definition);
-    List<String> lines = new ArrayList<>();
+    if (definition.sections().isWeighted()) {
+      lines.add("Ballots count by their weight.");
+    }
     lines.add(
         "Nothing is decided until the paper counts are added. These are the online ballots alone:");
     lines.addAll(
@@ -199,6 +208,9 @@ public record AuditReport(
     Map<String, Object> fields = new LinkedHashMap<>();
     fields.put("votes", count.votes());
     fields.put("abstain", count.abstain());
+    if (count.spoilt() > 0) {
+      fields.put("spoilt", count.spoilt());
+    }
     if (!count.table().isEmpty()) {
       fields.put("table", count.table());
     }

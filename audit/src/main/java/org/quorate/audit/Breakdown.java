@@ -1,6 +1,8 @@
 package org.quorate.audit;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,14 +52,21 @@ public record Breakdown(
 
   /** One group's votes on a question that it answered. The number counts from 1. */
   public record Figures(
-      int number, List<Long> votes, long voting, long abstain, List<List<Long>> table) {
+      int number,
+      List<Long> votes,
+      long voting,
+      long abstain,
+      List<List<Long>> table,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          long spoilt) {
     /** With no decisions. */
     public QuestionCount count(QuestionRule rule) {
-      return new QuestionCount(rule, votes, voting, abstain, List.of(), table);
+      return new QuestionCount(rule, votes, voting, abstain, List.of(), table, spoilt);
     }
 
     static Figures of(int number, QuestionCount count) {
-      return new Figures(number, count.votes(), count.voting(), count.abstain(), count.table());
+      return new Figures(
+          number, count.votes(), count.voting(), count.abstain(), count.table(), count.spoilt());
     }
   }
 
@@ -91,7 +100,7 @@ public record Breakdown(
         group.turnout().ballots(),
         group.turnout().weight(),
         IntStream.range(0, counts.size())
-            .filter(q -> counts.get(q).voting() + counts.get(q).abstain() > 0)
+            .filter(q -> counts.get(q).cast() > 0)
             .mapToObj(q -> Figures.of(q + 1, counts.get(q)))
             .toList(),
         definition.paperVoting().isPresent() ? ONLINE : null);

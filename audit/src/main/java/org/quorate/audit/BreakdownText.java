@@ -32,6 +32,15 @@ public final class BreakdownText {
     return lines;
   }
 
+  /** A line on the quorum in ballots, if there is one. */
+  public static List<String> quorum(long ballots, long quorum) {
+    return quorum == 0
+        ? List.of()
+        : List.of(
+            "The quorum of %s ballots was %s"
+                .formatted(number(quorum), ballots >= quorum ? "met" : "not met"));
+  }
+
   private static List<String> weights(Breakdown all) {
     List<String> lines = new ArrayList<>();
     if (all.weighted()) {

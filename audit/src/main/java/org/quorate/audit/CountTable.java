@@ -54,6 +54,9 @@ public final class CountTable {
     if (decides && (rule.hasOptions() || !rule.majority().equals(Majority.MORE_THAN_HALF))) {
       text += " (" + rule.summary() + ")";
     }
+    if (count.spoilt() > 0) {
+      text += " [spoilt on paper: " + number(count.spoilt()) + "]";
+    }
     List<String> votes = count.votes().stream().map(CountTable::number).toList();
     if (!rule.hasOptions()) {
       row(votes.get(0), votes.get(1), abstain, decides ? count.decisionWord(0) : "", text);

@@ -1,5 +1,7 @@
 package org.quorate.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
@@ -21,6 +23,8 @@ import org.quorate.protocol.encoding.Entry;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
 import org.quorate.tlog.Tile;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -30,7 +34,7 @@ import tools.jackson.databind.JsonNode;
  * there it must be the count under the current head.
  */
 public final class MirroredResult {
-  static final String NAME = "result";
+  public static final String NAME = "result";
 
   private MirroredResult() {}
 
@@ -103,7 +107,7 @@ public final class MirroredResult {
 
   private static byte[] read(PublicRecord record, Manifest manifest) throws IOException {
     try (InputStream in = record.sources().getFirst().open(NAME, 0)) {
-      return in.readNBytes(Outcome.maxBytes(manifest.parameters()));
+      return in.readNBytes(Outcome.maxBytes(manifest.parameters()) + 1);
     }
   }
 
@@ -118,12 +122,28 @@ public final class MirroredResult {
     return true;
   }
 
+  /** It reads the file as the page does: as UTF-8, with numbers by value and a key's last use. */
   private static boolean says(byte[] file, AuditReport report) {
-    try {
-      return Json.read(file, JsonNode.class).equals(Json.read(bytesOf(report), JsonNode.class));
-    } catch (IllegalArgumentException notJson) {
+    if (file.length > Outcome.maxBytes(Objects.requireNonNull(report.manifest()).parameters())) {
       return false;
     }
+    try {
+      return Json.MAPPER
+          .reader()
+          .without(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .readTree(new String(file, UTF_8).replaceFirst("^\uFEFF", ""))
+          .equals(MirroredResult::byValue, Json.read(bytesOf(report), JsonNode.class));
+    } catch (JacksonException notJson) {
+      return false;
+    }
+  }
+
+  private static int byValue(JsonNode a, JsonNode b) {
+    boolean same =
+        a.isNumber() && b.isNumber()
+            ? a.numberValue().doubleValue() == b.numberValue().doubleValue()
+            : a.equals(b);
+    return same ? 0 : 1;
   }
 
   static byte[] bytesOf(AuditReport report) {

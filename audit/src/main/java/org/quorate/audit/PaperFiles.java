@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
@@ -17,10 +18,16 @@ public record PaperFiles(Manifest manifest, RecordSource source) {
   public static final String COUNTS = "paper";
   public static final String ENVELOPES = "envelopes";
 
+  /** A folder with both files again, so that damage to one does not lose a recount. */
+  public static final String SPARE = "paper-copy";
+
   /** The counts go last, since readers take them for the sign that both files are there. */
   public static void write(Path record, byte[] counts, byte[] envelopes) throws IOException {
-    PendingFile.replace(record.resolve(ENVELOPES), envelopes);
-    PendingFile.replace(record.resolve(COUNTS), counts);
+    PendingFile.createFolder(record.resolve(SPARE));
+    for (Path folder : List.of(record.resolve(SPARE), record)) {
+      PendingFile.replace(folder.resolve(ENVELOPES), envelopes);
+      PendingFile.replace(folder.resolve(COUNTS), counts);
+    }
   }
 
   /** The counts, if the source has any that the paper officer signed. */
@@ -46,8 +53,8 @@ public record PaperFiles(Manifest manifest, RecordSource source) {
                     "the record has the file `paper`, and not the file `envelopes` that goes with it. Copy both."));
   }
 
-  boolean hasEnvelopesOf(PaperCounts counts) throws IOException {
-    return readEnvelopes().filter(counts::areFor).isPresent();
+  Optional<byte[]> envelopesOf(PaperCounts counts) throws IOException {
+    return readEnvelopes().filter(counts::areFor);
   }
 
   /** Files that fail a check are wrong only if they are known to be whole. */

@@ -50,20 +50,20 @@ public record PaperResult(
     for (int q = 0; q < rules.size(); q++) {
       QuestionRule rule = rules.get(q);
       PaperVotes sum = PaperVotes.none(rule);
-      for (PaperCounts.Counted group : counts.groups()) {
-        sum = sum.plus(1, group.questions().get(q));
+      long cast = 0;
+      for (int g = 0; g < counts.groups().size(); g++) {
+        sum = sum.plus(1, counts.groups().get(g).questions().get(q));
+        cast += groups.cast(g, q);
       }
       QuestionCount own = logged.get(q).decide(rule, quorate);
       QuestionCount total = logged.get(q).plus(1, sum).decide(rule, quorate);
       online.add(Breakdown.Figures.of(q + 1, own));
       if (groups.isWithheld(q)) {
         withheld.add(q + 1);
-        totals.add(
-            new QuestionCount(
-                rule, own.votes(), own.voting(), own.abstain(), total.decisions(), own.table()));
+        totals.add(own.withDecisions(total.decisions()));
       } else {
-        paper.add(Breakdown.Figures.of(q + 1, sum.decide(rule, quorate)));
-        totals.add(total);
+        paper.add(figures(q, rule, sum, cast));
+        totals.add(total.withSpoilt(paper.getLast().spoilt()));
       }
     }
     return new PaperResult(
@@ -88,7 +88,7 @@ public record PaperResult(
     int first = 0;
     for (QuestionCount count : log.questions(definition)) {
       int end = first + count.rule().answers();
-      all.add(new PaperVotes(count.voting() + count.abstain(), yes.subList(first, end)));
+      all.add(new PaperVotes(count.cast(), yes.subList(first, end)));
       first = end;
     }
     return all;
@@ -116,12 +116,13 @@ public record PaperResult(
         piles.stream().mapToLong(pile -> pile.ballots() * pile.weight()).sum(),
         IntStream.range(0, rules.size())
             .filter(q -> all.cast(g, q) > 0 && !all.isWithheld(q))
-            .mapToObj(
-                q ->
-                    Breakdown.Figures.of(
-                        q + 1, group.questions().get(q).decide(rules.get(q), true)))
+            .mapToObj(q -> figures(q, rules.get(q), group.questions().get(q), all.cast(g, q)))
             .toList(),
         Breakdown.ON_PAPER);
+  }
+
+  private static Breakdown.Figures figures(int q, QuestionRule rule, PaperVotes votes, long cast) {
+    return Breakdown.Figures.of(q + 1, votes.decide(rule, true).withSpoilt(cast - votes.valid()));
   }
 
   /** The questions' texts for the table of totals. */

@@ -108,6 +108,22 @@ class MirroredPaperTest {
     }
   }
 
+  /** B1240. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageToTheCopysCountsDoesNotBringOlderOnesBack(boolean deleted) throws Exception {
+    byte[] recount = signedLater(60, envelopes);
+    publish(recount, envelopes);
+    mirrorOf(source).update();
+    publish(first, envelopes);
+    TestElection.flip(copy.resolve("paper"), -1);
+    if (deleted) {
+      Files.delete(copy.resolve("paper"));
+    }
+    mirrorOf(source).update();
+    assertCopyHas(recount);
+  }
+
   @Test
   void wrongFilesAreNotStored() throws Exception {
     publish(first, envelopes);

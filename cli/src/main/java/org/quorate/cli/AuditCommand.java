@@ -126,7 +126,7 @@ final class AuditCommand implements Callable<Integer> {
             return writePart(audit, inParts.one);
           }
           AuditReport ofLog = audit.merge(inParts == null ? List.of() : inParts.files);
-          AuditReport report = source.readsReplicas() ? ofLog : PaperAudit.addTo(ofLog, record);
+          AuditReport report = PaperAudit.addTo(ofLog, record);
           print(report);
           if (inParts != null) {
             System.err.println(

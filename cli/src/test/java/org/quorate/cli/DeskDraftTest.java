@@ -15,7 +15,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.testing.Eventually;
-import org.quorate.base.testing.KnownBug;
 
 /** The preparing pages keep what the organiser chose, until she herself changes it. */
 class DeskDraftTest extends ServedDeskFixture {
@@ -228,7 +227,6 @@ class DeskDraftTest extends ServedDeskFixture {
   }
 
   @Test
-  @KnownBug(id = "B1125", failsWith = "a ballot holds 1024")
   void theLimitOfBitsIsEachBallots() throws Exception {
     StringBuilder text =
         new StringBuilder(

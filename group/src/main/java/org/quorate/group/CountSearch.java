@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,6 +73,8 @@ public final class CountSearch {
   /**
    * Returns each target's multiple, or nothing if no multiple fits its digits. It then takes some
    * tens of times as long.
+   *
+   * @throws CancellationException if this thread is interrupted
    */
   public List<OptionalLong> find(List<Target> targets, int threads) {
     for (Target target : targets) {
@@ -113,6 +116,9 @@ public final class CountSearch {
       grid.find(unknowns, nameMask, threads);
     } else {
       kangaroos.find(unknowns, threads);
+    }
+    if (unknowns.areAbandoned()) {
+      throw new CancellationException("the search for the counts was interrupted");
     }
     return unknowns;
   }

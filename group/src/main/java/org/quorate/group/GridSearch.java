@@ -124,7 +124,7 @@ final class GridSearch {
                         .limit(herd.size)
                         .toArray(Run[]::new);
                 walkRuns(herd, wheels, origins, taken, length, visitor);
-              } while (taken.length == herd.size);
+              } while (taken.length == herd.size && !origins.areAbandoned());
             });
   }
 

@@ -88,14 +88,14 @@ final class KangarooSearch {
 
   void find(Unknowns unknowns, int threads) {
     long tame = tameStepsFor(unknowns.size());
-    IntStream.range(0, threads).parallel().forEach(_ -> tame(tame, () -> false));
+    IntStream.range(0, threads).parallel().forEach(_ -> tame(tame, unknowns::areAbandoned));
     AtomicLong allowed = new AtomicLong((long) (PATIENCE * wildSteps(unknowns.size(), tame)));
     IntStream.range(0, threads).parallel().forEach(_ -> hunt(unknowns, allowed));
   }
 
   private void hunt(Unknowns unknowns, AtomicLong allowed) {
     Walkers walkers = new Walkers(unknowns, range / 32);
-    while (!unknowns.allFound() && allowed.get() > 0) {
+    while (!unknowns.allFound() && allowed.get() > 0 && !unknowns.areAbandoned()) {
       walkers.step(
           (origin, name, distance) -> {
             allowed.addAndGet(-spacing);

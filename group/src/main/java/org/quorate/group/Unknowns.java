@@ -13,6 +13,7 @@ final class Unknowns {
   private final AtomicLongArray found;
 
   private final AtomicInteger left;
+  private final Thread seeker = Thread.currentThread();
 
   Unknowns(List<Point> points) {
     this.points = points;
@@ -39,6 +40,11 @@ final class Unknowns {
 
   boolean isFound(int index) {
     return found.get(index) != 0;
+  }
+
+  /** Whether the thread that seeks them was interrupted. Its helpers must then stop too. */
+  boolean areAbandoned() {
+    return seeker.isInterrupted();
   }
 
   boolean allFound() {

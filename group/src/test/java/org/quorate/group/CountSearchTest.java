@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.group.CountSearch.Target;
 
 class CountSearchTest {
@@ -195,7 +194,6 @@ class CountSearchTest {
   }
 
   @Test
-  @KnownBug(id = "B1065", failsWith = "it searched to the end")
   void anInterruptEndsASearch() {
     CountSearch search = new CountSearch(23, 2, 14_000);
     long multiple = draw(23, 2, 14_000);

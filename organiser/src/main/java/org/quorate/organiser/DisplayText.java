@@ -105,14 +105,30 @@ public final class DisplayText {
 
   /** The same, and on its true side of a majority too. */
   public static String percent(long part, long whole, Majority majority) {
+    return percent(part, whole, majority.numerator(), majority.denominator(), majority.inclusive());
+  }
+
+  /** The same for a turnout, and a quorum in ballots. */
+  public static String percent(long ballots, long members, long quorum) {
+    return percent(ballots, members, quorum, members, true);
+  }
+
+  /**
+   * Exactly the share that is needed is rounded up if that {@code isEnough}, and otherwise down.
+   */
+  private static String percent(long part, long whole, long above, long below, boolean isEnough) {
     if (whole == 0) {
       return "0.0";
     }
+    RoundingMode toDecision = isEnough ? RoundingMode.CEILING : RoundingMode.FLOOR;
+    RoundingMode rounding =
+        side(BigDecimal.valueOf(part), whole, above, below) == 0
+            ? toDecision
+            : RoundingMode.HALF_UP;
     for (int places = 1; ; places++) {
       BigDecimal shown =
-          BigDecimal.valueOf(100 * part)
-              .divide(BigDecimal.valueOf(whole), places, RoundingMode.HALF_UP);
-      if (onItsSide(part, whole, shown, majority.numerator(), majority.denominator())
+          BigDecimal.valueOf(100 * part).divide(BigDecimal.valueOf(whole), places, rounding);
+      if (onItsSide(part, whole, shown, above, below)
           && Arrays.stream(MARKS).allMatch(mark -> onItsSide(part, whole, shown, mark, 12))) {
         return shown.toPlainString();
       }
@@ -120,23 +136,24 @@ public final class DisplayText {
   }
 
   private static boolean onItsSide(
-      long part, long whole, BigDecimal percent, int above, int below) {
-    int side = Long.signum(below * part - above * whole);
-    return side == 0
-        || side
-            == percent
-                .multiply(BigDecimal.valueOf(below))
-                .compareTo(BigDecimal.valueOf(100L * above));
+      long part, long whole, BigDecimal percent, long above, long below) {
+    int side = side(BigDecimal.valueOf(part), whole, above, below);
+    return side == 0 || side == side(percent, 100, above, below);
   }
 
-  public static String quorum(long ballots, long quorum) {
-    return "The quorum of %s ballots was %s"
-        .formatted(count(quorum), ballots >= quorum ? "met" : "not met");
+  /** Compares two fractions. */
+  private static int side(BigDecimal part, long whole, long above, long below) {
+    return part.multiply(BigDecimal.valueOf(below))
+        .compareTo(BigDecimal.valueOf(above).multiply(BigDecimal.valueOf(whole)));
   }
 
   public static String turnout(long ballots, long members) {
+    return turnout(ballots, members, 0);
+  }
+
+  public static String turnout(long ballots, long members, long quorum) {
     return "%s of %s members (%s%%)"
-        .formatted(count(ballots), count(members), percent(ballots, members));
+        .formatted(count(ballots), count(members), percent(ballots, members, quorum));
   }
 
   /** A time in the election's zone and in UTC. */

@@ -256,12 +256,19 @@ final class Count {
 
   /** Where the election stands, if this count is of a prefix of the log. */
   Outcome outcome(CountFinder finder) {
-    if (closing == null) {
-      return Outcome.open(ballots());
+    if (closing != null) {
+      var _ =
+          teller(closing).tally(finder, () -> Objects.requireNonNullElse(savedCounts, List.of()));
     }
-    Tally tally =
-        teller(closing).tally(finder, () -> Objects.requireNonNullElse(savedCounts, List.of()));
-    return Outcome.of(self.definition(), tally, closing.size(), closing.root());
+    return withoutSearch();
+  }
+
+  /** The same, with counts only if they have been found already. */
+  Outcome withoutSearch() {
+    return closing == null
+        ? Outcome.open(ballots())
+        : Outcome.of(
+            self.definition(), teller(closing).withoutSearch(), closing.size(), closing.root());
   }
 
   /** The parts of which a closed log has no right opening by this authority. */

@@ -48,8 +48,15 @@ record CountedPrefix(Count count, LogRule rule) {
 
   /** Where the election stands. */
   Outcome outcome(CountFinder finder) {
-    return count
-        .outcome(finder)
-        .with(Proceedings.of(rule.deadline(), rule.amendments(), count.close().orElse(null)));
+    return count.outcome(finder).with(proceedings());
+  }
+
+  /** The same, with counts only if they have been found already. */
+  Outcome withoutSearch() {
+    return count.withoutSearch().with(proceedings());
+  }
+
+  private Proceedings proceedings() {
+    return Proceedings.of(rule.deadline(), rule.amendments(), count.close().orElse(null));
   }
 }

@@ -518,6 +518,9 @@ public final class Counter implements AutoCloseable {
     tellLaterDeadlines(ledger);
     if (ledger.size() >= knownSize && ledger.size() != outcomeSize) {
       outcomeSize = ledger.size();
+      // The search can take a minute, in which nobody who has opened may be called awaited.
+      outcome = isFinal(outcome) ? outcome : ledger.withoutSearch();
+      publishStatus();
       outcome = ledger.outcome(finder);
     }
     publishStatus();

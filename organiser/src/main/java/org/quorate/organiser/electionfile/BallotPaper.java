@@ -111,7 +111,7 @@ final class BallotPaper {
   /** Adds the rules, quorum and translations to a definition's terms. */
   Terms addTo(Terms others, int members) {
     Terms terms = others;
-    if (!new BallotLayout(rules).equals(BallotLayout.plain(rules.size()))) {
+    if (!BallotLayout.ofElection(rules).equals(BallotLayout.plain(rules.size()))) {
       terms = terms.with(Term.QUESTION_RULES, List.copyOf(rules));
     }
     if (!inRandomOrder.isEmpty()) {

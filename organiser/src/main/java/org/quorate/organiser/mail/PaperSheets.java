@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.quorate.client.site.Translation;
+import org.quorate.organiser.result.ResultWords;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.QuestionRule;
 import org.quorate.protocol.definition.Sections;
@@ -65,7 +66,9 @@ final class PaperSheets {
     List<Wording> wordings = definition.wordings();
     Wording wording = Wording.find(wordings, edition.language).orElse(wordings.getFirst());
     Map<String, String> texts;
+    ResultWords needs;
     try {
+      needs = new ResultWords(edition.language, definition.zone());
       texts = Translation.textsFor(edition.language, List.of());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -89,12 +92,12 @@ final class PaperSheets {
                 : "",
             IntStream.range(0, rules.size())
                 .filter(q -> sections.asks(edition.band.section(), q))
-                .mapToObj(q -> question(wording, q, rules.get(q), texts))
+                .mapToObj(q -> question(wording, q, rules.get(q), texts, needs))
                 .collect(joining()));
   }
 
   private static String question(
-      Wording wording, int q, QuestionRule rule, Map<String, String> texts) {
+      Wording wording, int q, QuestionRule rule, Map<String, String> texts, ResultWords needs) {
     UnaryOperator<String> text =
         key ->
             texts
@@ -113,7 +116,7 @@ final class PaperSheets {
         .formatted(
             q + 1,
             html(wording.questions().get(q)),
-            html(text.apply(instruction(rule))),
+            html((text.apply(instruction(rule)) + " " + needs.rule(rule)).strip()),
             boxes.stream().map(box -> "<li>" + html(box) + "</li>").collect(joining()));
   }
 

@@ -106,12 +106,13 @@ final class SignedNote {
                 .formatted(file)
             : "counts have been signed for other envelopes.";
     return new IllegalArgumentException(
-        "%s Whoever saw both could subtract them, and learn how the few that differ voted. Only if nobody else has seen the earlier counts, delete %s, and any %s and %s, and try again."
+        "%s Whoever saw both could subtract them, and learn how the few that differ voted. Only if nobody else has seen the earlier counts, delete %s, and any %s, %s and %s, and try again."
             .formatted(
                 what,
                 file,
                 record.resolve(PaperFiles.COUNTS),
-                record.resolve(PaperFiles.ENVELOPES)));
+                record.resolve(PaperFiles.ENVELOPES),
+                record.resolve(PaperFiles.SPARE)));
   }
 
   /** Mirrors keep the counts with the later time, so a recount gets one whatever the clock says. */

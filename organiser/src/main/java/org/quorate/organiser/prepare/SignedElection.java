@@ -1,5 +1,6 @@
 package org.quorate.organiser.prepare;
 
+import org.quorate.audit.MirroredResult;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -189,6 +190,12 @@ record SignedElection(
         }
         mirror.warning().ifPresent(job::say);
       }
+    } catch (IOException e) {
+      // Paper counts and recounts often come after the nodes are switched off.
+      if (!Files.exists(copy.resolve(MirroredResult.NAME))) {
+        throw e;
+      }
+      job.say("The board cannot be read, so the site's copy of the record is used: " + e.getMessage());
     }
     try (PublicRecord record = PublicRecord.folder(copy)) {
       ElectionResult result = ElectionResult.audit(record, id, job.progress());

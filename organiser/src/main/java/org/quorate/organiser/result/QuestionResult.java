@@ -1,6 +1,8 @@
 package org.quorate.organiser.result;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +23,8 @@ import org.quorate.protocol.definition.Wording;
  * One question in the result files. It has either yes, no and a decision, or options.
  *
  * @param translations the text in each further language, if there are any
- * @param cast the weight of the ballots that hold it, abstentions included
+ * @param cast the weight of the ballots that hold it, abstentions and spoilt papers included
+ * @param spoilt the weight of the spoilt papers, which the JSON has only if there is any
  * @param method null unless members score or rank the options
  * @param table with a method, as in {@link QuestionCount}
  * @param sections the names of those that were asked it, or null if all were
@@ -35,6 +38,7 @@ public record QuestionResult(
     @Nullable Long yes,
     @Nullable Long no,
     long abstain,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) long spoilt,
     @Nullable Boolean carried,
     @Nullable Decision decision,
     @Nullable List<Option> options,
@@ -82,13 +86,14 @@ public record QuestionResult(
         motion ? count.votes().get(0) : null,
         motion ? count.votes().get(1) : null,
         count.abstain(),
+        count.spoilt(),
         motion ? count.decisions().getFirst() == Decision.CARRIED : null,
         motion ? count.decisions().getFirst() : null,
         motion ? null : options,
         motion ? null : rule.choose(),
         rule.abstain(),
         rule.majority(),
-        count.voting() + count.abstain(),
+        count.cast(),
         rule.method() == CountingMethod.VOTES ? null : rule.method(),
         rule.topScore() == 0 ? null : rule.topScore(),
         count.table().isEmpty() ? null : count.table(),
@@ -104,10 +109,11 @@ public record QuestionResult(
               ? QuestionRule.yesOrNo(mayAbstain, majority)
               : QuestionRule.soleCandidate(majority),
           List.of(Objects.requireNonNull(yes), Objects.requireNonNull(no)),
-          cast - abstain,
+          cast - abstain - spoilt,
           abstain,
           List.of(Objects.requireNonNull(decision)),
-          List.of());
+          List.of(),
+          spoilt);
     }
     List<String> texts = options.stream().map(Option::text).toList();
     return new QuestionCount(
@@ -115,10 +121,11 @@ public record QuestionResult(
             ? QuestionRule.among(texts, choose, majority)
             : QuestionRule.counted(method, texts, choose, Objects.requireNonNullElse(topScore, 0)),
         options.stream().map(Option::votes).toList(),
-        cast - abstain,
+        cast - abstain - spoilt,
         abstain,
         options.stream().map(Option::decision).toList(),
-        Objects.requireNonNullElse(table, List.of()));
+        Objects.requireNonNullElse(table, List.of()),
+        spoilt);
   }
 
   static @Nullable Map<String, String> translations(

@@ -49,8 +49,11 @@ public final class ResultFiles {
     files.put(dir.resolve("result.csv"), csv(result));
     Breakdown breakdown = result.breakdown();
     if (breakdown != null) {
-      files.put(dir.resolve("sections.csv"), BreakdownSheets.sections(breakdown));
-      files.put(dir.resolve("groups.csv"), BreakdownSheets.groups(breakdown, result.questions()));
+      files.put(
+          dir.resolve("sections.csv"), BreakdownSheets.sections(breakdown, result.paper() != null));
+      files.put(
+          dir.resolve("groups.csv"),
+          BreakdownSheets.groups(breakdown, result.questions(), result.paper() != null));
     }
     files.put(dir.resolve("result.html"), page(result, result.language(), style, site));
     Map<String, String> others = Objects.requireNonNullElse(result.translations(), Map.of());
@@ -86,10 +89,9 @@ public final class ResultFiles {
     lines.add(result.title());
     lines.add("Election id " + result.election());
     lines.addAll(result.notes());
-    lines.add("Turnout " + DisplayText.turnout(result.ballots(), result.members()));
-    if (result.quorum() > 0) {
-      lines.add(DisplayText.quorum(result.ballots(), result.quorum()));
-    }
+    lines.add(
+        "Turnout " + DisplayText.turnout(result.ballots(), result.members(), result.quorum()));
+    lines.addAll(BreakdownText.quorum(result.ballots(), result.quorum()));
     lines.addAll(
         BreakdownText.lines(
             result.questions().stream().map(QuestionResult::text).toList(),
@@ -141,7 +143,8 @@ public final class ResultFiles {
                 "ended_at"));
     PaperResult paper = result.paper();
     if (paper != null) {
-      headings.addAll(List.of("online_yes", "online_no", "paper_yes", "paper_no", "paper"));
+      headings.addAll(
+          List.of("online_yes", "online_no", "paper_yes", "paper_no", "paper", "spoilt"));
     }
     Csv csv = new Csv(bytes, Csv.Reader.SPREADSHEET, headings.toArray(String[]::new));
     for (QuestionResult q : result.questions()) {
@@ -168,7 +171,10 @@ public final class ResultFiles {
         if (paper != null) {
           cells.addAll(yesAndNo(paper.online(), q, row));
           cells.addAll(yesAndNo(paper.paper(), q, row));
-          cells.add(paper.withheld().contains(q.number()) ? "withheld" : "not verified");
+          cells.addAll(
+              paper.withheld().contains(q.number())
+                  ? List.of("withheld", "")
+                  : List.of("not verified", q.spoilt()));
         }
         csv.row(cells.toArray());
       }

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Breakdown;
 import org.quorate.audit.PaperResult;
@@ -22,7 +23,7 @@ import org.quorate.client.reading.Proceedings;
 import org.quorate.client.site.HtmlTemplate;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.result.ElectionResult.Authority;
-import org.quorate.protocol.definition.Majority;
+import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionCount.Decision;
 import org.quorate.protocol.entries.Amendment;
@@ -124,7 +125,7 @@ final class ResultPage {
   }
 
   private String turnout() {
-    String turnout = turnoutOf(result.ballots(), result.members());
+    String turnout = turnoutOf(result.ballots(), result.members(), result.quorum());
     String key = result.ballots() >= result.quorum() ? "result.quorate" : "result.inquorate";
     return result.quorum() == 0
         ? turnout
@@ -195,12 +196,12 @@ final class ResultPage {
     for (SectionTurnout s : all.sections()) {
       page.append(
           "<tr><th scope=\"row\"><bdi>%s</bdi></th><td>%s</td></tr>\n"
-              .formatted(html(s.name()), html(turnoutOf(s.ballots(), s.members()))));
+              .formatted(html(s.name()), html(turnoutOf(s.ballots(), s.members(), 0))));
     }
     page.append("</tbody>\n</table>\n");
     for (Breakdown.Opened group : all.groups()) {
       String about =
-          turnoutOf(group.ballots(), group.members())
+          turnoutOf(group.ballots(), group.members(), 0)
               + (all.weighted()
                   ? " " + words.text("result.weighted", Map.of("cast", group.weight()))
                   : "")
@@ -214,11 +215,11 @@ final class ResultPage {
     return page.toString();
   }
 
-  private String turnoutOf(long ballots, long members) {
+  private String turnoutOf(long ballots, long members, long quorum) {
     return "%s (%s)."
         .formatted(
             words.text("status.ballots", Map.of("ballots", ballots, "members", members)),
-            words.share(ballots, members, Majority.MORE_THAN_HALF));
+            words.turnout(ballots, members, quorum));
   }
 
   /**
@@ -239,10 +240,13 @@ final class ResultPage {
       }
     }
     if (decides) {
-      if (options != null) {
-        notes.add(words.text("result.places", Map.of("choose", count.rule().choose())));
-      }
       notes.add(words.rule(count.rule()));
+      if (count.rule().method() == CountingMethod.SCHULZE) {
+        notes.add(words.text("result.paths"));
+      }
+      if (q.sections() != null) {
+        notes.add(words.text("result.some", Map.of("cast", count.cast())));
+      }
       PaperResult paper = result.paper();
       if (paper != null && paper.withheld().contains(q.number())) {
         notes.addFirst(words.text("paper.withheld", Map.of("minimum", paper.minimumGroup())));
@@ -250,6 +254,9 @@ final class ResultPage {
     }
     if (q.mayAbstain()) {
       notes.add(words.text("result.abstained", Map.of("count", count.abstain())));
+    }
+    if (count.spoilt() > 0) {
+      notes.add(words.text("result.spoilt", Map.of("count", count.spoilt())));
     }
     return """
         <section class="%s">
@@ -278,10 +285,10 @@ final class ResultPage {
         new StringBuilder(
             "\n<table class=\"grid whole\">\n<caption>%s</caption>\n<tr><td></td>"
                 .formatted(html(words.text(ranked ? "result.pairwise" : "result.scores"))));
+    IntFunction<String> label = c -> ranked ? "(" + (c + 1) + ")" : words.number(c);
     int columns = count.table().getFirst().size();
     for (int c = 0; c < columns; c++) {
-      table.append(
-          "<th scope=\"col\">%s</th>".formatted(ranked ? "(" + (c + 1) + ")" : words.number(c)));
+      table.append("<th scope=\"col\">%s</th>".formatted(label.apply(c)));
     }
     for (int o = 0; o < options.size(); o++) {
       String name = signed(inLanguage(options.get(o).text(), options.get(o).translations()));
@@ -290,8 +297,10 @@ final class ResultPage {
               .formatted(ranked ? "(" + (o + 1) + ") " : "", name));
       for (int c = 0; c < columns; c++) {
         table.append(
-            "<td>%s</td>"
-                .formatted(ranked && c == o ? "–" : words.number(count.table().get(o).get(c))));
+            "<td data-column=\"%s\">%s</td>"
+                .formatted(
+                    label.apply(c),
+                    ranked && c == o ? "–" : words.number(count.table().get(o).get(c))));
       }
     }
     return table + "</tr>\n</table>";

@@ -30,7 +30,7 @@ import org.quorate.protocol.definition.QuestionRule;
  * The printed result's own words in one language. They are the voting page's, so that the two
  * agree, with those of {@code result.LANGUAGE.properties}.
  */
-final class ResultWords {
+public final class ResultWords {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\{([a-z]+)}");
 
   private final Map<String, String> texts;
@@ -38,7 +38,7 @@ final class ResultWords {
   private final ZoneId zone;
 
   /** In English, if Quorate does not ship that language. */
-  ResultWords(String language, ZoneId zone) throws IOException {
+  public ResultWords(String language, ZoneId zone) throws IOException {
     this.zone = zone;
     texts = new HashMap<>(Translation.textsFor(language, List.of()));
     String shipped = text("lang");
@@ -81,6 +81,11 @@ final class ResultWords {
     return percent(new BigDecimal(DisplayText.percent(part, whole, majority)));
   }
 
+  /** The same, on its true side of a quorum in ballots, or of 0. */
+  String turnout(long ballots, long members, long quorum) {
+    return percent(new BigDecimal(DisplayText.percent(ballots, members, quorum)));
+  }
+
   String opening(Instant time) {
     return moment(Zones.starting(time, zone));
   }
@@ -89,8 +94,15 @@ final class ResultWords {
     return moment(Zones.ending(time, zone));
   }
 
-  /** What a motion or a candidate needs, in a sentence. */
-  String rule(QuestionRule rule) {
+  /**
+   * How many places there are, and what a motion or a candidate needs. A ballot paper says it too.
+   */
+  public String rule(QuestionRule rule) {
+    return (rule.hasOptions() ? text("result.places", Map.of("choose", rule.choose())) + " " : "")
+        + needed(rule);
+  }
+
+  private String needed(QuestionRule rule) {
     if (rule.method() != CountingMethod.VOTES) {
       return text("rule." + rule.method());
     }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,7 +28,7 @@ class PaperSheetsTest {
           new Sections.Band(1, 1, 3, 0, false),
           new Sections.Band(2, 5, 6, 0, true));
 
-  /** B936. */
+  /** B936, and B1045: it also says what each question needs. */
   @ParameterizedTest
   @ValueSource(strings = {"en", "fr", "de", "es", "cy", "pl"})
   void aMemberWhoIsCountedInPublicIsToldOnHerBallotPaper(String language) throws IOException {
@@ -53,6 +54,11 @@ class PaperSheetsTest {
               new EnvelopeCode(0, "0".repeat(8), EnvelopeCode.Rule.LASTING));
       String ballotPaper = all.substring(all.lastIndexOf("<section"));
       assertTrue(ballotPaper.contains("Accounts?"), ballotPaper);
+      Map<String, String> texts = Translation.textsFor(language, List.of());
+      for (String rule : List.of("rule.half", "rule.borda", "result.places")) {
+        String said = Objects.requireNonNull(texts.get(rule)).replace("{choose}", "1");
+        assertTrue(ballotPaper.contains(SafeText.html(said)), said);
+      }
       assertEquals(BANDS.get(band).isPublic(), ballotPaper.contains(warning), ballotPaper);
     }
   }

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quorate.audit.Breakdown;
 import org.quorate.audit.PaperResult;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
@@ -31,7 +30,6 @@ class ResultPageTest {
 
   /** Everybody has the first question, and one paper is spoilt on it. */
   @Test
-  @KnownBug(id = "B1043", failsWith = "the weight cast")
   void aSpoiltPaperIsInTheWeightCast() throws IOException {
     ElectionResult result = resultIn(FROZEN);
     assertEquals(
@@ -41,10 +39,11 @@ class ResultPageTest {
   }
 
   @Test
-  @KnownBug(id = "B1045", failsWith = "66.7")
   void aShareThatJustFailsIsNotPrintedAboveItsMajority() {
     String shown = DisplayText.percent(2, 3, new Majority(2, 3, false));
     assertTrue(3 * Double.parseDouble(shown) <= 200, shown);
+    assertEquals("83.4", DisplayText.percent(5, 6, new Majority(5, 6, true)));
+    assertEquals("996 of 10,000 members (9.96%)", DisplayText.turnout(996, 10_000, 1000));
   }
 
   /** B930. */

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
  * @param decisions the motion's, or each option's
  * @param table a row for each option: the weight that prefers it to each option, or that gave it
  *     each score from 0. Empty where she marks boxes
+ * @param spoilt the weight of the paper ballots that hold it and have no valid answer to it
  */
 public record QuestionCount(
     QuestionRule rule,
@@ -24,7 +25,8 @@ public record QuestionCount(
     long voting,
     long abstain,
     List<Decision> decisions,
-    List<List<Long>> table) {
+    List<List<Long>> table,
+    long spoilt) {
 
   /** What became of a motion or an option. */
   public enum Decision {
@@ -39,6 +41,19 @@ public record QuestionCount(
     public String toString() {
       return name().toLowerCase(Locale.ROOT).replace('_', ' ');
     }
+  }
+
+  /** The weight of all ballots that hold the question. */
+  public long cast() {
+    return voting + abstain + spoilt;
+  }
+
+  public QuestionCount withSpoilt(long weight) {
+    return new QuestionCount(rule, votes, voting, abstain, decisions, table, weight);
+  }
+
+  public QuestionCount withDecisions(List<Decision> others) {
+    return new QuestionCount(rule, votes, voting, abstain, others, table, spoilt);
   }
 
   /** The options' indices, the most votes first. Those that are level keep the ballot's order. */
@@ -111,7 +126,7 @@ public record QuestionCount(
     List<Decision> none =
         Collections.nCopies(
             count.decisions.size(), quorate ? Decision.NO_VOTES : Decision.NOT_QUORATE);
-    return new QuestionCount(rule, count.votes, count.voting, count.abstain, none, count.table);
+    return count.withDecisions(none);
   }
 
   private static QuestionCount ofTable(QuestionRule rule, long cast, List<Long> counts) {
@@ -140,7 +155,7 @@ public record QuestionCount(
       }
     }
     return new QuestionCount(
-        rule, byPaths ? wins : points, voting, counts.getLast(), decisions, table);
+        rule, byPaths ? wins : points, voting, counts.getLast(), decisions, table, 0);
   }
 
   private static QuestionCount ofVotes(QuestionRule rule, long cast, List<Long> counts) {
@@ -156,7 +171,7 @@ public record QuestionCount(
         rule.hasOptions()
             ? votes.stream().map(own -> option(rule, own, votes, voting)).toList()
             : List.of(motion(rule.majority(), votes.getFirst(), voting));
-    return new QuestionCount(rule, votes, voting, cast - voting, decisions, List.of());
+    return new QuestionCount(rule, votes, voting, cast - voting, decisions, List.of(), 0);
   }
 
   private static Decision motion(Majority majority, long yes, long voting) {

@@ -59,18 +59,26 @@ public final class Teller {
   }
 
   public Tally tally(CountFinder finder, Hint hint) {
-    List<Tally.Excluded> excluded = List.copyOf(wrong.values());
-    List<List<Opening>> first =
-        right.stream().map(part -> part.values().stream().limit(threshold).toList()).toList();
+    List<List<Opening>> first = firstRight();
     if (counts == null && first.stream().allMatch(part -> part.size() == threshold)) {
       counts = sums.count(first, finder, hint).orElse(null);
     }
+    return withoutSearch();
+  }
+
+  /** Who has opened and who is awaited, at once. It has counts only if they were found before. */
+  public Tally withoutSearch() {
+    List<Tally.Excluded> excluded = List.copyOf(wrong.values());
     if (counts == null) {
       return new Tally(sums.ballots(), null, List.of(), excluded, awaited());
     }
     List<Integer> used =
-        first.stream().flatMap(List::stream).map(Opening::authority).distinct().toList();
+        firstRight().stream().flatMap(List::stream).map(Opening::authority).distinct().toList();
     return new Tally(sums.ballots(), counts, used, excluded, List.of());
+  }
+
+  private List<List<Opening>> firstRight() {
+    return right.stream().map(part -> part.values().stream().limit(threshold).toList()).toList();
   }
 
   private List<Integer> awaited() {

@@ -198,6 +198,19 @@ class EscrowTallyTest {
     return counts;
   }
 
+  /** B1065. */
+  @Test
+  void nobodyIsAwaitedOnceEnoughHaveOpenedThoughTheCountsAreNotFoundYet() {
+    Teller teller = new Teller(ALL_SETS.sums().finish(), SIZE, ROOT);
+    List<Tally.Logged> four = CountedElection.logged(OPENINGS.subList(0, 4));
+    four.subList(0, 3).forEach(teller::take);
+    assertEquals(List.of(4, 5, 6, 7), teller.withoutSearch().waitingFor());
+    teller.take(four.getLast());
+    assertEquals(
+        new Tally(ALL_SETS.ballots.size(), null, List.of(), List.of(), List.of()),
+        teller.withoutSearch());
+  }
+
   /** How many cells are searched for, given this hint. The counts must be right. */
   private static long searchedWith(List<List<Long>> hint) {
     Teller teller = new Teller(ALL_SETS.sums().finish(), SIZE, ROOT);
