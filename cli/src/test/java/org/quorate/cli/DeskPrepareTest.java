@@ -105,6 +105,9 @@ class DeskPrepareTest extends ServedDeskFixture {
       assertHolds("Closed:", press(organiser, "result", "close_early", "sure", "on"));
       small.awaitStatus("3 of 3 authorities have opened");
       assertHolds("3 of 5 members", press(organiser, "result", "publish_result"));
+      small.stop("a1", "a2", "a3", "r1", "r2", "r3", "r4");
+      assertHolds("3 of 5 members", press(organiser, "result", "publish_result"));
+      assertHolds("The board cannot be read", organiser.page);
       assertHolds("A shed?", organiser.get("/prepare/files/result/result.html"));
       Cli.run(0, "audit", dir.resolve("site/record"), small.id());
     }
