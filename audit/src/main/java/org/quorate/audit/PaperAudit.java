@@ -33,7 +33,10 @@ public record PaperAudit(
     Map<Integer, Integer> replacedBy,
     @Nullable PaperResult result,
     @Nullable String fault) {
-  /** The report with the paper counts that lie beside the record, if it waits for any. Replicas have none. */
+  /**
+   * The report with the paper counts that lie beside the record, if it waits for any. Replicas have
+   * none.
+   */
   public static AuditReport addTo(AuditReport report, PublicRecord record) throws IOException {
     PaperAudit before = report.paper();
     if (before == null || report.yes() == null || record.sources().getFirst().servesEntries()) {

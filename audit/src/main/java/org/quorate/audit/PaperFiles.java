@@ -1,11 +1,11 @@
 package org.quorate.audit;
 
-import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import org.quorate.base.PendingFile;
 import org.quorate.client.reading.RecordSource;

@@ -1,6 +1,5 @@
 package org.quorate.organiser.prepare;
 
-import org.quorate.audit.MirroredResult;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Mirror;
+import org.quorate.audit.MirroredResult;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.client.addresses.Directory;
@@ -195,7 +195,8 @@ record SignedElection(
       if (!Files.exists(copy.resolve(MirroredResult.NAME))) {
         throw e;
       }
-      job.say("The board cannot be read, so the site's copy of the record is used: " + e.getMessage());
+      job.say(
+          "The board cannot be read, so the site's copy of the record is used: " + e.getMessage());
     }
     try (PublicRecord record = PublicRecord.folder(copy)) {
       ElectionResult result = ElectionResult.audit(record, id, job.progress());
