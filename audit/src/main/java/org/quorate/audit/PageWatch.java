@@ -175,7 +175,7 @@ public final class PageWatch implements AutoCloseable {
     }
 
     /** Returns where the file came from after any redirects. It stops at the first finding. */
-    Set<URI> check(String name, URI address) throws IOException, InterruptedException {
+    Set<URI> check(String name, URI address) throws InterruptedException {
       Set<URI> sources = new LinkedHashSet<>();
       for (String encodings : BrowserFetch.ENCODINGS) {
         Fetched got;
@@ -198,7 +198,7 @@ public final class PageWatch implements AutoCloseable {
       return sources;
     }
 
-    private boolean passes(String name, URI address, Fetched got) throws IOException {
+    private boolean passes(String name, URI address, Fetched got) {
       Optional<String> change = isPage(name) ? changeByHeader(got) : Optional.empty();
       // A browser runs an error page too, so only a script or a file of data is harmless then.
       if (got.status() / 100 != 2 && !isPage(name)) {
@@ -221,7 +221,7 @@ public final class PageWatch implements AutoCloseable {
     }
 
     /** The pages use these files when the authorities are off, so they must fit the record. */
-    void checkMirrorsFiles(URI record) throws IOException, InterruptedException {
+    void checkMirrorsFiles(URI record) throws InterruptedException {
       Optional<HostedCount.Wrong> wrong;
       try (PublicRecord copy = PublicRecord.at(record.toString())) {
         wrong = count.wrongFile(record, copy);
@@ -259,7 +259,7 @@ public final class PageWatch implements AutoCloseable {
   }
 
   /** The copy's name ends in .txt, so that opening it runs nothing. Returns words for the log. */
-  private String keep(String name, Fetched got) throws IOException {
+  private String keep(String name, Fetched got) {
     String stem = name + "-" + HexFormat.of().formatHex(Sha256.of(got.body()), 0, 8);
     Path copy = folder.resolve(stem + ".txt");
     if (!kept.contains(copy)) {
@@ -269,8 +269,12 @@ public final class PageWatch implements AutoCloseable {
       StringBuilder head = new StringBuilder();
       head.append("%s%n%s%n%d%n".formatted(Instant.now(), got.from(), got.status()));
       got.headers().map().forEach((key, values) -> head.append(key + ": " + values + "\n"));
-      PendingFile.replace(copy, got.body());
-      PendingFile.replace(folder.resolve(stem + ".headers"), head.toString().getBytes(UTF_8));
+      try {
+        PendingFile.replace(copy, got.body());
+        PendingFile.replace(folder.resolve(stem + ".headers"), head.toString().getBytes(UTF_8));
+      } catch (IOException e) {
+        return " It cannot be kept yet: " + e.getMessage();
+      }
       kept.add(copy);
     }
     return " Kept as " + copy;

@@ -192,6 +192,19 @@ class FinishedSiteTest {
     assertEquals(Verdict.SAME, firstRound(), said::toString);
   }
 
+  /** B1245. */
+  @Test
+  void aChangedFileIsReportedThoughItsCopyCannotBeKept() throws Exception {
+    Path obstacle = Files.writeString(dir.resolve("kept"), "");
+    Files.writeString(site.resolve("page.js"), "changed");
+    assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+    Files.delete(obstacle);
+    assertEquals(Verdict.DIFFERENT, watch.round(), said::toString);
+    assertTrue(
+        said.getFirst().contains("cannot be kept") && said.getLast().contains("Kept as"),
+        said::toString);
+  }
+
   private Verdict firstRound() throws Exception {
     watch.close();
     watch = new PageWatch(host.address(), pages.files(), dir.resolve("kept"), said::add);
