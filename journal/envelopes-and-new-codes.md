@@ -11,7 +11,7 @@ The vote had to survive, a stolen letter had still to be cancelled, and nobody m
 | The registrar gives the paper officer a list of cancelled letters | No change to the log. | One more file that can be stale or forgotten. |
 | **Follow the log's replacements.** One amendment names her old index and her new one, and `envelopes` lists the new one | No format, verifier or register changes. The rule that an index counts once, and not beside an online ballot, then covers all her letters. | Cancelling is two commands, `revoke` and `add`, which the log does not link. It uses up a revocation, and the desk has no page for it. |
 
-Only the last was built. She can also override a stolen letter herself, by voting online or with a newer letter.
+The last was built first. [New elections](signed-envelopes.md) have the flag as well. She can also override a stolen letter herself, by voting online or with a newer letter.
 
 A move is a replacement too. Her paper is counted with her new weight if it is the very paper of her new band. Otherwise it is set aside.
 At first a paper with fewer questions counted too, and filled a minimum while it hid nobody ([B1049](bugs/B1049.md)).

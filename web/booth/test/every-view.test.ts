@@ -46,7 +46,7 @@ for (const { folder, questions, layout, members, quorum, paper } of elections) {
   mkdirSync(folder);
   writeFileSync(
     `${folder}/plan.json`,
-    JSON.stringify({ questions, sections: layout, quorum, paper, online }),
+    JSON.stringify({ questions, sections: layout, quorum, paper, online, amendments: [] }),
   );
 }
 await java(

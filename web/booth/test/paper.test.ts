@@ -4,7 +4,8 @@ import { cpSync, existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } 
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
-import { hexToBytes } from "@noble/hashes/utils.js";
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bundleInto } from "../bundle.ts";
 import { Board } from "../src/client/board.ts";
 import { MIRROR, NO_REPLY } from "../src/client/network.ts";
@@ -137,6 +138,23 @@ test("signed paper counts must fit their envelopes (B1042)", () => {
       Invalid,
       `byte ${index}`,
     );
+  }
+});
+
+test("a deputy's counts need the threshold of appointments (B1044)", async () => {
+  const file = (name: string) =>
+    new Uint8Array(readFileSync(`${ROOT}testdata/vectors/paper-2/record/${name}`));
+  const own = readManifest(file("manifest"), bytesToHex(sha256(file("manifest"))));
+  const board = new Board(own, async ({ path }) => ({ status: 200, body: file(path) }));
+  const result = (await fetchMirroredEnding(board)).count.result ?? assert.fail();
+  const { byDeputy, groups } = readPaper(own, result, file("paper"));
+  assert.deepEqual([byDeputy, groups[0]?.yes], [true, [3, 0]]);
+  for (const other of [
+    { threshold: 3 },
+    { authorities: [...own.authorities].reverse() },
+    { paperVoting: manifest.paperVoting },
+  ]) {
+    assert.throws(() => readPaper({ ...own, ...other }, result, file("paper")), Invalid);
   }
 });
 

@@ -96,7 +96,13 @@ export class Count {
       : decide(rules, yes, cast, ballots >= quorum && !tooLight);
     const mayUsePaper = (index: number) => this.period.mayUsePaper(index);
     return {
-      online: { ...counts, ballots, close: this.closeHead, mayUsePaper },
+      online: {
+        ...counts,
+        ballots,
+        close: this.closeHead,
+        mayUsePaper,
+        envelopeKey: this.period.envelopeKey.bind(this.period),
+      },
       result: { ...result, yes, questions, ...(groups && { groups }) },
       published: {
         state: "final",

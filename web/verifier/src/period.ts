@@ -41,6 +41,8 @@ export class VotingPeriod {
   readonly voted = new Set<number>();
   private readonly revoked = new Set<number>();
   private readonly activated = new Set<number>();
+  /** The index that took over each replaced one's envelope. */
+  private readonly passedTo = new Map<number, number>();
   /** The positions of the amendments and extensions. */
   private readonly changes: number[] = [];
   private readonly amendments = { replaced: 0, added: 0, revoked: 0 };
@@ -72,6 +74,15 @@ export class VotingPeriod {
     return this.isActive(i) && !this.voted.has(i);
   }
 
+  /** The key of a letter's index, if its envelope counts for that owner. */
+  envelopeKey(letter: number, owner: number): Element {
+    let last = letter;
+    for (let next: number | undefined = letter; next !== undefined; next = this.passedTo.get(next))
+      last = next;
+    demand(last === owner, `envelope ${owner} has a letter that is cancelled, or is not hers`);
+    return new Reader(this.roll(letter)).key("a member's key");
+  }
+
   ballot(member: number): void {
     demand(!this.voted.has(member), `member ${member} has a second ballot`);
     demand(this.isActive(member), `credential ${member} is revoked or inactive`);
@@ -81,9 +92,20 @@ export class VotingPeriod {
   amendment(r: Reader, { position }: Place): Equation[] {
     const { id, members, spares, registrars } = this.election;
     demand(registrars > 0, "an amendment to a roll that has no registrar");
-    const [revoke, activate] = times(2, () =>
-      r.flag("an amendment's flag") ? r.number(4, "a credential") : undefined,
+    const first = r.number(
+      1,
+      "an amendment's flag",
+      0,
+      this.election.paperVoting?.version === 2 ? 2 : 1,
     );
+    const revoke = first > 0 ? r.number(4, "a credential") : undefined;
+    const activate = r.flag("an amendment's flag") ? r.number(4, "a credential") : undefined;
+    demand(
+      first < 2 || activate !== undefined,
+      "an amendment cancels letters, and gives no new code",
+    );
+    if (first === 1 && revoke !== undefined && activate !== undefined)
+      this.passedTo.set(revoke, activate);
     demand(revoke !== activate, "an amendment names no credential, or one twice");
     const body = r.since(0);
     const equations = times(registrars, (k) => {

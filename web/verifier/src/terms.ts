@@ -82,6 +82,7 @@ export function readTerms(
   const paperVoting = later(TermTag.paperVoting, (f) => ({
     key: f.key("the paper officer's key"),
     minimum: f.number(4, "the fewest paper ballots in a group", 1),
+    version: f.at < f.all.length ? f.number(1, "the version of paper voting", 2, 2) : 1,
   }));
   later(TermTag.deviceCheck, (f) =>
     demand(CHECKER.test(f.text("an address", 1, 500)), "the checker's address is malformed"),

@@ -6,6 +6,7 @@ import {
   type Bytes,
   check,
   concat,
+  equal,
   fromUtf8,
   Reader,
   Tag,
@@ -26,6 +27,7 @@ export type PaperGroup = Group & { readonly spoilt: number[] };
 export interface Paper {
   readonly closeRoot: string;
   readonly signedAt: number;
+  readonly byDeputy: boolean;
   readonly groups: PaperGroup[];
   /** The questions whose counts only stand in for the real ones, and must not be shown. */
   readonly withheld: number[];
@@ -60,12 +62,32 @@ export async function fetchPaper(
   return unlessInvalid(() => readPaper(manifest, online, body)) ?? "unread";
 }
 
+/** The key that the threshold of authorities have appointed. */
+function readDeputy({ authorities, threshold, id }: Manifest, input: Reader): Bytes {
+  const all = times(threshold, () => ({
+    j: input.u8(),
+    key: input.bytes32(),
+    signature: input.raw(SIGNATURE_BYTES),
+  }));
+  for (const [i, { j, key, signature }] of all.entries()) {
+    const authority = authorities[j - 1];
+    check(
+      authority !== undefined && j > (all[i - 1]?.j ?? 0) && equal(key, at(all, 0).key),
+      "no deputy is appointed",
+    );
+    checkSignature(authority.signingKey, "appointment", concat(id, key), signature);
+  }
+  return at(all, 0).key;
+}
+
 export function readPaper(manifest: Manifest, online: Result, file: Bytes): Paper {
   const { paperVoting, sections, layout, id } = manifest;
   check(paperVoting !== undefined && file.length > SIGNATURE_BYTES, "no paper counts");
   const body = file.slice(0, -SIGNATURE_BYTES);
-  checkSignature(paperVoting.key, "paper-counts", concat(id, body), file.slice(body.length));
-  return Reader.whole(Tag.paperCounts, body, (input) => {
+  const byDeputy = paperVoting.version > 1 && body[1] === Tag.deputysPaperCounts;
+  return Reader.whole(byDeputy ? Tag.deputysPaperCounts : Tag.paperCounts, body, (input) => {
+    const signer = byDeputy ? readDeputy(manifest, input) : paperVoting.key;
+    checkSignature(signer, "paper-counts", concat(id, body), file.slice(body.length));
     const signedAt = input.u64();
     check(
       input.u64() === online.closeSize && bytesToHex(input.bytes32()) === online.closeRoot,
@@ -128,6 +150,6 @@ export function readPaper(manifest: Manifest, online: Result, file: Bytes): Pape
     const withheld = [...byWeight.keys()].filter(
       (q) => Math.min(...at(byWeight, q).values()) < paperVoting.minimum,
     );
-    return { closeRoot: online.closeRoot, signedAt, groups, withheld };
+    return { closeRoot: online.closeRoot, signedAt, byDeputy, groups, withheld };
   });
 }

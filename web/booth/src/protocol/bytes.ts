@@ -63,6 +63,7 @@ export const Tag = {
   definition: 0x10,
   draft: 0x11,
   paperCounts: 0x17,
+  deputysPaperCounts: 0x19,
   request: 0x20,
   openReply: 0x21,
   maskReply: 0x22,

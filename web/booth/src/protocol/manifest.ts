@@ -87,7 +87,11 @@ function readDefinition(input: Reader) {
     wordings: readWordings({ title, questions, options }, terms.get(Term.languages)),
     sections: readSections(questions.length, members, spares, terms.get(Term.sections)),
     ballotsForQuorum: terms.get(Term.quorum)?.u32() ?? 0,
-    paperVoting: paper && { key: paper.bytes32(), minimum: paper.u32() },
+    paperVoting: paper && {
+      key: paper.bytes32(),
+      minimum: paper.u32(),
+      version: paper.rest()[0] ?? 1,
+    },
     /** The address of the page that checks her device, if the election has one. */
     checker: terms.get(Term.deviceCheck)?.text(),
     inRandomOrder: shuffled ? times(shuffled.u16(), shuffled.u16) : [],

@@ -64,7 +64,10 @@ export function resultParts(manifest: Manifest, result: Result, paper?: Paper): 
     hint(`${sizeOf(manifest, part)} ${note}`),
     votesOf(manifest, part, withheld),
   ];
-  const signed = paper && t("paper.unverified", { time: moment(paper.signedAt, zone) });
+  const signed =
+    paper &&
+    t("paper.unverified", { time: moment(paper.signedAt, zone) }) +
+      (paper.byDeputy ? ` ${t("paper.deputy")}` : "");
   return [
     ...(paperVoting && !paper ? [] : totalParts(manifest, result, paper)),
     ...(paperVoting ? channel("result.online", added(manifest, [result])) : []),

@@ -10,6 +10,7 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.definition.*;
+import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.EnvelopeCode;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.scheme.BallotScheme;
@@ -35,7 +36,7 @@ public final class HoldOffline {
 
   /** {@code online} has the answers of each roll index that votes, as `quorate vote` takes them. */
   public record Plan(
-      List<Question> questions, Sections sections, int quorum, boolean paper, Map<Integer, String> online) {}
+      List<Question> questions, Sections sections, int quorum, boolean paper, Map<Integer, String> online, List<Amendment> amendments) {}
 
   public static void main(String[] folders) throws Exception {
     for (String name : folders) {
@@ -48,11 +49,13 @@ public final class HoldOffline {
 
   private static LocalElection setUp(Plan plan, Path folder) throws Exception {
     int members = plan.sections.bands().stream().mapToInt(Sections.Band::members).sum();
+    int spares = plan.sections.bands().stream().mapToInt(Sections.Band::spares).sum();
     LocalElection.Builder builder =
         LocalElection.offline(3, 4)
             .questions(IntStream.rangeClosed(1, plan.questions.size()).mapToObj(q -> "Q" + q).toList())
             .rules(plan.questions.stream().map(Question::rule).toList())
             .members(members)
+            .spares(spares)
             .sections(plan.sections)
             .term(Term.QUORUM, plan.quorum);
     if (!plan.paper) {
@@ -60,11 +63,11 @@ public final class HoldOffline {
     }
     OfficerKeyring officer = OfficerKeyring.generate();
     officer.fields().writeSecret(folder.resolve("paper.key"));
-    builder.term(Term.PAPER_VOTING, new PaperVoting(officer.signing().verifyingKey(), plan.sections.minimum()));
+    builder.term(Term.PAPER_VOTING, new PaperVoting(officer.signing().verifyingKey(), plan.sections.minimum(), PaperVoting.VERSION));
     LocalElection election = builder.create(folder.resolve("parties"));
     Files.write(
         folder.resolve("codes.txt"),
-        IntStream.range(0, members)
+        IntStream.range(0, members + spares)
             .mapToObj(election.credentials()::credential)
             .map(hers -> EnvelopeCode.of(election.folder().manifest(), hers, EnvelopeCode.Rule.LASTING).toString())
             .toList());
@@ -85,6 +88,11 @@ public final class HoldOffline {
     var ballots =
         BallotScheme.of(manifest).verifier(election.folder()).verify(log).stream().map(Result::value).toList();
     log.addFirst(manifest.encode());
+    for (Amendment amendment : plan.amendments) {
+      var registrar = election.credentials().credential(manifest.definition().registrarIndex(1));
+      MemberKey key = MemberKey.derive(manifest, List.of(registrar)).getFirst();
+      log.add(amendment.encode(List.of(amendment.sign(manifest, key))));
+    }
     log.add(election.scheduledClose());
     TreeHead close = treeOf(log).head(log.size());
     var sums = TallyScheme.of(manifest).publicSums();

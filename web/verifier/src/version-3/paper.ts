@@ -3,9 +3,9 @@
 import { isDeepStrictEqual } from "node:util";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { signed } from "../algebra.ts";
-import { type Bytes, equal, nth, Reader, times } from "../bytes.ts";
+import { type Bytes, type Element, equal, nth, Reader, times } from "../bytes.ts";
 import { LAST_CLOSE_MS } from "../definition.ts";
-import { evaluate } from "../equations.ts";
+import { demandAll, evaluate } from "../equations.ts";
 import { demand } from "../fault.ts";
 import type { Head } from "../head.ts";
 import type { Election } from "../manifest.ts";
@@ -15,10 +15,15 @@ import { mergeSections } from "./groups.ts";
 import { type Band, type Layout, readLayout, total } from "./layout.ts";
 import { Parameters } from "./parameters.ts";
 
-const [COUNTS_TAG, ENVELOPES_TAG] = [0x17, 0x18];
+const [COUNTS_TAG, ENVELOPES_TAG, DEPUTYS_TAG] = [0x17, 0x18, 0x19];
 
 /** What the log says. `mayUsePaper` holds for an index that is active and has no ballot. */
-export type Online = Counts & { ballots: number; close: Head; mayUsePaper(index: number): boolean };
+export type Online = Counts & {
+  ballots: number;
+  close: Head;
+  mayUsePaper(index: number): boolean;
+  envelopeKey(letter: number, owner: number): Element;
+};
 
 type Votes = { valid: number; counts: number[] };
 
@@ -28,12 +33,15 @@ export function addPaper(election: Election, online: Online, file: Bytes, envelo
   const layout = { ...readLayout(election), minimum: paperVoting.minimum };
   const body = file.subarray(0, -64);
   const signature = new Reader(file.subarray(body.length)).signature("the paper counts");
+  const r = new Reader(body);
+  const tag = r.header();
+  const byDeputy = paperVoting.version > 1 && tag === DEPUTYS_TAG;
+  demand(byDeputy || tag === COUNTS_TAG, "the paper counts have another format's tag");
+  const signer = byDeputy ? readDeputy(election, r) : paperVoting.key;
   demand(
-    evaluate(signed(signature, paperVoting.key, "paper-counts", id, body)).is0(),
+    evaluate(signed(signature, signer, "paper-counts", id, body)).is0(),
     "the paper officer's signature is wrong",
   );
-  const r = new Reader(body);
-  demand(r.header() === COUNTS_TAG, "the paper counts have another format's tag");
   demand(r.u64("the time") <= LAST_CLOSE_MS, "the time is past the year 9999");
   demand(
     r.u64("the size") === BigInt(online.close.size) &&
@@ -86,6 +94,44 @@ export function addPaper(election: Election, online: Online, file: Bytes, envelo
   return { questions, paper: { verified: false, ballots: total(ballots), weight, withheld } };
 }
 
+function readDeputy({ id, authorities, n, t }: Election, r: Reader): Element {
+  let j = 0;
+  const keys = times(t, () => {
+    j = r.number(1, "the next authority", j + 1, n);
+    const key = r.key("the deputy's key");
+    const terms = signed(
+      r.signature("an appointment"),
+      nth(authorities, j - 1),
+      "appointment",
+      id,
+      key.bytes,
+    );
+    demand(evaluate(terms).is0(), `authority ${j} has not appointed the deputy`);
+    return key;
+  });
+  demand(
+    keys.every(({ bytes }) => equal(bytes, nth(keys, 0).bytes)),
+    "the appointments name several deputies",
+  );
+  return nth(keys, 0);
+}
+
+/** So many signatures are checked at once. */
+const BATCH = 512;
+
+function readSignatures({ id }: Election, online: Online, r: Reader, owners: number[]): void {
+  for (let from = 0; from < owners.length; from += BATCH) {
+    demandAll(
+      owners.slice(from, from + BATCH).map((owner) => {
+        const index = r.bytes(4, "a letter's index");
+        const key = online.envelopeKey(new Reader(index).number(4, "a letter's index"), owner);
+        const terms = signed(r.signature("an envelope"), key, "signed-envelope", id, index);
+        return { terms, cause: `envelope ${owner} is not signed by her letter`, entry: 0 };
+      }),
+    );
+  }
+}
+
 function ballotsByBand(
   election: Election,
   layout: Layout,
@@ -97,13 +143,16 @@ function ballotsByBand(
   const ballots = layout.bands.map(() => 0);
   const r = new Reader(envelopes);
   demand(r.header() === ENVELOPES_TAG, "the envelopes have another format's tag");
+  const owners: number[] = [];
   let index = -1;
   for (let left = r.number(4, "the number of envelopes"); left > 0; left--) {
     index = r.number(4, "the next envelope", index + 1);
     demand(online.mayUsePaper(index), `envelope ${index} has voted online, or is not active`);
+    owners.push(index);
     const band = parameters.bandOf(index);
     ballots[band] = nth(ballots, band) + 1;
   }
+  if (election.paperVoting?.version === 2) readSignatures(election, online, r, owners);
   r.end("the envelopes");
   return ballots;
 }

@@ -107,7 +107,7 @@ final class LogWalk {
         count(hint).with(period.proceedings()),
         sealing,
         period.sections(),
-        period.paper());
+        period.paper(files));
   }
 
   private Outcome count(Hint hint) throws IOException {

@@ -1,12 +1,14 @@
 package org.quorate.audit;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.PublicRecord;
@@ -14,20 +16,25 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.paper.Envelopes;
 import org.quorate.protocol.paper.PaperCounts;
+import org.quorate.protocol.roll.EnvelopeCode;
+import org.quorate.protocol.roll.PublicFiles;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 
 /**
  * What can be checked of an election's paper ballots: that the paper officer signed their counts,
- * that nobody counts twice, and that so many ballots could give those counts.
+ * that each envelope is its member's, that nobody counts twice, and that so many ballots could give
+ * those counts.
  *
  * @param inForce the roll indexes that could vote at the end of the log
  * @param voted those with a ballot in the log
- * @param replacedBy for each index whose code was replaced, that of the new code
+ * @param replacedBy for each index whose code was replaced, that of the new code, unless her
+ *     letters were cancelled
  * @param result null until right counts have been read
  * @param fault what is wrong with the counts that were read, if anything
  */
 public record PaperAudit(
+    PublicFiles roll,
     BitSet inForce,
     BitSet voted,
     Map<Integer, Integer> replacedBy,
@@ -50,7 +57,8 @@ public record PaperAudit(
     } catch (IllegalArgumentException e) {
       files.requireNotCut();
       return report.with(
-          new PaperAudit(before.inForce, before.voted, before.replacedBy, null, e.getMessage()),
+          new PaperAudit(
+              before.roll, before.inForce, before.voted, before.replacedBy, null, e.getMessage()),
           report.sections());
     }
   }
@@ -73,6 +81,7 @@ public record PaperAudit(
               });
       all.set(member);
     }
+    log.requireSigned(manifest, envelopes);
     Parameters parameters = manifest.parameters();
     VotingPeriod.require(
         envelopes.byBand(parameters).equals(counts.ballots()),
@@ -80,8 +89,40 @@ public record PaperAudit(
     List<SectionTurnout> sections = SectionTurnout.all(parameters, log.inForce, all);
     PaperResult result = PaperResult.of(manifest.definition(), report.outcome(), counts, sections);
     return report.with(
-        new PaperAudit(log.inForce, log.voted, log.replacedBy, result, null),
+        new PaperAudit(log.roll, log.inForce, log.voted, log.replacedBy, result, null),
         report.sections().isEmpty() ? List.of() : sections);
+  }
+
+  private void requireSigned(Manifest manifest, Envelopes envelopes) {
+    int due = EnvelopeCode.areSigned(manifest.definition()) ? envelopes.members().size() : 0;
+    VotingPeriod.require(
+        envelopes.letters().size() == due,
+        "the envelopes lack their members' signatures, or have some that are not due");
+    IntStream.range(0, due)
+        .parallel()
+        .filter(i -> !isHers(manifest, envelopes.members().get(i), envelopes.letters().get(i)))
+        .findFirst()
+        .ifPresent(
+            i -> {
+              throw new IllegalArgumentException(
+                  "envelope "
+                      + envelopes.members().get(i)
+                      + " was counted, but is not signed by a letter of hers that stands");
+            });
+  }
+
+  private boolean isHers(Manifest manifest, int member, Envelopes.Letter letter) {
+    return codesFrom(letter.index()).getLast() == member
+        && EnvelopeCode.isSignedBy(manifest, roll, letter.index(), letter.signature());
+  }
+
+  /** This index, and then each to which its envelope passed. The log activates no index twice. */
+  public List<Integer> codesFrom(int index) {
+    List<Integer> codes = new ArrayList<>();
+    for (Integer next = index; next != null; next = replacedBy.get(next)) {
+      codes.add(next);
+    }
+    return codes;
   }
 
   public static TreeHead closeOf(AuditReport report) {
@@ -96,6 +137,8 @@ public record PaperAudit(
     if (voted.get(member)) {
       return Optional.of("she voted online");
     }
-    return inForce.get(member) ? Optional.empty() : Optional.of("her code was revoked");
+    return inForce.get(member)
+        ? Optional.empty()
+        : Optional.of("her code was revoked, or this letter was cancelled");
   }
 }

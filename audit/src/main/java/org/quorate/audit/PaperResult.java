@@ -1,6 +1,7 @@
 package org.quorate.audit;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.quorate.client.reading.Outcome;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.paper.Appointment;
 import org.quorate.protocol.paper.PaperCounts;
 import org.quorate.protocol.paper.PaperGroups;
 import org.quorate.protocol.paper.PaperVotes;
@@ -19,6 +21,7 @@ import org.quorate.protocol.tally.GroupCount;
  * What paper ballots add to a result.
  *
  * @param verified always false: the counts are the paper officer's word
+ * @param deputyAppointedBy the authorities who let a deputy sign, or none if the paper officer did
  * @param withheld the numbers of the questions whose paper ballots are too few to show
  * @param online each question's figures from the log alone
  * @param paper each question's figures from paper alone, but for those withheld
@@ -28,6 +31,7 @@ import org.quorate.protocol.tally.GroupCount;
 public record PaperResult(
     boolean verified,
     Instant signedAt,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> deputyAppointedBy,
     long ballots,
     long weight,
     int minimumGroup,
@@ -69,6 +73,7 @@ public record PaperResult(
     return new PaperResult(
         false,
         counts.signedAt(),
+        counts.appointments().stream().map(Appointment::authority).toList(),
         groups.ballots(),
         groups.weight(),
         definition.paperVoting().orElseThrow().minimum(),
@@ -149,8 +154,13 @@ public record PaperResult(
     lines.addAll(CountTable.ofGroup(questions, totals, online));
     lines.add("");
     lines.add(
-        "On paper, NOT verified. Ballots: %s. The paper officer signed these counts at %s."
-            .formatted(CountTable.number(ballots), signedAt));
+        "On paper, NOT verified. Ballots: %s. %s signed these counts at %s."
+            .formatted(
+                CountTable.number(ballots),
+                deputyAppointedBy.isEmpty()
+                    ? "The paper officer"
+                    : "A deputy, appointed by authorities " + deputyAppointedBy + ",",
+                signedAt));
     if (!withheld.isEmpty()) {
       lines.add("The figures of questions " + withheld + " are withheld.");
     }

@@ -17,6 +17,7 @@ import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.LogEvent;
+import org.quorate.protocol.roll.PublicFiles;
 import org.quorate.tlog.TreeHead;
 
 /**
@@ -69,7 +70,7 @@ final class VotingPeriod {
       activatedSpares.set(spare);
       active.set(activate);
     }
-    if (revoke != Amendment.NONE && activate != Amendment.NONE) {
+    if (revoke != Amendment.NONE && activate != Amendment.NONE && !amendment.cancels()) {
       replacedBy.put(revoke, activate);
     }
     counts = counts.plus(new LogEvent.Amended(revoke, activate));
@@ -111,10 +112,10 @@ final class VotingPeriod {
   }
 
   /** Null unless members may vote on paper. */
-  @Nullable PaperAudit paper() {
+  @Nullable PaperAudit paper(PublicFiles roll) {
     return definition.paperVoting().isEmpty()
         ? null
-        : new PaperAudit(active, voted, replacedBy, null, null);
+        : new PaperAudit(roll, active, voted, replacedBy, null, null);
   }
 
   Proceedings proceedings() {

@@ -139,7 +139,7 @@ class PaperAuditTest {
 
   /** Member 5 sent none. The officer uses nothing of hers but her index. */
   @Test
-  @KnownBug(id = "B1046", failsWith = "nothing was thrown")
+  @KnownBug(id = "B1244", failsWith = "nothing was thrown")
   void thePaperOfficerAloneCannotMakeUpAnEnvelope() {
     assertRefused("envelope 5", counts.close(), List.of(3, 5, 10, 13, 14), counts.groups());
   }

@@ -118,7 +118,7 @@ final class TermVectors {
                 .closes(Instant.parse("2030-05-14T20:00:00Z"))
                 .term(Term.QUORUM, 10)
                 .term(Term.LIST_COLUMNS, new ListColumns("Region", "Votes"))
-                .term(Term.PAPER_VOTING, new PaperVoting(paperKey.verifyingKey(), 2))
+                .term(Term.PAPER_VOTING, new PaperVoting(paperKey.verifyingKey(), 2, 1))
                 .term(Term.DEVICE_CHECK, "https://check.example.org/")
                 .term(Term.RANDOM_ORDER, List.of(3, 5))
                 .create(scratch));

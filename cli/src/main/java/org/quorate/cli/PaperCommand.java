@@ -4,14 +4,22 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.quorate.audit.Audit;
 import org.quorate.audit.PaperFiles;
+import org.quorate.base.PendingFile;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.election.AuthorityKeyring;
+import org.quorate.election.Card;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.Progress;
+import org.quorate.group.VerifyingKey;
 import org.quorate.organiser.paper.EnvelopeSort;
 import org.quorate.organiser.paper.SignedPaper;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.paper.Appointment;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +56,13 @@ final class PaperCommand {
         description = "The code of each envelope that came in time, one on a line.")
     private Path envelopes;
 
+    @Option(
+        names = "--appointment",
+        paramLabel = "FILE",
+        description =
+            "For a deputy: one authority's file from `quorate paper appoint`. Repeat it for each.")
+    private List<Path> appointments = new ArrayList<>();
+
     EnvelopeSort sort() throws IOException {
       if (!Files.isDirectory(record)) {
         throw new IllegalArgumentException(
@@ -57,7 +72,8 @@ final class PaperCommand {
       try (PublicRecord copy = PublicRecord.folder(record)) {
         Audit audit = new Audit(copy).progress(Progress.to(System.err));
         id.get().ifPresent(audit::election);
-        return new EnvelopeSort(audit.run(), record, officer.signing(), keys, envelopes);
+        return new EnvelopeSort(
+            audit.run(), record, officer.signing(), keys, appointments, envelopes);
       }
     }
   }
@@ -86,6 +102,51 @@ final class PaperCommand {
     System.out.printf(
         "%s has each envelope's pile. Fill in the papers column of %s, and run `quorate paper sign`.%n",
         out.resolve("piles.csv"), out.resolve("counts.csv"));
+  }
+
+  @Command(
+      name = "appoint",
+      description =
+          "Authority: let a deputy sign the paper counts, if the paper officer cannot. She needs the threshold of authorities.",
+      footer = {
+        "%nExample:",
+        "  quorate paper appoint deputy.card --election election --keys my.key \\%n    --out red.appointment"
+      })
+  void appoint(
+      @Parameters(paramLabel = "CARD", description = "Hers, from `quorate keys new officer`.")
+          Path cardFile,
+      @Mixin ElectionCommand.Folder election,
+      @Option(
+              names = "--keys",
+              required = true,
+              paramLabel = "FILE",
+              description = "Your authority's keys.")
+          Path keys,
+      @Option(
+              names = "--out",
+              required = true,
+              paramLabel = "FILE",
+              description = "A new file, to send to her.")
+          Path out,
+      @Mixin Confirmation confirmation)
+      throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(election.dir);
+    AuthorityKeyring own = AuthorityKeyring.read(keys);
+    Card card = Card.read(cardFile);
+    Appointment appointment =
+        Appointment.sign(
+            manifest,
+            own.numberEvenIfErasedIn(manifest.definition()),
+            own.secrets(),
+            VerifyingKey.decode(card.asOfficerKey()));
+    confirmation.require(
+        "Let the keys with the fingerprint "
+            + card.fingerprint()
+            + " sign the paper counts? You cannot take that back.");
+    PendingFile.create(out, appointment.encode());
+    System.out.printf(
+        "Wrote %s, for the keys %s. She needs one from each of %d authorities.%n",
+        out, card.fingerprint(), manifest.definition().threshold());
   }
 
   @Command(

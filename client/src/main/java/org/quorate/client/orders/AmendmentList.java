@@ -72,7 +72,7 @@ public record AmendmentList(
         (one, to) ->
             to.u32(one.amendment.revoke() + 1L)
                 .u32(one.amendment.activate() + 1L)
-                .flag(one.logged)
+                .u8((one.logged ? 1 : 0) + (one.amendment.cancels() ? 2 : 0))
                 .raw(one.signature));
     return out.raw(key.signing().signRepeatably(label, manifest.statement(out.bytes()))).bytes();
   }
@@ -110,8 +110,11 @@ public record AmendmentList(
   }
 
   private static Signed readOne(ByteReader in) {
+    int revoke = in.u32() - 1;
+    int activate = in.u32() - 1;
+    int flags = in.oneOf(List.of(0, 1, 2, 3));
     return new Signed(
-        new Amendment(in.u32() - 1, in.u32() - 1), in.flag(), in.raw(Sizes.SIGNATURE));
+        new Amendment(revoke, activate, flags >= 2), flags % 2 == 1, in.raw(Sizes.SIGNATURE));
   }
 
   public static AmendmentList read(Path file, Manifest manifest, PublicFiles roll)

@@ -126,6 +126,11 @@ public final class DefinitionSummary {
               lines.add(
                   "          Fewer than %s paper ballots of a weight count, and their figures are not published."
                       .formatted(DisplayText.count(paper.minimum())));
+              if (paper.version() > 1) {
+                lines.add(
+                    "          Any %d authorities can appoint a deputy for her."
+                        .formatted(d.threshold()));
+              }
             });
     d.deviceChecker()
         .ifPresent(

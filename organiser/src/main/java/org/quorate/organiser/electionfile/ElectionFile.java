@@ -314,7 +314,10 @@ public final class ElectionFile {
     Card card = card(top, "paper_officer_card", "officer", PAPER_OFFICER);
     return others.with(
         Term.PAPER_VOTING,
-        new PaperVoting(VerifyingKey.decode(card.asOfficerKey()), SectionTables.minimumGroup(top)));
+        new PaperVoting(
+            VerifyingKey.decode(card.asOfficerKey()),
+            SectionTables.minimumGroup(top),
+            PaperVoting.VERSION));
   }
 
   // With device_check, a member can catch a device that changes her answers: half the time for each

@@ -90,10 +90,7 @@ public final class MailPreview {
           if (definition.paperVoting().isPresent()) {
             letters.append(
                 new PaperSheets(messages)
-                    .of(
-                        version.language(),
-                        band(),
-                        new EnvelopeCode(0, "0".repeat(8), EnvelopeCode.Rule.LASTING)));
+                    .of(version.language(), band(), EnvelopeCode.specimen(definition)));
           }
         } else {
           mails.append(mail(messages.kind, words, template));

@@ -1,6 +1,5 @@
 package org.quorate.organiser.paper;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,7 @@ final class EnvelopeOwners {
 
   /** The index for which it would count. */
   int owner(EnvelopeCode envelope) {
-    return codesFrom(envelope.member()).getLast();
+    return log.codesFrom(envelope.member()).getLast();
   }
 
   /** Empty if it counts. */
@@ -40,7 +39,7 @@ final class EnvelopeOwners {
     return whyVoid(envelope)
         .or(
             () ->
-                codesFrom(envelope.member()).stream()
+                log.codesFrom(envelope.member()).stream()
                     .flatMap(index -> receivedWith(index).stream())
                     .filter(other -> isNewer(other, envelope) && whyVoid(other).isEmpty())
                     .findAny()
@@ -76,15 +75,6 @@ final class EnvelopeOwners {
   private static boolean isNewer(EnvelopeCode other, EnvelopeCode envelope) {
     return other.member() != envelope.member()
         || (other.rule() == Rule.LASTING && envelope.rule() == Rule.LAPSING);
-  }
-
-  /** This index, and then each that took its place. The log activates no index twice. */
-  private List<Integer> codesFrom(int index) {
-    List<Integer> codes = new ArrayList<>();
-    for (Integer next = index; next != null; next = log.replacedBy().get(next)) {
-      codes.add(next);
-    }
-    return codes;
   }
 
   /**

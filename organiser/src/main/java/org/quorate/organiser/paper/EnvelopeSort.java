@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.quorate.audit.AuditReport;
 import org.quorate.audit.PaperAudit;
 import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
 import org.quorate.election.Card;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
@@ -28,6 +30,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.PaperVoting;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sections;
+import org.quorate.protocol.paper.Appointment;
 import org.quorate.protocol.paper.Envelopes;
 import org.quorate.protocol.paper.PaperGroups;
 import org.quorate.protocol.roll.EnvelopeCode;
@@ -56,6 +59,7 @@ public final class EnvelopeSort {
   final AuditReport report;
   final Manifest manifest;
   final SigningKey key;
+  final List<Appointment> appointments;
   final Envelopes accepted;
   final SignedNote.Opened opened;
   final PaperGroups groups;
@@ -67,9 +71,16 @@ public final class EnvelopeSort {
    *
    * @param report the audit of the record in {@code record}
    * @param keyFile where the key came from
+   * @param appointed a deputy's appointments, or none for the paper officer
    * @param list a text file with each envelope's code on a line
    */
-  public EnvelopeSort(AuditReport report, Path record, SigningKey key, Path keyFile, Path list)
+  public EnvelopeSort(
+      AuditReport report,
+      Path record,
+      SigningKey key,
+      Path keyFile,
+      List<Path> appointed,
+      Path list)
       throws IOException {
     if (!report.ok()) {
       throw new IllegalArgumentException("the record fails its audit: " + report.problem());
@@ -85,7 +96,8 @@ public final class EnvelopeSort {
                 () ->
                     new IllegalArgumentException(
                         "this election takes no paper ballots: its file did not have paper = true."));
-    if (!paper.key().equals(key.verifyingKey())) {
+    appointments = appointmentsIn(appointed);
+    if (!Appointment.signerUnder(manifest, appointments).equals(key.verifyingKey())) {
       throw new IllegalArgumentException(
           "these are not the paper officer's keys. Hers have the fingerprint "
               + Card.officer(paper.key().encode()).fingerprint()
@@ -101,15 +113,37 @@ public final class EnvelopeSort {
             .filter(each -> each.whySetAside.isEmpty())
             .sorted(Comparator.comparingInt(Received::owner))
             .toList();
-    accepted = new Envelopes(counted.stream().map(Received::owner).toList());
+    accepted =
+        new Envelopes(
+            counted.stream().map(Received::owner).toList(),
+            counted.stream()
+                .filter(_ -> EnvelopeCode.areSigned(manifest.definition()))
+                .map(each -> new Envelopes.Letter(each.code.member(), each.code.signature()))
+                .toList());
     opened =
         new SignedNote.Opened(
             accepted,
             counted.stream().map(Received::code).toList(),
-            counted.stream().noneMatch(Received::mayStandForAnother));
+            EnvelopeCode.areSigned(manifest.definition())
+                || counted.stream().noneMatch(Received::mayStandForAnother));
     note = new SignedNote(manifest, keyFile, record);
     note.requireNoOther(opened);
     groups = new PaperGroups(manifest.definition(), accepted.byBand(manifest.parameters()));
+  }
+
+  /** The threshold of them, in order, if there are so many. */
+  private List<Appointment> appointmentsIn(List<Path> files) throws IOException {
+    Map<Integer, Appointment> byAuthority = new TreeMap<>();
+    for (Path file : files) {
+      try {
+        Appointment one = Appointment.decode(manifest, SmallFile.read(file, Appointment.BYTES));
+        Require.that(one.deputy().equals(key.verifyingKey()), "it appoints another key than yours");
+        byAuthority.put(one.authority(), one);
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException("cannot use " + file + ": " + e.getMessage(), e);
+      }
+    }
+    return byAuthority.values().stream().limit(manifest.definition().threshold()).toList();
   }
 
   /** A slip must not cost a member her vote, so every line must be right before any is sorted. */
@@ -121,14 +155,15 @@ public final class EnvelopeSort {
     EnvelopeOwners owners =
         new EnvelopeOwners(
             manifest.parameters(), log, codes.stream().flatMap(Optional::stream).toList());
-    Map<EnvelopeCode, Received> all = new LinkedHashMap<>();
+    // A member could sign her index twice, with other letters.
+    Map<Map.Entry<Integer, EnvelopeCode.Rule>, Received> all = new LinkedHashMap<>();
     List<String> faults = new ArrayList<>();
     for (int line = 1; line <= lines.size(); line++) {
       EnvelopeCode code = codes.get(line - 1).orElse(null);
       if (code != null) {
         Received earlier =
             all.putIfAbsent(
-                code,
+                Map.entry(code.member(), code.rule()),
                 new Received(
                     line,
                     code,
@@ -195,7 +230,7 @@ public final class EnvelopeSort {
                   bySectionAndWeight.get(List.of(band.section(), band.weight())));
       csv.row(
           each.line,
-          each.code,
+          each.code.shortly(),
           pile,
           each.whySetAside.orElse(""),
           each.isOfReplacedCode() ? "yes" : "");
@@ -215,7 +250,7 @@ public final class EnvelopeSort {
                 each ->
                     each
                         .whySetAside
-                        .map(why -> each.code + " (line " + each.line + "): " + why)
+                        .map(why -> each.code.shortly() + " (line " + each.line + "): " + why)
                         .stream())
             .toList();
     Sections sections = manifest.parameters().sections();

@@ -38,10 +38,10 @@ final class SignedNote {
   private static final byte[] UNKNOWN = {0};
 
   /**
-   * The envelopes of one count. A record lists only their owners, and one member may have several
-   * letters.
+   * The envelopes of one count. In version 1 a record lists only their owners, and one member may
+   * have several letters.
    *
-   * @param toldByOwners whether the owners alone tell which letters these are
+   * @param toldByOwners whether the record alone tells which letters these are
    */
   record Opened(Envelopes owners, List<EnvelopeCode> codes, boolean toldByOwners) {
     private byte[] codesHash() {

@@ -38,7 +38,8 @@ public final class SignedPaper {
                 PaperAudit.closeOf(sort.report),
                 Sha256.of(envelopes),
                 sort.accepted.byBand(sort.manifest.parameters()),
-                groups(sort, sheet))
+                groups(sort, sheet),
+                sort.appointments)
             .sign(sort.manifest, sort.key);
     report = PaperAudit.with(sort.report, counts, envelopes);
   }

@@ -160,7 +160,9 @@ final class ResultPage {
     if (paper == null) {
       return "";
     }
-    String signed = words.text("paper.unverified", Map.of("time", words.opening(paper.signedAt())));
+    String signed =
+        words.text("paper.unverified", Map.of("time", words.opening(paper.signedAt())))
+            + (paper.deputyAppointedBy().isEmpty() ? "" : " " + words.text("paper.deputy"));
     return part(
             words.text("result.online"),
             ballots(result.ballots() - paper.ballots()),

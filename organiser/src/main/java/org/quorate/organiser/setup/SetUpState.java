@@ -28,6 +28,8 @@ import org.quorate.organiser.electionfile.StandIns;
 import org.quorate.organiser.setup.InvitedParties.Seat;
 import org.quorate.organiser.setup.SetUpApi.Status;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.PaperVoting;
+import org.quorate.protocol.definition.Term;
 
 /**
  * What the coordinator has gathered: cards until all are in, and then the files of the definition
@@ -85,7 +87,7 @@ final class SetUpState {
     Path earlier = state.resolve(seats.definition());
     if (!seats.definition().isEmpty() && Files.exists(earlier) && allJoined()) {
       Definition kept = SetUp.readDefinition(earlier);
-      if (DefinitionSummary.fingerprint(define(seats.all(), kept.salt()))
+      if (DefinitionSummary.fingerprint(withPaperVersionOf(kept, define(seats.all(), kept.salt())))
           .equals(seats.definition())) {
         coordinatorFiles = CoordinatorFiles.of(state, kept);
       } else if (kept.version() < sketch.version()) {
@@ -230,5 +232,17 @@ final class SetUpState {
       }
     }
     return new Status(hash, number, files, "");
+  }
+
+  /** A set-up that an earlier release began goes on under the rules that its parties have seen. */
+  private static Definition withPaperVersionOf(Definition kept, Definition now) {
+    return now.paperVoting()
+        .filter(_ -> kept.paperVersion() > 0)
+        .map(
+            paper ->
+                now.with(
+                    Term.PAPER_VOTING,
+                    new PaperVoting(paper.key(), paper.minimum(), kept.paperVersion())))
+        .orElse(now);
   }
 }

@@ -10,11 +10,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quorate.audit.PaperAudit;
+import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.roll.EnvelopeCode;
 import org.quorate.protocol.roll.EnvelopeCode.Rule;
+import org.quorate.protocol.roll.PublicFiles;
 
 /** B937. */
 class EnvelopeOwnersTest {
@@ -25,6 +27,9 @@ class EnvelopeOwnersTest {
           new Sections.Band(1, 1, 3, 3, false),
           new Sections.Band(2, 5, 5, 3, false),
           new Sections.Band(2, 9, 1, 3, true));
+
+  /** Sorting reads no key from it. */
+  private static final PublicFiles ROLL = Rehearsal.create(1);
 
   private final BitSet inForce = new BitSet();
   private final BitSet voted = new BitSet();
@@ -68,7 +73,7 @@ class EnvelopeOwnersTest {
 
   private EnvelopeOwners owners(List<EnvelopeCode> received) {
     return new EnvelopeOwners(
-        parameters, new PaperAudit(inForce, voted, replacedBy, null, null), received);
+        parameters, new PaperAudit(ROLL, inForce, voted, replacedBy, null, null), received);
   }
 
   private List<EnvelopeCode> good(List<EnvelopeCode> received) {

@@ -92,6 +92,7 @@ class PaperCountTest {
           folder,
           key,
           Files.write(dir.resolve("paper.key"), new byte[0]),
+          List.of(),
           Files.write(dir.resolve("received.txt"), List.of(lines)));
     }
   }

@@ -185,6 +185,11 @@ public record Definition(
     return terms.get(Term.PAPER_VOTING);
   }
 
+  /** That of its {@link PaperVoting}, or 0 if it has none. */
+  public int paperVersion() {
+    return paperVoting().map(PaperVoting::version).orElse(0);
+  }
+
   /** The address of the page that checks a member's device. Without one, sealers refuse a test. */
   public Optional<String> deviceChecker() {
     return terms.get(Term.DEVICE_CHECK);

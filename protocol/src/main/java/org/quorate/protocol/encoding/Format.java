@@ -24,6 +24,8 @@ public enum Format {
   HOLD(0x16, "hold on the close", 96),
   PAPER_COUNTS(0x17, "paper counts", 1024),
   ENVELOPES(0x18, "list of envelopes", 1024),
+  DEPUTYS_PAPER_COUNTS(0x19, "paper counts", 2048),
+  APPOINTMENT(0x1a, "appointment of a deputy", 128),
   REQUEST(0x20, "casting request", 1024),
   OPEN_REPLY(0x21, "open reply", 640),
   MASK_REPLY(0x22, "mask reply", 256),

@@ -58,6 +58,8 @@ public enum Label {
   AMENDMENT,
   NOTICE,
   PAPER_COUNTS,
+  SIGNED_ENVELOPE,
+  APPOINTMENT,
   OPENING;
 
   private final String text = "quorate/1/" + name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -18,9 +18,13 @@ import org.quorate.protocol.roll.PublicFiles;
  *
  * @param revoke a roll index, or {@link #NONE}
  * @param activate a roll index, or {@link #NONE}
+ * @param cancels whether the envelopes of her earlier letters no longer count for her new code
  */
-public record Amendment(int revoke, int activate) {
+public record Amendment(int revoke, int activate, boolean cancels) {
   public static final int NONE = -1;
+
+  /** In place of the flag before the index to revoke. */
+  private static final int CANCELS = 2;
 
   /** How many amendments of each kind a log holds. */
   public record Counts(int replaced, int added, int revoked) {
@@ -45,6 +49,13 @@ public record Amendment(int revoke, int activate) {
     if (revoke < NONE || activate < NONE || revoke == activate) {
       throw new Malformed("an amendment names one credential, or two that differ");
     }
+    if (cancels && (revoke == NONE || activate == NONE)) {
+      throw new Malformed("only the replacement of a code can cancel letters");
+    }
+  }
+
+  public Amendment(int revoke, int activate) {
+    this(revoke, activate, false);
   }
 
   /** How many revocations without a new code the board takes. Readers of a log set no limit. */
@@ -66,6 +77,9 @@ public record Amendment(int revoke, int activate) {
           Amendment amendment = read(in);
           if (definition.registrars() == 0) {
             throw new Malformed("this election's roll cannot be amended");
+          }
+          if (amendment.cancels && definition.paperVersion() < 2) {
+            throw new Malformed("this election's amendments cannot cancel letters");
           }
           for (int k = 1; k <= definition.registrars(); k++) {
             amendment.verify(manifest, files, k, FieldCodec.signature(in));
@@ -120,11 +134,14 @@ public record Amendment(int revoke, int activate) {
   }
 
   private static Amendment read(ByteReader in) {
-    return new Amendment(in.flag() ? in.u32() : NONE, in.flag() ? in.u32() : NONE);
+    int first = in.oneOf(List.of(0, 1, CANCELS));
+    return new Amendment(
+        first > 0 ? in.u32() : NONE, in.flag() ? in.u32() : NONE, first == CANCELS);
   }
 
   private ByteWriter unsigned() {
-    return write(write(Format.AMENDMENT.writer(), revoke), activate);
+    ByteWriter out = Format.AMENDMENT.writer();
+    return write(cancels ? out.u8(CANCELS).u32(revoke) : write(out, revoke), activate);
   }
 
   private static ByteWriter write(ByteWriter out, int index) {

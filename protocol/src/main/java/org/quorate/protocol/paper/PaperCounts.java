@@ -29,23 +29,37 @@ import org.quorate.tlog.TreeHead;
  * @param close the log's head just after its close entry
  * @param envelopes the SHA-256 of the {@link Envelopes}
  * @param ballots how many of those are in each band that has any
+ * @param appointments those of the deputy who signs, or none if the paper officer does
  */
 public record PaperCounts(
     Instant signedAt,
     TreeHead close,
     byte[] envelopes,
     SortedMap<Integer, Long> ballots,
-    List<Counted> groups) {
+    List<Counted> groups,
+    List<Appointment> appointments) {
   /** A group's votes on each of the election's questions. */
   public record Counted(List<Integer> sections, List<PaperVotes> questions) {}
 
   /** Room for the fields of fixed length. */
   private static final int FRAME_BYTES = 256;
 
+  /** The paper officer's own. */
+  public PaperCounts(
+      Instant signedAt,
+      TreeHead close,
+      byte[] envelopes,
+      SortedMap<Integer, Long> ballots,
+      List<Counted> groups) {
+    this(signedAt, close, envelopes, ballots, groups, List.of());
+  }
+
   public static int maxBytes(Parameters parameters) {
     Sections all = parameters.sections();
     int numbers = 1 + parameters.layout().rules().size() + parameters.layout().answers();
-    return FRAME_BYTES + Long.BYTES * (all.bands().size() + all.sections().size() * numbers);
+    return FRAME_BYTES
+        + parameters.threshold() * Appointment.BYTES
+        + Long.BYTES * (all.bands().size() + all.sections().size() * numbers);
   }
 
   /** Whether these are the counts of this file of {@link Envelopes}. */
@@ -54,8 +68,13 @@ public record PaperCounts(
   }
 
   public byte[] sign(Manifest manifest, SigningKey officer) {
-    ByteWriter out = Format.PAPER_COUNTS.writer().u64(signedAt.toEpochMilli());
-    out.raw(FieldCodec.encode(close)).raw(envelopes).u16(ballots.size());
+    ByteWriter out =
+        (appointments.isEmpty() ? Format.PAPER_COUNTS : Format.DEPUTYS_PAPER_COUNTS).writer();
+    appointments.forEach(one -> one.write(out));
+    out.u64(signedAt.toEpochMilli())
+        .raw(FieldCodec.encode(close))
+        .raw(envelopes)
+        .u16(ballots.size());
     ballots.forEach((band, count) -> out.u16(band).u32(count));
     out.u16(groups.size());
     for (Counted group : groups) {
@@ -77,25 +96,28 @@ public record PaperCounts(
     Definition definition = manifest.definition();
     int end = Math.max(0, bytes.length - Sizes.SIGNATURE);
     byte[] body = Arrays.copyOf(bytes, end);
-    VerifyingKey key = definition.paperVoting().orElseThrow().key();
-    if (end == 0
-        || !key.verifies(
-            Label.PAPER_COUNTS.text(),
-            statement(manifest, body),
-            Arrays.copyOfRange(bytes, end, bytes.length))) {
+    boolean byDeputy = Format.DEPUTYS_PAPER_COUNTS.begins(body);
+    ByteReader reader = (byDeputy ? Format.DEPUTYS_PAPER_COUNTS : Format.PAPER_COUNTS).reader(body);
+    List<Appointment> appointments =
+        reader.list(byDeputy ? definition.threshold() : 0, in -> Appointment.read(manifest, in));
+    VerifyingKey key = Appointment.signerUnder(manifest, appointments);
+    if (!key.verifies(
+        Label.PAPER_COUNTS.text(),
+        statement(manifest, body),
+        Arrays.copyOfRange(bytes, end, bytes.length))) {
       throw new Malformed("this election's paper officer has not signed them");
     }
     List<QuestionRule> rules = definition.rules();
     PaperCounts counts =
-        Format.PAPER_COUNTS.read(
-            body,
+        reader.rest(
             in ->
                 new PaperCounts(
                     FieldCodec.instant(in),
                     FieldCodec.head(in),
                     in.bytes32(),
                     readBands(in, definition.sections().bands()),
-                    in.list(in.u16(), _ -> readGroup(in, rules))));
+                    in.list(in.u16(), _ -> readGroup(in, rules)),
+                    appointments));
     counts.requireFit(rules, new PaperGroups(definition, counts.ballots));
     return counts;
   }

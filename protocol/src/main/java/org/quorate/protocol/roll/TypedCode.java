@@ -34,14 +34,20 @@ final class TypedCode {
   }
 
   static byte[] parse(String typed) {
+    return parse(typed, BYTES);
+  }
+
+  /** The length is in bytes, and a multiple of five. */
+  static byte[] parse(String typed, int length) {
+    int wanted = length * Byte.SIZE / LETTER_BITS;
     int[] letters = typed.codePoints().filter(c -> !isSeparator(c)).toArray();
-    if (letters.length != LETTERS) {
+    if (letters.length != wanted) {
       throw new Malformed(
           "the code is mistyped: it should have %d letters and digits, and has %d"
-              .formatted(LETTERS, letters.length));
+              .formatted(wanted, letters.length));
     }
-    byte[] bytes = new byte[BYTES];
-    for (int at = 0; at < LETTERS; at++) {
+    byte[] bytes = new byte[length];
+    for (int at = 0; at < wanted; at++) {
       int value = value(letters[at]);
       if (value < 0) {
         throw new Malformed(

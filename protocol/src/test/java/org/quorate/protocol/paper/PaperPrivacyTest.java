@@ -52,7 +52,9 @@ class PaperPrivacyTest {
           new PaperGroups(
               PLAIN
                   .with(Term.SECTIONS, new Sections(minimum, List.of(1, 1, 1), sections, bands, 0))
-                  .with(Term.PAPER_VOTING, new PaperVoting(VerifyingKey.of(Point.BASE), minimum)),
+                  .with(
+                      Term.PAPER_VOTING,
+                      new PaperVoting(VerifyingKey.of(Point.BASE), minimum, PaperVoting.VERSION)),
               ballots);
       assertEquals(ballots.values().stream().mapToLong(Long::longValue).sum(), groups.ballots());
       for (int q : List.of(0, 1, 2)) {
