@@ -140,7 +140,7 @@ public final class MirroredResult {
 
   private static int byValue(JsonNode a, JsonNode b) {
     boolean same =
-        a.isNumber() && b.isNumber()
+        (a.isNumber() && b.isNumber())
             ? a.numberValue().doubleValue() == b.numberValue().doubleValue()
             : a.equals(b);
     return same ? 0 : 1;
