@@ -37,6 +37,7 @@ import org.quorate.client.health.DiskSpace;
 import org.quorate.client.health.HealthChecks;
 import org.quorate.client.health.ProbeWatch;
 import org.quorate.client.posting.BallotPoster;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.ElectionRepair;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
@@ -251,6 +252,9 @@ public final class AuthorityNode implements AutoCloseable {
     CounterFiles counterFiles = new CounterFiles(self, data, besideKeys(), onFatal);
     own(RepeatedTask.scrubWhole("scrub-data", data::scrub, onFatal));
     ElectionRepair files = own(new ElectionRepair(config.election(), network, onFatal));
+    SavedHours saved = new SavedHours(data, hours, new BoardQuery(self.manifest(), network));
+    resources.push(saved::save);
+    own(new RepeatedTask("save-hours", CHORES_EVERY, saved::save, onFatal));
     Group.warmUpInBackground();
     if (config.part() instanceof AuthorityPart.Shard(String address)) {
       serveShard(address);
@@ -406,6 +410,9 @@ public final class AuthorityNode implements AutoCloseable {
     CloseWatch watch = new CloseWatch(self, network, hours);
     watch.addTo(routes);
     repeat(CHORES_EVERY, watch::poll);
+    if (!addresses().contains(self.listing().counter())) {
+      repeat(CHORES_EVERY, watch::askCounter);
+    }
     return casting;
   }
 

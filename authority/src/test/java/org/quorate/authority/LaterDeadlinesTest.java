@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Json;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.CountedDeadline;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.election.OperatorHold;
@@ -339,7 +338,6 @@ class LaterDeadlinesTest extends OneAuthority {
   }
 
   @Test
-  @KnownBug(id = "B972", failsWith = "its server's deadline")
   void afterARestartWithNoBoardItsServerKnowsTheExtension() throws IOException {
     assertAnExtensionOutlastsACrash();
     String gauge =

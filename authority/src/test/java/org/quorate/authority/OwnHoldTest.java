@@ -10,14 +10,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.PendingFile;
+import org.quorate.client.orders.SignatureList;
 import org.quorate.election.HoldFile;
 import org.quorate.election.OperatorHold;
 import org.quorate.net.Health;
+import org.quorate.net.Request;
 import org.quorate.protocol.entries.CloseHold;
+import org.quorate.protocol.entries.Stance;
+import org.quorate.protocol.entries.Stances;
 
 /** The operator's last hold stands, whatever is lost, late or left over. */
 class OwnHoldTest extends OneAuthority {
@@ -169,5 +174,68 @@ class OwnHoldTest extends OneAuthority {
     assertEquals(200, hold(NONE));
     assertEquals(OperatorHold.UNSET.next(NONE), holdFile().read());
     assertEquals(Fixture.CLOSES, signedDeadline());
+  }
+
+  /** As another counter shows what the operator signed, so many seconds after the opening. */
+  private void hearOfLater(int date, boolean waives) {
+    var secrets = fixture.authority(1).secrets();
+    Stance stance =
+        Stance.sign(fixture.manifest, 1, secrets, LATER, Fixture.OPENS.plusSeconds(date), waives);
+    assertEquals(
+        200,
+        ask(Request.post(SignatureList.PATH, fixture.election.extension(1, LATER).encode()))
+            .status());
+    assertEquals(
+        200,
+        ask(Request.post(SignatureList.STORED_STANCES, Stances.encode(List.of(stance)))).status());
+  }
+
+  @Test
+  void withNoneHerLatestStanceDecidesInWhateverOrderTheyCome() throws IOException {
+    hearOfLater(1, true);
+    hearOfLater(1, false);
+    restart();
+    assertNull(holdsUntil());
+    hearOfLater(2, false);
+    hearOfLater(1, true);
+    restart();
+    assertEquals(LATER, holdsUntil());
+  }
+
+  @Test
+  void anOldOneGivesWayToATimeThatSheHasSignedElsewhereSince() throws IOException {
+    assertEquals(200, hold(NONE));
+    hearOfLater(1, false);
+    restart();
+    assertEquals(LATER, holdsUntil());
+
+    node.close();
+    holdFile().write(holdFile().read().next(NONE));
+    start();
+    assertNull(holdsUntil());
+  }
+
+  @Test
+  void aWithdrawalMovesWithTheDataFolder() throws IOException {
+    useTheKeyFile();
+    hearOfLater(1, false);
+    assertEquals(200, hold(NONE));
+    node.close();
+    Files.delete(holdFile().path());
+    start();
+    assertNull(holdsUntil());
+  }
+
+  @Test
+  void anOldDataFoldersWithdrawalUndoesNoNewerHold() throws IOException {
+    assertEquals(200, hold(NONE));
+    HoldFile inData = holdFile();
+    OperatorHold old = inData.read();
+    useTheKeyFile();
+    assertEquals(200, hold(LATER));
+    node.close();
+    inData.write(old);
+    start();
+    assertEquals(LATER, holdsUntil());
   }
 }

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.Eventually;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ClosingState;
 import org.quorate.election.ElectionFolder;
@@ -137,14 +136,14 @@ class ClosingTest {
   }
 
   @Test
-  @KnownBug(id = "B121", failsWith = "waits for authority 1")
   void aWithdrawalOutlastsHerMachine() throws Exception {
     small.startLate();
     small.vote(0, codes.getFirst());
     extend(0, "a1", "--closes=" + inMinutes(20 * DAY));
     extend(0, "a1", "--withdraw");
     small.stop("a1", "a3");
-    for (String lost : List.of("a1-data", "a1.key.signed", "election/extensions")) {
+    for (String lost :
+        List.of("a1-data", "a1.key.signed", "election/extensions", "election/stances-1")) {
       Files.move(dir.resolve(lost), dir.resolve(lost + "-lost"));
     }
     small.start("a1");

@@ -9,12 +9,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
@@ -259,8 +261,8 @@ public final class CounterFiles {
         .findFirst();
   }
 
-  OwnHold openHold() {
-    return new OwnHold(self, folder.path(), besideKeys);
+  OwnHold openHold(Predicate<Instant> isWaived) {
+    return new OwnHold(self, folder.path(), besideKeys, isWaived);
   }
 
   void saveConfirmation(byte[] closeRoot) {

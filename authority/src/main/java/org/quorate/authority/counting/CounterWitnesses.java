@@ -198,7 +198,10 @@ final class CounterWitnesses {
         ? CompletableFuture.allOf(
             fetch(node, "/checkpoint", timeout, takeHead),
             fetch(node, "/evidence", timeout, heads::takeEvidence),
-            fetch(node, SignatureList.PATH, timeout, later::takeList))
+
+            // In this order, so that a time that was withdrawn never seems to stand.
+            fetch(node, SignatureList.STORED_STANCES, timeout, later::takeStances)
+                .thenCompose(_ -> fetch(node, SignatureList.PATH, timeout, later::takeList)))
         : fetch(node, "/" + SavedRecord.CHECKPOINT, timeout, takeHead);
   }
 

@@ -25,6 +25,7 @@ import org.quorate.net.Routes;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.ExtensionSignatures;
+import org.quorate.protocol.entries.Stances;
 
 /**
  * What a counter knows of deadlines after the log's, and so for how long it holds the close back. A
@@ -38,6 +39,7 @@ final class LaterDeadlines {
 
   private final Authority self;
   private final SignatureStore store;
+  private final StanceStore stances;
   private final OwnHold hold;
   private final Semaphore posts = new Semaphore(MAX_POSTS);
   private volatile boolean closed;
@@ -46,7 +48,8 @@ final class LaterDeadlines {
   LaterDeadlines(Authority self, CounterFiles files) {
     this.self = self;
     this.store = new SignatureStore(self, files);
-    this.hold = files.openHold();
+    this.stances = new StanceStore(self, files, store.held());
+    this.hold = files.openHold(stances::hasWaived);
     this.logsDeadline = self.definition().closes();
   }
 
@@ -60,10 +63,17 @@ final class LaterDeadlines {
         SignatureList.WHOLE,
         post -> answer(() -> keep(Extension.decode(self.manifest(), post.body()).signatures())));
     routes.get(
-        CountedDeadline.PATH,
-        _ ->
-            Response.json(new CountedDeadline(self.manifest().idHex(), logsDeadline, closed))
-                .now());
+        SignatureList.STORED_STANCES,
+        _ -> (closed ? CLOSED : Response.ok(Stances.encode(stances.all()))).now());
+    routes.post(
+        SignatureList.STORED_STANCES,
+        post ->
+            answer(
+                () -> {
+                  takeStances(post.body());
+                  return Response.text(200, "stored");
+                }));
+    routes.get(CountedDeadline.PATH, _ -> Response.json(counted()).now());
     routes.get(
         ClosingState.HOLD,
         get -> forOperator(get, () -> Response.ok(hold.current().encode(self.manifest()))));
@@ -71,6 +81,10 @@ final class LaterDeadlines {
         ClosingState.HOLD,
         post ->
             forOperator(post, () -> replace(OperatorHold.decode(self.manifest(), post.body()))));
+  }
+
+  CountedDeadline counted() {
+    return new CountedDeadline(self.manifest().idHex(), logsDeadline, closed);
   }
 
   /** Her requests do not count among the posts from outside, which anyone can fill. */
@@ -85,9 +99,11 @@ final class LaterDeadlines {
 
   private Response replace(OperatorHold next) {
     try {
-      return hold.replace(next)
-          ? Response.text(200, "stored")
-          : Response.text(409, "another hold was given meanwhile");
+      if (!hold.replace(next)) {
+        return Response.text(409, "another hold was given meanwhile");
+      }
+      followHold();
+      return Response.text(200, "stored");
     } catch (IOException e) {
       return Response.text(507, "it cannot store the hold: " + e);
     }
@@ -138,6 +154,13 @@ final class LaterDeadlines {
     }
   }
 
+  /** The same, for a list of stances. */
+  void takeStances(byte[] body) {
+    if (!closed) {
+      stances.keep(Stances.decode(self.manifest(), body));
+    }
+  }
+
   /** Stores what other nodes have shown, its own signatures too: it may have lost those. */
   void take(List<ExtensionSignature> signatures) {
     if (!closed) {
@@ -153,7 +176,18 @@ final class LaterDeadlines {
       store.load();
       hold.load();
       hold.until().filter(logsDeadline::isBefore).ifPresent(this::sign);
+      followHold();
     }
+  }
+
+  private synchronized void followHold() {
+    hold.known().ifPresent(known -> stances.follow(known, ownSigned().toList()));
+  }
+
+  private Stream<Instant> ownSigned() {
+    return signers().entrySet().stream()
+        .filter(each -> each.getValue().contains(self.number()))
+        .map(Map.Entry::getKey);
   }
 
   /** A hold is its operator's word for that time, and may have outlasted the signature. */
@@ -179,15 +213,19 @@ final class LaterDeadlines {
     return store.held();
   }
 
-  /** The deadline after the log's that this authority has signed and stands by. */
+  /**
+   * The deadline after the log's that this authority has signed and stands by. Where the hold and a
+   * stance differ it waits, since only a close cannot be undone.
+   */
   Optional<Instant> ownDeadline() {
     Optional<Instant> word = hold.until();
     Stream<Instant> standing =
-        word.isPresent()
-            ? word.stream().filter(logsDeadline::isBefore)
-            : signers().entrySet().stream()
-                .filter(each -> each.getValue().contains(self.number()))
-                .map(Map.Entry::getKey);
+        Stream.concat(
+                word.isPresent()
+                    ? word.stream()
+                    : ownSigned().filter(time -> !stances.hasWaived(time)),
+                stances.standing())
+            .filter(logsDeadline::isBefore);
     return closed ? Optional.empty() : standing.max(Comparator.naturalOrder());
   }
 

@@ -6,6 +6,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.PendingFile;
@@ -22,6 +23,7 @@ final class OwnHold {
   private final HoldFile file;
   private final HoldFile inData;
   private final DatedHolds dated;
+  private final Predicate<Instant> isWaived;
 
   /** What the file last held. Null until this run has found it whole. */
   private volatile @Nullable OperatorHold known;
@@ -29,7 +31,8 @@ final class OwnHold {
   private volatile @Nullable String damage;
 
   /** {@code besideKeys} is null if the keys are not in a file. */
-  OwnHold(Authority self, Path data, @Nullable Path besideKeys) {
+  OwnHold(Authority self, Path data, @Nullable Path besideKeys, Predicate<Instant> isWaived) {
+    this.isWaived = isWaived;
     dated = new DatedHolds(self.manifest(), self.number(), self.election().dir(), data, besideKeys);
     inData = new HoldFile(self.manifest(), data);
     file =
@@ -62,12 +65,24 @@ final class OwnHold {
   /** Brings the hold to its place, if an earlier run kept it elsewhere. */
   private OperatorHold first() throws IOException {
     OperatorHold moved = isMoving() ? inData.read() : OperatorHold.UNSET;
-    if (moved.isSet() || !file.exists()) {
+    if (!file.exists() || (moved.isSet() && !isOutdone(moved))) {
       store(moved.isSet() ? moved : dated.latest());
     } else if (isMoving()) {
       PendingFile.delete(inData.path());
     }
     return file.read();
+  }
+
+  /** Either of two holds may be the older. So the later time wins, unless she has waived it. */
+  private boolean isOutdone(OperatorHold moved) throws IOException {
+    try {
+      OperatorHold placed = file.read();
+      return placed.isSet()
+          && (isWaived.test(moved.until())
+              || (placed.until().isAfter(moved.until()) && !isWaived.test(placed.until())));
+    } catch (IllegalArgumentException damaged) {
+      return false;
+    }
   }
 
   /** Whether the last run could not write beside the keys, and this one can. */
@@ -112,9 +127,13 @@ final class OwnHold {
     return true;
   }
 
+  Optional<OperatorHold> known() {
+    return Optional.ofNullable(known);
+  }
+
   /** The deadline that she stands by, or {@link OperatorHold#NONE}. Empty until she has said. */
   Optional<Instant> until() {
-    return Optional.ofNullable(known).filter(OperatorHold::isSet).map(OperatorHold::until);
+    return known().filter(OperatorHold::isSet).map(OperatorHold::until);
   }
 
   /** Why the hold is not known, while it is not. */

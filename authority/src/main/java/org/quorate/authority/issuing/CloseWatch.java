@@ -10,9 +10,12 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
+import org.quorate.base.Json;
 import org.quorate.base.Waves;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.Proven;
 import org.quorate.net.Endpoint;
@@ -58,12 +61,7 @@ public final class CloseWatch {
 
   public void addTo(Routes routes) {
     routes.get("/extension", _ -> proof(hours.extension()).now());
-    routes.get(
-        "/close",
-        _ -> {
-          Response closed = hours.closed();
-          return proof(closed == null ? new byte[0] : closed.body()).now();
-        });
+    routes.get("/close", _ -> proof(hours.close()).now());
   }
 
   private static Response proof(byte[] proven) {
@@ -80,6 +78,21 @@ public final class CloseWatch {
       turn = 1 + turn % self.definition().replicas().size();
       ask(turn);
     }
+  }
+
+  /** Asks its own counter, which may have counted an extension while this server was down. */
+  public void askCounter() {
+    Endpoint counter = Endpoints.counter(self.definition(), self.number());
+    var _ =
+        network
+            .send(counter, Request.get(CountedDeadline.PATH), TIMEOUT)
+            .thenAccept(
+                reply -> {
+                  CountedDeadline counted = Json.read(reply.body(), CountedDeadline.class);
+                  if (counted.election().equals(self.manifest().idHex())) {
+                    hours.counterFound(counted.deadline());
+                  }
+                });
   }
 
   private void ask(int replica) {

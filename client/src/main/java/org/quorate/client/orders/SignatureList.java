@@ -25,6 +25,9 @@ public final class SignatureList {
   /** Workers take a POST of one stance, and answer with the latest on its deadline. */
   public static final String STANCES = "/close/stances";
 
+  /** Counters answer a GET with the stances that they store, and take a POST of more. */
+  public static final String STORED_STANCES = "/extension/stances";
+
   /** Eight deadlines that 32 authorities have signed. */
   private static final int MAX_SIGNATURES = 256;
 

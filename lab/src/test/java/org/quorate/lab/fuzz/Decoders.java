@@ -44,6 +44,7 @@ import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.entries.Stance;
+import org.quorate.protocol.entries.Stances;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.protocol.roll.Credential;
@@ -139,6 +140,8 @@ final class Decoders extends Samples {
         input -> Extension.decode(manifest, input));
     Stance stance = Stance.sign(manifest, 1, election.secrets(1), time, time, true);
     canonical("stance", stance, Stance::encode, input -> Stance.decode(manifest, input));
+    canonical(
+        "stances", List.of(stance), Stances::encode, input -> Stances.decode(manifest, input));
     canonical(
         "held-signatures",
         new HeldSignatures(later, List.of(stance), due),

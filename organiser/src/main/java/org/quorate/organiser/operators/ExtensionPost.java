@@ -3,11 +3,13 @@ package org.quorate.organiser.operators;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.Futures;
@@ -45,16 +47,29 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
       boolean refused,
       Optional<Instant> outdoneBy) {}
 
-  /** The stance cancels any waiver that her counter has given of that deadline. */
-  Reach spread(ExtensionSignature own, Stance stance) throws IOException {
+  /**
+   * {@code standBy} signs a stance with a given date, to cancel her counter's waivers of that
+   * deadline.
+   */
+  Reach spread(ExtensionSignature own, Instant now, Function<Instant, Stance> standBy)
+      throws IOException {
     Reach first = post(Request.post(SignatureList.PATH, own.encode()), 1, Optional.empty());
     List<CompletableFuture<List<ExtensionSignature>>> lists =
         toCounters(Request.get(SignatureList.PATH)).values().stream()
             .map(reply -> reply.thenApplyAsync(list -> SignatureList.decode(manifest, list.body())))
             .toList();
-    var stances = toWorkers(Request.post(SignatureList.STANCES, stance.encode()));
-    Futures.awaitAll(
-        Stream.concat(lists.stream(), stances.stream().flatMap(List::stream)).toList(), patience);
+    var stances = tell(standBy.apply(now));
+    Futures.awaitAll(Stream.concat(lists.stream(), stances.stream()).toList(), patience);
+    // Her clock may be behind the one that dated a waiver.
+    Optional<Instant> waived =
+        stances.stream()
+            .flatMap(reply -> Futures.answer(reply).stream())
+            .filter(one -> one.waives() && one.authority() == own.authority())
+            .map(Stance::signedAt)
+            .max(Comparator.naturalOrder());
+    if (waived.isPresent()) {
+      Futures.awaitAll(tell(standBy.apply(waived.get().plusMillis(1))), patience);
+    }
     ExtensionSignatures seen = new ExtensionSignatures(manifest, own.authority());
     seen.addAll(List.of(own));
     lists.forEach(list -> Futures.answer(list).ifPresent(seen::addAll));
@@ -66,6 +81,14 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
             Request.post(SignatureList.WHOLE, Extension.of(manifest, signatures).encode()),
             signatures.size(),
             outdoneBy);
+  }
+
+  /** Each worker answers with the latest stance that it holds. */
+  private List<CompletableFuture<Stance>> tell(Stance stance) {
+    return toWorkers(Request.post(SignatureList.STANCES, stance.encode())).stream()
+        .flatMap(List::stream)
+        .map(reply -> reply.thenApplyAsync(latest -> Stance.decode(manifest, latest.body())))
+        .toList();
   }
 
   private Reach post(Request request, int signers, Optional<Instant> outdoneBy) throws IOException {
@@ -108,7 +131,7 @@ record ExtensionPost(Manifest manifest, Network network, Duration patience) {
     return Futures.answer(reply).map(Response::status);
   }
 
-  private Map<Integer, CompletableFuture<Response>> toCounters(Request request) {
+  Map<Integer, CompletableFuture<Response>> toCounters(Request request) {
     Map<Integer, CompletableFuture<Response>> replies = new TreeMap<>();
     for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
       replies.put(j, network.send(Endpoints.counter(manifest.definition(), j), request, patience));

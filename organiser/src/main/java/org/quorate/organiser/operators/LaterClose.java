@@ -46,7 +46,7 @@ public final class LaterClose {
   private final HoldChange hold;
   private final AuthorityKeyring keys;
   private final int self;
-  private final Network network;
+  private final ExtensionPost nodes;
   private final InstantSource clock;
   private final Duration replyTime;
   private final BoardQuery board;
@@ -74,7 +74,7 @@ public final class LaterClose {
     this.definition = manifest.definition();
     this.keys = keys;
     this.self = keys.numberIn(definition);
-    this.network = network;
+    this.nodes = new ExtensionPost(manifest, network, replyTime);
     this.hold = new HoldChange(manifest, self, keyFile, network, replyTime);
     this.board = new BoardQuery(manifest, network);
     this.current = definition.closes();
@@ -146,10 +146,12 @@ public final class LaterClose {
       held = hold.to(deadline);
       notKept = copy.keep();
     }
-    Instant now = clock.instant().truncatedTo(ChronoUnit.MILLIS);
-    Stance stance = Stance.sign(manifest, self, keys.secrets(), deadline, now, false);
     ExtensionPost.Reach reach =
-        new ExtensionPost(manifest, network, replyTime).spread(signature, stance);
+        nodes.spread(
+            signature,
+            now(),
+            date -> Stance.sign(manifest, self, keys.secrets(), deadline, date, false));
+    new SignedHold(manifest, dir, keys, nodes).spread(deadline, now());
     boolean loggable = reach.quorum() && reach.signers() >= definition.threshold();
 
     List<String> lines = new ArrayList<>();
@@ -241,7 +243,13 @@ public final class LaterClose {
    * @throws IllegalStateException if the hold is as it was
    */
   public List<String> replaceHold(Instant until) throws IOException {
-    return withNote(List.of(), hold.to(until));
+    List<String> notes = withNote(List.of(), hold.to(until));
+    new SignedHold(manifest, dir, keys, nodes).spread(until, now());
+    return notes;
+  }
+
+  private Instant now() {
+    return clock.instant().truncatedTo(ChronoUnit.MILLIS);
   }
 
   /** Whether the log shows this deadline or a later one in time. Throws if it shows the close. */

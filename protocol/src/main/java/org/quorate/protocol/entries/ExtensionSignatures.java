@@ -77,8 +77,12 @@ public final class ExtensionSignatures {
   }
 
   /** Whether it has that authority's signature on that deadline. */
-  public synchronized boolean holds(ExtensionSignature signature) {
-    return signers(signature.deadline()).containsKey(signature.authority());
+  public boolean holds(ExtensionSignature signature) {
+    return holds(signature.authority(), signature.deadline());
+  }
+
+  public synchronized boolean holds(int authority, Instant deadline) {
+    return signers(deadline).containsKey(authority);
   }
 
   /** All that would move this deadline, the earliest first. */

@@ -10,7 +10,8 @@ import org.quorate.protocol.encoding.Label;
 
 /**
  * An authority's word on whether it waives a later deadline that it has signed. Its {@link
- * CloseSignature} counts only if it waives each. A stance is never logged or stored.
+ * CloseSignature} counts only if it waives each. A stance is never logged. Counters store those
+ * that follow an operator's hold, so that it outlasts her machine.
  *
  * @param signedAt when its operator last signed that deadline, as far as the signer of this knows
  */

@@ -1,7 +1,6 @@
 package org.quorate.replica.worker;
 
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +11,7 @@ import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.ExtensionSignatures;
 import org.quorate.protocol.entries.Stance;
+import org.quorate.protocol.entries.Stances;
 
 /**
  * The signatures on the close that a worker holds, and which of them stand. One does unless its
@@ -19,11 +19,10 @@ import org.quorate.protocol.entries.Stance;
  * matter, so a late or repeated post undoes nothing. Thread-safe.
  */
 final class CloseSignatures {
-  private record Signed(int authority, Instant time) {}
 
   private final ExtensionSignatures extensions;
   private final Map<Integer, CloseSignature> held = new TreeMap<>();
-  private final Map<Signed, Stance> stances = new HashMap<>();
+  private final Stances stances = new Stances();
 
   CloseSignatures(ExtensionSignatures extensions) {
     this.extensions = extensions;
@@ -39,35 +38,24 @@ final class CloseSignatures {
 
   /** Keeps only stances of signatures that are held, which bounds their number. */
   synchronized void hear(List<Stance> more) {
-    more.forEach(
-        one -> stances.merge(new Signed(one.authority(), one.deadline()), one, Stance::orLater));
-    stances
-        .keySet()
-        .removeIf(
-            key ->
-                extensions.on(key.time).stream()
-                    .noneMatch(one -> one.authority() == key.authority));
+    stances.addAll(more);
+    stances.removeIf(one -> !extensions.holds(one.authority(), one.deadline()));
   }
 
   /** That one, or a later one that is held. */
   synchronized Stance latest(Stance one) {
-    return one.orLater(stances.getOrDefault(new Signed(one.authority(), one.deadline()), one));
-  }
-
-  private boolean isWaived(ExtensionSignature later) {
-    Stance stance = stances.get(new Signed(later.authority(), later.deadline()));
-    return stance != null && stance.waives();
+    return stances.orLater(one);
   }
 
   synchronized List<Stance> stances() {
-    return List.copyOf(stances.values());
+    return stances.all();
   }
 
   /** One for each authority whose signature on this deadline stands, among its own and these. */
   synchronized List<CloseSignature> standing(Instant deadline, List<CloseSignature> others) {
     Set<Integer> takenBack =
         extensions.after(deadline).stream()
-            .filter(one -> !isWaived(one))
+            .filter(one -> !stances.isWaived(one.authority(), one.deadline()))
             .map(ExtensionSignature::authority)
             .collect(Collectors.toSet());
     Map<Integer, CloseSignature> all = new TreeMap<>();
