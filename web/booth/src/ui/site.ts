@@ -46,12 +46,22 @@ export class Site {
     return Date.now() >= this.deadline;
   }
 
+  /** The log proves a later deadline, which her clock has not reached. */
+  get isExtended(): boolean {
+    return this.deadline > this.manifest.closes && !this.overdue;
+  }
+
   /**
    * The grace period has passed too, and nobody answered though she is online. It is only a guess:
    * her clock may be wrong, or the deadline may have moved.
    */
   get seemsOver(): boolean {
     return this.silent && navigator.onLine && Date.now() >= this.deadline + this.manifest.grace;
+  }
+
+  /** A ballot of any member that can still count depends on this page's staying open. */
+  get isNeeded(): boolean {
+    return this.outbox.isSending && !this.ended;
   }
 
   /** The ending that this device has seen, if any. */
