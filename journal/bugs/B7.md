@@ -10,8 +10,10 @@ State: fixed as far as any rule can; the rest is a limit
   now waits with no limit until min(t, n - t + 1) authorities have shown a head, or said that they have none (`Witnesses`). Any process of an authority may answer, since a counter may be down while members vote. So servers save the highest head
   in the receipts that they relay, every second (`RelayedHead`). A ready peer counts only once its commit is reached: otherwise three intact replicas and a liar could vouch for six on snapshots.
   A log that t authorities have opened needs no answer, since their keys are erased after the result, and the board must still serve the record.
+- **Third fix:** A server that had relayed none of the lost receipts could answer for its authority. A server that runs apart now follows the workers' heads too, and an authority counts only once its counter, or every one of its servers, has answered.
+  `WitnessTest.aServerThatRemembersNothingDoesNotSpeakForItsAuthority` and `RelayedHeadTest.aServerThatRelayedNothingRemembersWhatWorkersShowed` cover that. So a board that starts as a whole now waits if four authorities each lack both their counter and a server.
 - **What remains:** A quorum goes back, every node that remembers is silent until something new is logged, and none of the four authorities that answer remembers. One of those four was up for the last ballot, so one of these holds for it:
-  it lies; its disk was lost or put back too; it crashed within a second of the lost receipts; or the process that answers had not seen them, as a server that relayed none while its counter is down. With t of half or less, which new elections refuse, the t that answer
+  it lies; its disk was lost or put back too; it crashed within a second of the lost receipts; or its counter, and whichever servers answer, were down or cut off from the board while those receipts were given. With t of half or less, which new elections refuse, the t that answer
   may all have been away. And openings that follow the t-th can still be given other positions.
 - **Kept:** The 3 s for every other witness, the asking until something new is logged, and the file `witnessed`. They look like patches for the old rule, but each still narrows what remains: a worker has saved every receipt's head, and a server only those of a second ago.
 - **Test:** `WitnessTest.aBoardOnSnapshotsWaitsForFourAuthoritiesHoweverLongTheyAreSilent` failed with `a position was given again`. `RelayedHeadTest` covers the servers. `WitnessTest.aBoardOnSnapshotsDoesNotGoOn` failed with `replica 1 went on`. `aWitnessThatComesUpAfterTheBoardIsHeardWhileNothingNewIsLogged` failed, first as that witness was never asked, and then as a member with a receipt got 404. The whole-replica simulator puts back a quorum, and finds the old rule when it is planted. `AfterRestoreTest.aLogOfTheSameSizeIsNotTheOneThatAWitnessSaved` covers the roots. `WitnessTest.aBoardOnSnapshotsGivesNoPositionAgainThoughFourAuthoritiesRememberNothing` is expected to fail: to its replicas that case is the same as a power cut. The first reproduction, `fork` on ext4 images, no longer gets its second log: it gave up after 60 s of waiting for the first of those replicas to be healthy.

@@ -1,8 +1,11 @@
-# B977: One liar, or a flood, holds the officer's close for five minutes
+# B977: Servers that are switched off make every close take five minutes
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a reviewer.
-- **How it showed:** On virtual time, one authority that reports a waiting member makes `close` use its whole limit. It then closes.
-- **Cause:** The command cannot check a server's word that members are waiting.
-- **Test:** `WaitForMembersTest.oneLiarCannotUseUpHerLimit`, which is expected to fail.
+- **How it showed:** On virtual time, with many servers off at each authority, `close` used its whole limit in an idle election.
+- **Cause:** It allowed a member 12 s for each silent server, though she calls a silent server's siblings in waves.
+- **Fix:** It allows for those waves (`SearchTime`). A server that answers and cannot seal still costs 12 s, since she calls no siblings then.
+- **Test:** `WaitForMembersTest.serversThatAreSwitchedOffDoNotUseUpHerLimit`: with 29 of 30 off at each of seven authorities, it waits 138 s, and waited 300. `LongestSearchTest` holds the member's real search to that bound.
+- **Cost:** None.
+- **See also:** [B1301](B1301.md), for a liar or a flood.

@@ -342,6 +342,7 @@ public final class AuthorityNode implements AutoCloseable {
     if (elsewhere == null) {
       Counter counter = own(newCounter(counterFiles, metrics, casting));
       counter.addTo(routes, metrics, around);
+      new RestoredRounds(self.manifest(), data).addTo(routes);
       counter.start();
       counting = () -> counter.status().health();
     } else {
@@ -412,6 +413,7 @@ public final class AuthorityNode implements AutoCloseable {
     repeat(CHORES_EVERY, watch::poll);
     if (!addresses().contains(self.listing().counter())) {
       repeat(CHORES_EVERY, watch::askCounter);
+      relayed.follow(watch.followHead());
     }
     return casting;
   }

@@ -19,9 +19,9 @@ import org.quorate.tlog.Policy;
 import org.quorate.tlog.SignedHead;
 
 /**
- * The highest head in the receipts that this process's servers have relayed. A board that starts
- * asks for it, so that an authority remembers the log even while its counter is down. A thread of
- * its own saves it, and no member waits for that. Thread-safe.
+ * The highest head in the receipts that this process's servers have relayed, or that workers have
+ * shown them. A board that starts asks for it, so that an authority remembers the log even while
+ * its counter is down. A thread of its own saves it, and no member waits for that. Thread-safe.
  */
 final class RelayedHead implements AutoCloseable {
   static final String FILE = "relayed-head";

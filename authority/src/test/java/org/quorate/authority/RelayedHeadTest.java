@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.quorate.client.addresses.AddressBook;
@@ -67,5 +68,19 @@ class RelayedHeadTest extends OnSockets {
     Files.writeString(Files.createDirectory(server(0).data()).resolve(RelayedHead.FILE), "rot");
     start(server(0));
     assertEquals(503, ask(0, SAVED_HEAD).status());
+  }
+
+  @Test
+  void aServerThatRelayedNothingRemembersWhatWorkersShowed() throws IOException {
+    MockBoard board = new MockBoard(fixture.election);
+    byte[] head = board.head().note();
+    serveReplica(
+        1,
+        request ->
+            request.path().equals(SAVED_HEAD.path())
+                ? Response.ok(head).now()
+                : board.handle(request));
+    start(server(0));
+    eventually("the worker's head", () -> Arrays.equals(head, ask(0, SAVED_HEAD).body()));
   }
 }

@@ -35,14 +35,21 @@ final class RecoveryCommands {
         description = "The copy of the record that the board will be restored from.")
     private String from;
 
+    @Option(
+        names = "--revoked",
+        paramLabel = "ID",
+        description =
+            "If this file is a backup: a member whose code you have revoked or replaced since. The list revokes the code that the backup knows.")
+    private List<String> revoked = new ArrayList<>();
+
     @Override
     int run(HelpDesk desk) throws IOException {
       try (PublicRecord copy = PublicRecord.at(from)) {
-        RollRecovery.Exported list = new RollRecovery(desk).export(copy, out);
+        RollRecovery.Exported list = new RollRecovery(desk).export(copy, revoked, out);
         System.out.printf(
             "Amendments: %d. Give %s to every replica's operator.%n", list.amendments(), out);
         System.out.printf(
-            "%s If you have made one since, this file is a backup, and a restore would lose that change: export again from the newest.%n",
+            "%s If you have made one since, this file is a backup, and a restore would lose that change: export again from the newest, or name each member in --revoked.%n",
             list.latest()
                 .map(
                     id ->
@@ -50,6 +57,11 @@ final class RecoveryCommands {
                             + DisplayText.quoted(id)
                             + ".")
                 .orElse("This file has seen no change logged."));
+        for (String id : list.interrupted()) {
+          System.out.printf(
+              "The change for %s was interrupted. The restore may complete it, and her old code then stops working. Repeat it once the board runs, so that she gets any new one.%n",
+              DisplayText.quoted(id));
+        }
         return 0;
       }
     }

@@ -170,10 +170,11 @@ class ExtendingTest extends AroundADeadline {
     assertHolds("So far: 1", said);
     assertFalse(said.contains("grace ended"), said);
 
-    // A server that has restarted has no proof, so only its counter's disk is left.
+    // Its server loses the proof, so only its counter's disk is left.
     for (int j = 1; j <= 4; j++) {
       toggleCounter(j);
     }
+    Files.deleteIfExists(dir.resolve("a1/logged-extension"));
     toggleCounter(1);
     assertEquals(404, askCounter(1, Request.get("/extension")).status());
     assertHolds("can only be moved later", extend(1, times.getLast()));

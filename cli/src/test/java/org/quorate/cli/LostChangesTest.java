@@ -7,11 +7,14 @@ import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.base.testing.Eventually;
 import org.quorate.base.testing.KnownBug;
 import org.quorate.client.reading.CredentialStates;
+import org.quorate.election.CounterFileNames;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.protocol.definition.Manifest;
@@ -21,14 +24,22 @@ import org.quorate.protocol.roll.Credential;
 @Timeout(240)
 class LostChangesTest extends DeskFixture {
   private void loseTheLog() throws Exception {
+    restartWithout("-data", ".key.signed");
+    small.startLate();
+    small.awaitStatus("Open until");
+  }
+
+  private void restartWithout(String... folders) throws Exception {
     String[] nodes = {"a1", "a2", "a3", "r1", "r2", "r3", "r4"};
     small.stop(nodes);
     for (String node : nodes) {
-      Files.move(dir.resolve(node + "-data"), dir.resolve(node + "-lost"));
+      for (String folder : folders) {
+        if (Files.exists(dir.resolve(node + folder))) {
+          Files.move(dir.resolve(node + folder), dir.resolve(node + folder + "-lost"));
+        }
+      }
     }
     small.start(nodes);
-    small.startLate();
-    small.awaitStatus("Open until");
   }
 
   private void assertLookUp(String id, String wanted) {
@@ -40,8 +51,22 @@ class LostChangesTest extends DeskFixture {
   }
 
   @Test
-  @KnownBug(id = "B976", failsWith = "Your ballot is cast")
-  void aRevocationOutlastsASecondLateStart() throws Exception {
+  void aRevocationBarsASecondLateStartThoughEveryDataFolderIsLost() throws Exception {
+    open(1, 10, "");
+    roll(0, 1, "revoke", "01");
+    Path kept =
+        dir.resolve("a2.key.signed")
+            .resolve(CounterFileNames.of("head", ElectionFolder.readManifest(small.election)));
+    Eventually.holds("a head beside the keys", () -> kept.toFile().length() > 0);
+    restartWithout("-data");
+    assertHolds(
+        "has a log of 2 entries",
+        small.command(1, "replica", "start-late", small.keys("r1"), "--yes"));
+  }
+
+  @Test
+  @KnownBug(id = "B1300", failsWith = "Your ballot is cast")
+  void aRevocationOutlastsASecondLateStartOnNewMachines() throws Exception {
     open(1, 10, "");
     roll(0, 1, "revoke", "01");
     loseTheLog();

@@ -189,4 +189,36 @@ class RestoredRollTest extends RestoreFixture {
         .map(AmendmentList.Signed::amendment)
         .toList();
   }
+
+  /** B976: the first registrar's file is the only copy, and it lacks the second's signature. */
+  @Test
+  void aRevocationThatHerBackupLacksIsSignedAgainOnHerWord() throws Exception {
+    open(2, 10, "");
+    mirror("copy", 1);
+    Files.copy(secret(2), secret(0));
+    small.stop("a1", "a2", "a3");
+    Object[] revoke = {"revoke", "01", "--request", dir.resolve("request")};
+    roll(3, 1, revoke);
+    roll(0, 2, revoke);
+    loseDisks();
+    // B1080: she has not seen how it ended.
+    assertHolds("The change for \"01\" was interrupted", export(0, 1, "copy", "list-1"));
+    assertHolds("no code of", export(1, 0, "copy", "list-2", "--revoked=nobody"));
+    export(0, 0, "copy", "list-2", "--revoked=01");
+    restoreAll(2, list("list-1"), list("list-2"));
+    small.vote(5, firstCode(0));
+  }
+
+  /** B5: her whole machine is lost after a first restore. */
+  @Test
+  void theCountersRememberTheRoundOfAnEarlierRestore() throws Exception {
+    open(1, 10, "");
+    mirror("copy", 1);
+    small.stop(REPLICAS);
+    restore(0, "r1", "--registrar-file-lost");
+    Files.move(dir.resolve("r1-new"), dir.resolve("r1-first"));
+    Files.delete(small.election.resolve("restored-1"));
+    assertHolds("--era 1", restore(1, "r1", "--registrar-file-lost"));
+    assertHolds("era 1", restore(0, "r1", "--registrar-file-lost", "--era=1"));
+  }
 }

@@ -78,6 +78,7 @@ public final class CounterFiles {
   private final DataFolder folder;
   private final @Nullable Path besideKeys;
   private final Consumer<Throwable> onFatal;
+  private final Optional<RevocationsHead> revocations;
   private final DiskWatch disk = new DiskWatch();
 
   /** {@code besideKeys} is a folder that does not share the data folder's fate. */
@@ -87,6 +88,8 @@ public final class CounterFiles {
     this.folder = folder;
     this.besideKeys = besideKeys;
     this.onFatal = onFatal;
+    revocations =
+        Optional.ofNullable(besideKeys).map(keys -> new RevocationsHead(self.manifest(), keys));
   }
 
   Path folder() {
@@ -119,7 +122,12 @@ public final class CounterFiles {
 
   LogMemory openMemory() {
     try {
-      return new LogMemory(folder.path(), name("head"), name("leaves"), self.manifest().policy());
+      LogMemory memory =
+          new LogMemory(folder.path(), name("head"), name("leaves"), self.manifest().policy());
+      for (SignedHead head : revocations.stream().flatMap(kept -> kept.read().stream()).toList()) {
+        memory.raise(head);
+      }
+      return memory;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -135,6 +143,8 @@ public final class CounterFiles {
                 checkpoint.ledger().count().store(),
                 checkpoint.ledger().rule().voted().toByteArray()));
     write(checkpointFile(), new ByteWriter().raw(MAGIC).raw(cipher().encrypt(json)).bytes());
+    revocations.ifPresent(
+        kept -> kept.note(checkpoint.ledger().rule().revoked().cardinality(), checkpoint.head()));
   }
 
   private SumsCipher cipher() {

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.ByteReader;
@@ -37,6 +39,12 @@ final class StanceStore {
   /** The number of the last hold that the stances were made to follow. */
   private long followed = UNKNOWN;
 
+  /**
+   * Times of which the election folder had news at the start. A hold of an earlier run may not have
+   * seen it.
+   */
+  private final Set<Instant> news = new HashSet<>();
+
   private byte[] saved = {};
 
   StanceStore(Authority self, CounterFiles files, ExtensionSignatures signatures) {
@@ -51,7 +59,9 @@ final class StanceStore {
     } catch (IOException | IllegalArgumentException absentOrDamaged) {
       // The other counters have copies.
     }
+    List<Stance> stored = all();
     held.addAll(new StanceFile(self.manifest(), self.election().dir(), self.number()).read());
+    all().stream().filter(one -> !stored.contains(one)).forEach(one -> news.add(one.deadline()));
   }
 
   private long readSaved(ByteReader in) {
@@ -93,7 +103,9 @@ final class StanceStore {
     if (hold.isSet()) {
       for (Instant deadline : Stream.concat(signed.stream(), standing()).toList()) {
         boolean waives = !deadline.equals(hold.until());
-        boolean mayWaive = hold.number() > followed || held.of(self.number(), deadline).isEmpty();
+        boolean mayWaive =
+            (hold.number() > followed && !news.contains(deadline))
+                || held.of(self.number(), deadline).isEmpty();
         if (waives != hasWaived(deadline) && (mayWaive || !waives)) {
           var _ =
               held.follow(
@@ -102,6 +114,7 @@ final class StanceStore {
       }
     }
     followed = hold.number();
+    news.clear();
     save();
   }
 

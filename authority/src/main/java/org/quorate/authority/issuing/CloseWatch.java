@@ -3,11 +3,14 @@ package org.quorate.authority.issuing;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
@@ -18,11 +21,13 @@ import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.Proven;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.tlog.SignedHead;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +51,8 @@ public final class CloseWatch {
    */
   private final List<AtomicLong> choices;
 
+  private final AtomicReference<@Nullable SignedHead> highest = new AtomicReference<>();
+  private volatile boolean followsHead;
   private int turn;
 
   public CloseWatch(Authority self, Network network, VotingHours hours) {
@@ -77,6 +84,20 @@ public final class CloseWatch {
     for (int i = 0; i <= self.definition().faults() && hours.closed() == null; i++) {
       turn = 1 + turn % self.definition().replicas().size();
       ask(turn);
+    }
+  }
+
+  /** From now on it asks for the workers' heads too. Returns what gives the highest. */
+  public Supplier<Optional<SignedHead>> followHead() {
+    followsHead = true;
+    return () -> Optional.ofNullable(highest.get());
+  }
+
+  private void takeHead(Response reply) {
+    SignedHead known = highest.get();
+    if (known == null || !Arrays.equals(known.note(), reply.body())) {
+      SignedHead shown = self.manifest().policy().verify(reply.body());
+      highest.updateAndGet(last -> last == null || shown.size() > last.size() ? shown : last);
     }
   }
 
@@ -119,6 +140,9 @@ public final class CloseWatch {
   private CompletableFuture<Long> ask(int replica, long chosen) {
     Endpoint worker = books.get().publicPort(replica, chosen);
     var _ = ask(worker, "/extension", this::takeExtension);
+    if (followsHead) {
+      var _ = ask(worker, "/" + SavedRecord.CHECKPOINT, this::takeHead);
+    }
     return ask(worker, "/close", this::takeClose)
         .thenApply(reply -> reply.status() == 200 || reply.status() == 404 ? chosen : chosen + 1);
   }

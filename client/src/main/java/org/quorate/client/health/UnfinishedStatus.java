@@ -2,6 +2,8 @@ package org.quorate.client.health;
 
 import static org.quorate.protocol.line.CastingLimits.LONGEST_CONNECTION_GAP;
 
+import org.quorate.client.member.SearchTime;
+
 /**
  * What an authority's server says at {@code /unfinished} of the members who are on their way to a
  * receipt. Nothing signs it.
@@ -33,5 +35,16 @@ public record UnfinishedStatus(int members, long longestWaitMs) {
    */
   public static long longestSearch(long silent) {
     return (silent == 0 ? 1 : silent + 2) * LONGEST_CONNECTION_GAP;
+  }
+
+  /**
+   * The same, where the servers that fail say nothing. She then calls their siblings outside her
+   * gaps.
+   *
+   * @param silentAuthorities those with no server that answers
+   * @param silentServers of all authorities
+   */
+  public static long longestSearch(long silentAuthorities, int silentServers) {
+    return longestSearch(silentAuthorities + 1) + SearchTime.past(silentServers);
   }
 }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
@@ -45,6 +46,11 @@ public record AmendmentList(
 
   public AmendmentList withMarks(List<Long> others) {
     return new AmendmentList(registrar, copy, others.stream().sorted().toList(), amendments);
+  }
+
+  public AmendmentList and(List<Signed> more) {
+    return new AmendmentList(
+        registrar, copy, marks, Stream.concat(amendments.stream(), more.stream()).toList());
   }
 
   /** Whether a file begins as a list does. */

@@ -24,8 +24,8 @@ import org.quorate.protocol.definition.Definition;
 
 /**
  * What the authorities know of the log's deadline and close, for when the board is off. It believes
- * a proof from any server, and t counters that agree. A server that has restarted has no proof, and
- * its counter still has the log on disk.
+ * a proof from any server, and t counters that agree. A server that was down may have no proof,
+ * while its counter has the log on disk.
  */
 final class KnownLog {
   /** Stands for the close, which is later news than any deadline. */

@@ -23,6 +23,11 @@ final class Outages {
   /** When each server last could not have served a member. */
   private final Map<Peer, Long> failedAt = new HashMap<>();
 
+  /**
+   * When one last answered, and could not have served. Nobody calls the siblings of such a server.
+   */
+  private long answeredInVainAt = Long.MIN_VALUE;
+
   private Set<Peer> listed = Set.of();
   private Optional<String> obstacle = Optional.empty();
   private long workedAt;
@@ -41,6 +46,9 @@ final class Outages {
     listed.stream()
         .filter(server -> !round.sealers().contains(server))
         .forEach(server -> failedAt.put(server, now));
+    if (!round.sealers().containsAll(round.answers().keySet())) {
+      answeredInVainAt = now;
+    }
     obstacle = obstacleIn(round);
     if (obstacle.isEmpty()) {
       workedAt = now;
@@ -105,10 +113,17 @@ final class Outages {
     }
     long rounds =
         1 + serving.stream().mapToLong(j -> failed.getOrDefault(j, 0L)).min().orElseThrow();
-    return UnfinishedStatus.longestSearch(
-        failed.entrySet().stream()
-            .mapToLong(
-                its -> serving.contains(its.getKey()) ? Math.min(its.getValue(), rounds) : rounds)
-            .sum());
+    long inTurn =
+        UnfinishedStatus.longestSearch(
+            failed.entrySet().stream()
+                .mapToLong(
+                    its ->
+                        serving.contains(its.getKey()) ? Math.min(its.getValue(), rounds) : rounds)
+                .sum());
+    long bySiblings =
+        UnfinishedStatus.longestSearch(
+            failed.keySet().stream().filter(j -> !serving.contains(j)).count(),
+            failed.values().stream().mapToInt(Long::intValue).sum());
+    return answeredInVainAt > from ? inTurn : Math.min(inTurn, bySiblings);
   }
 }

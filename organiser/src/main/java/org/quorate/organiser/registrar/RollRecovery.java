@@ -27,8 +27,10 @@ import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
+import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.roll.MemberKey;
 import org.quorate.tlog.TreeHead;
 
 /** Gives the registrar's amendments back to a board that has lost its disks. */
@@ -48,14 +50,19 @@ public record RollRecovery(HelpDesk desk) {
    * What a list has.
    *
    * @param latest the id in the last change that her file saw logged. Only she knows of any later
+   * @param interrupted the ids of members whose changes a restore may complete, though no new code
+   *     has gone out
    */
-  public record Exported(int amendments, Optional<String> latest) {}
+  public record Exported(int amendments, Optional<String> latest, List<String> interrupted) {}
 
   /**
    * Writes her list for a restore from this copy. It is good only for as long as the board stands
    * still.
+   *
+   * @param revoked ids of members whose codes she has revoked since this file was backed up
    */
-  public Exported export(PublicRecord copy, Path out) throws IOException {
+  public Exported export(PublicRecord copy, Collection<String> revoked, Path out)
+      throws IOException {
     TreeHead head = new HeadTracker(copy, manifest(), _ -> {}).refresh().head().head();
     try (Register register = desk.open()) {
       // This waits for the connections, so that a board is not taken for stopped while they are
@@ -65,14 +72,35 @@ public record RollRecovery(HelpDesk desk) {
         throw new IllegalStateException(
             "the board can still take amendments, and a list would lack the later ones. Run this once its operators are ready to restore it. If they have restored it already, use `quorate roll repost`.");
       }
-      AmendmentList list = register.list(Optional.of(head)).withMarks(marks);
+      AmendmentList list =
+          register.list(Optional.of(head)).withMarks(marks).and(revocationsOf(revoked, register));
       write(register, list, out);
       return new Exported(
           list.amendments().size(),
           register.journal().logged().reversed().stream()
               .findFirst()
-              .map(change -> change.holder().id()));
+              .map(change -> change.holder().id()),
+          List.copyOf(register.journal().pending().keySet()));
     }
+  }
+
+  private List<AmendmentList.Signed> revocationsOf(Collection<String> ids, Register register) {
+    MemberKey signer = MemberKey.derive(manifest(), List.of(register.key())).getFirst();
+    return ids.stream()
+        .distinct()
+        .map(
+            id ->
+                register
+                    .find(Holder.named(id, "", "").id())
+                    .filter(Holder::hasCode)
+                    .orElseThrow(
+                        () ->
+                            new IllegalArgumentException(
+                                "this file has no code of %s to revoke."
+                                    .formatted(DisplayText.quoted(id)))))
+        .map(member -> new Amendment(member.index(), Amendment.NONE))
+        .map(one -> new AmendmentList.Signed(one, true, one.sign(manifest(), signer)))
+        .toList();
   }
 
   /** With too few the list is still worth having, in case her file is lost. */

@@ -1,6 +1,7 @@
 package org.quorate.organiser.operators;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -30,6 +31,8 @@ import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.entries.Stance;
+import org.quorate.protocol.entries.Stances;
 
 /** One replica of four is up, so each wait for a quorum's answers runs out. */
 class LaterCloseTest {
@@ -42,6 +45,7 @@ class LaterCloseTest {
 
   private final AtomicInteger waits = new AtomicInteger();
   private final LaterClose command;
+  private final Stances workersStances = new Stances();
   private int answerToPosts;
 
   LaterCloseTest(@TempDir Path dir) throws IOException {
@@ -65,6 +69,11 @@ class LaterCloseTest {
               return request.path().startsWith(ClosingState.PATH)
                   ? Response.text(404, "").now()
                   : super.send(to, request, limit);
+            }
+            if (request.path().equals(SignatureList.STANCES)) {
+              Stance posted = Stance.decode(election.folder().manifest(), request.body());
+              workersStances.addAll(List.of(posted));
+              return Response.bytes(202, workersStances.orLater(posted).encode()).now();
             }
             if (request.method().equals("POST")) {
               return Response.text(answerToPosts, "").now();
@@ -144,5 +153,22 @@ class LaterCloseTest {
     String said = command.sign(later, _ -> {}).get(1);
 
     assertTrue(said.startsWith("Do not announce") && said.contains(command.text(wrong)), said);
+  }
+
+  @Test
+  void aSlowClockDoesNotLeaveHerTimeWaived() throws Exception {
+    answerToPosts = 202;
+    Instant ahead = Instant.now().plus(Duration.ofDays(1));
+    workersStances.addAll(
+        List.of(
+            Stance.sign(
+                election.folder().manifest(),
+                1,
+                election.authorityKeys(1).secrets(),
+                later,
+                ahead,
+                true)));
+    var _ = command.sign(later, _ -> {});
+    assertFalse(workersStances.isWaived(1, later));
   }
 }

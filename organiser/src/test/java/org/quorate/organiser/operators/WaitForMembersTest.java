@@ -28,7 +28,7 @@ final class WaitForMembersTest {
   private long now;
   private int serversEach = 1;
   private Supplier<Board> board = () -> Board.RUNS;
-  private boolean seal = true;
+  private Predicate<Peer> seals = _ -> true;
 
   @Test
   void anIdleElectionClosesAfterOneGapSinceAnOutageMayHaveJustEnded() throws Exception {
@@ -46,7 +46,14 @@ final class WaitForMembersTest {
   @Test
   void membersGetTimeToPassEveryDeadFirstServer() throws Exception {
     serversEach = 2;
-    assertEquals(108, secondsWaited(at -> at.index() == 1, _ -> NONE));
+    assertEquals(48, secondsWaited(at -> at.index() == 1, _ -> NONE));
+  }
+
+  @Test
+  void firstServersThatAnswerButCannotSealCostAGapEach() throws Exception {
+    serversEach = 2;
+    seals = at -> at.index() == 1;
+    assertEquals(108, secondsWaited(_ -> true, _ -> NONE));
   }
 
   @Test
@@ -56,8 +63,14 @@ final class WaitForMembersTest {
   }
 
   @Test
-  void serversThatAreSwitchedOffCannotPreventTheClose() throws Exception {
+  void serversThatAreSwitchedOffDoNotUseUpHerLimit() throws Exception {
     serversEach = 30;
+    assertEquals(138, secondsWaited(at -> at.index() == 0, _ -> NONE));
+  }
+
+  @Test
+  void serversThatAreSwitchedOffCannotPreventTheClose() throws Exception {
+    serversEach = 100;
     assertEquals(300, secondsWaited(at -> at.index() == 0, _ -> NONE));
   }
 
@@ -129,7 +142,7 @@ final class WaitForMembersTest {
 
   @Test
   void serversThatDoNotReachEachOtherLeaveVotingOpen() {
-    seal = false;
+    seals = _ -> false;
     assertLeftOpen("no server reaches", _ -> true);
   }
 
@@ -161,14 +174,27 @@ final class WaitForMembersTest {
           assertTrue(now < 600_000, () -> "it never ends: " + said.getLast());
           Map<Peer, UnfinishedStatus> all = new HashMap<>();
           listed.stream().filter(answers).forEach(at -> all.put(at, status.apply(at.number())));
-          return new CastingPoll.Round(listed, all, seal ? all.keySet() : Set.of(), board.get());
+          return new CastingPoll.Round(
+              listed,
+              all,
+              all.keySet().stream().filter(seals).collect(Collectors.toSet()),
+              board.get());
         };
     new WaitForMembers(nodes, 4, () -> now, said::add).await(Duration.ofMinutes(5));
     return now / 1_000;
   }
 
+  /** Until she is through, her server's answers are those of the liar below. */
   @Test
-  @KnownBug(id = "B977", failsWith = "one liar held it for 300 s")
+  void aMemberWhoReachesOnlyOneSlowServerIsWaitedFor() throws Exception {
+    assertEquals(
+        290,
+        secondsWaited(
+            _ -> true, j -> j == 1 && now < 290_000 ? new UnfinishedStatus(1, now) : NONE));
+  }
+
+  @Test
+  @KnownBug(id = "B1301", failsWith = "one liar held it for 300 s")
   void oneLiarCannotUseUpHerLimit() throws Exception {
     long seconds = secondsWaited(_ -> true, j -> j == 1 ? new UnfinishedStatus(1, now) : NONE);
     assertTrue(seconds < 300, "one liar held it for " + seconds + " s");

@@ -67,7 +67,7 @@ public record RegistrarsLists(List<Path> files, boolean lost, Consumer<String> s
     putBack(history.stream().filter(steps::contains).toList(), signed, log);
     if (signed.unanswered(states) > 0) {
       say.accept(
-          "Requests that only one registrar's list has: %d. They are not put back. If the other has carried one out, her list is from a backup: restore again with a list from her newest file."
+          "Requests that only one registrar's list has: %d. They are not put back. If the other has carried one out, her list is from a backup: restore again with a list from her newest file, or have both name that member in `roll export --revoked`."
               .formatted(signed.unanswered(states)));
     }
     if (wanted.size() < missing.chains().size()) {

@@ -109,7 +109,7 @@ public final class ReplicaRestore {
       OldBoard old = new OldBoard(manifest, self, survey, log, copied, round);
       var standings = old.check();
       order.amendments().requireNewest(lists, manifest.definition(), survey);
-      RestoreNote note = new RestoreNote(order.election(), manifest, self);
+      RestoreNote note = new RestoreNote(order.election(), manifest, self, survey);
       if (withSequencer) {
         note.requireLater(log.size(), order.era());
       }

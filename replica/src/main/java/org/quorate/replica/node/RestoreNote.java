@@ -1,61 +1,107 @@
 package org.quorate.replica.node;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.orders.RestoredRound;
+import org.quorate.net.Request;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.sequencer.RestoredLog;
+import org.quorate.replica.worker.HeadSurvey;
 import org.slf4j.LoggerFactory;
 
 /**
- * The round that a replica's sequencer was last restored to. It is in the election folder, and so
- * outlives the data folder of a first try that was stopped and thrown away.
+ * The round that a replica's sequencer was last restored to. It is in the election folder and at
+ * every counter, and so outlives the data folder of a first try that was stopped and thrown away,
+ * and its whole machine.
  */
 final class RestoreNote {
-  private static final Pattern FORMAT =
-      Pattern.compile("quorate/restored/1 ([0-9a-f]{64}) ([0-9]{1,18})\n");
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final Path file;
-  private final String id;
+  private final Manifest manifest;
+  private final HeadSurvey survey;
 
-  RestoreNote(Path election, Manifest manifest, int replica) {
+  RestoreNote(Path election, Manifest manifest, int replica, HeadSurvey survey) {
     file = election.resolve("restored-" + replica);
-    id = manifest.idHex();
+    this.manifest = manifest;
+    this.survey = survey;
   }
 
   /** Throws unless a log of this size is restored to a later round in this era. */
   void requireLater(long size, int era) throws IOException {
-    if (Files.notExists(file)) {
-      return;
+    if (!Files.notExists(file)) {
+      requireLater(inFolder(), size, era, "");
     }
-    Matcher note = FORMAT.matcher(new String(FolderDisk.readWhatIsLeft(file), US_ASCII));
-    if (!note.matches()) {
-      throw new IllegalArgumentException(
-          "%s, the note of an earlier restore, is damaged. Delete it, and have every operator give a higher --era than then."
-              .formatted(file));
+    for (var said : ask(Request.get(RestoredRound.PATH)).entrySet()) {
+      if (survey.believes(said.getKey())) {
+        requireLater(
+            said.getValue(),
+            size,
+            era,
+            "%s says this, so name it in --disbelieve if it is false: ".formatted(said.getKey()));
+      }
     }
-    long noted = Long.parseLong(note.group(2));
-    if (note.group(1).equals(id) && noted >= RestoredLog.round(size, era)) {
+  }
+
+  private static void requireLater(long noted, long size, int era, String source) {
+    if (noted >= RestoredLog.round(size, era)) {
       throw new IllegalArgumentException(
-          "this replica has been restored before, and may have voted in the rounds that this restore would use. Start it on the folder that was made then, or on an empty one if the others have a quorum. To restore the board again, every operator must add the same era, of at least: --era "
+          source
+              + "this replica has been restored before, and may have voted in the rounds that this restore would use. Start it on the folder that was made then, or on an empty one if the others have a quorum. To restore the board again, every operator must add the same era, of at least: --era "
               + RestoredLog.eraBeyond(noted, size));
     }
   }
 
-  /** A node's election folder may be read-only, which must not keep a board down. */
-  void write(long round) {
+  private long inFolder() throws IOException {
     try {
-      PendingFile.replace(
-          file, ("quorate/restored/1 " + id + " " + round + "\n").getBytes(US_ASCII));
-    } catch (IOException e) {
-      LoggerFactory.getLogger(RestoreNote.class)
-          .warn("cannot write {}, so remember to give a higher --era at any later restore", file);
+      return RestoredRound.decode(manifest, FolderDisk.readWhatIsLeft(file));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s, the note of an earlier restore, is damaged. Delete it, and have every operator give a higher --era than then."
+              .formatted(file),
+          e);
     }
+  }
+
+  /** A node's election folder may be read-only, which must not keep a board down. */
+  void write(long round) throws IOException {
+    byte[] note = RestoredRound.encode(manifest, round);
+    boolean told = !ask(Request.post(RestoredRound.PATH, note)).isEmpty();
+    try {
+      PendingFile.replace(file, note);
+    } catch (IOException e) {
+      if (!told) {
+        LoggerFactory.getLogger(RestoreNote.class)
+            .warn("cannot write {}, so remember to give a higher --era at any later restore", file);
+      }
+    }
+  }
+
+  /** The round that each counter which answers then holds, by its node's name. */
+  private Map<String, Long> ask(Request request) throws IOException {
+    Map<String, CompletableFuture<Long>> replies = new TreeMap<>();
+    for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
+      replies.put(
+          "authority-" + j,
+          survey
+              .network()
+              .send(Endpoints.counter(manifest.definition(), j), request, TIMEOUT)
+              .thenApply(reply -> RestoredRound.decode(manifest, reply.body())));
+    }
+    Futures.awaitAll(List.copyOf(replies.values()), TIMEOUT);
+    Map<String, Long> rounds = new TreeMap<>();
+    replies.forEach(
+        (node, reply) -> Futures.answer(reply).ifPresent(round -> rounds.put(node, round)));
+    return rounds;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
@@ -156,12 +157,22 @@ final class WitnessPoll implements AutoCloseable {
           }
           if (answered) {
             heard.add(question);
-            if (question.authority() > 0) {
+            if (question.authority() > 0 && hasAnswered(question.authority())) {
               witnesses.heardAuthority(question.authority());
             }
           }
           over.complete(null);
         });
+  }
+
+  /**
+   * A server that was down remembers nothing, so it cannot speak for one that gave masks meanwhile.
+   */
+  private boolean hasAnswered(int authority) {
+    Predicate<Endpoint> answered =
+        process -> heard.contains(new Question(process, PATH, authority));
+    return answered.test(Endpoints.counter(manifest.definition(), authority))
+        || network.book().servers(authority).stream().allMatch(answered);
   }
 
   /** Whether the reply is a certified head, or says that the process has saved none. */

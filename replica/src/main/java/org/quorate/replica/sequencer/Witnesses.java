@@ -34,7 +34,7 @@ public final class Witnesses {
     needed = Math.min(threshold, authorities - threshold + 1);
   }
 
-  /** Notes that a process of an authority has shown its head, or has said that it has none. */
+  /** Notes that an authority has shown its head, or has said that it has none. */
   public void heardAuthority(int number) {
     answered.add(number);
   }
@@ -50,7 +50,7 @@ public final class Witnesses {
   /** What a replica's health and log say meanwhile. */
   public static String awaiting(int authorities) {
     return ("it waits for %d more %s to show the log's head, since the whole board has started and"
-            + " may have gone back. Start the authorities: a server or the counter of each will do")
+            + " may have gone back. Start the authorities: the counter of each, or all its servers")
         .formatted(authorities, authorities == 1 ? "authority" : "authorities");
   }
 

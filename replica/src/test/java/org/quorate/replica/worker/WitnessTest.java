@@ -368,6 +368,63 @@ class WitnessTest {
     }
   }
 
+  /** Authority 7's counter is down, and so is the server that gave masks for the lost ballot. */
+  @Test
+  void aServerThatRemembersNothingDoesNotSpeakForItsAuthority() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1).startAll();
+        PortBlock ports = PortBlock.reserve()) {
+      castPastSnapshots(board);
+      board.hasStandIns = false;
+      var keys = board.election.authorityKeys(7);
+      var added = new Notice.AddServer(ports.nextAddress());
+      AddressBook book =
+          new AddressBook(board.manifest.definition())
+              .with(Notice.sign(board.manifest, 7, List.of(added), keys.secrets()));
+
+      try (Network _ = authority(board, 1, NO_HEAD);
+          Network _ = authority(board, 2, NO_HEAD);
+          Network third =
+              Directory.of(
+                  HttpNetwork.node(board.election.authorityKeys(3).tls(), 1),
+                  board.manifest,
+                  book);
+          Network server = Directory.of(HttpNetwork.node(keys.tls(), 1), board.manifest, book)) {
+        third.listen(
+            ListenOptions.open(
+                board.manifest.definition().authority(3).counter(),
+                board.election.authorityKeys(3).tls(),
+                4096),
+            new Routes());
+        AtomicInteger asked = new AtomicInteger();
+        server.listen(
+            ListenOptions.open(added.address(), keys.tls(), 4096),
+            new Routes()
+                .get(
+                    "/" + SavedRecord.CHECKPOINT,
+                    get -> {
+                      asked.incrementAndGet();
+                      return NO_HEAD.handle(get);
+                    }));
+        AtomicInteger retries = new AtomicInteger();
+        try (Network _ =
+            authority(
+                board,
+                4,
+                _ -> {
+                  retries.incrementAndGet();
+                  return Response.busy(Duration.ZERO).now();
+                })) {
+          goBackToSnapshots(board);
+          TestBoard.eventually("all have asked the server", () -> asked.get() >= 4);
+          retries.set(0);
+          TestBoard.eventually(
+              "the wait for other witnesses is over", () -> retries.get() > 4 * 10);
+          assertAllWait(board, health -> health.contains("waits for 1 more authority"));
+        }
+      }
+    }
+  }
+
   /** The limit that no rule can remove: all that answer have forgotten, or never knew. */
   @Test
   @KnownBug(id = "B7", failsWith = "a position was given again")

@@ -1,0 +1,19 @@
+package org.quorate.client.member;
+
+import org.quorate.base.Waves;
+import org.quorate.protocol.line.CastingLimits;
+
+/** How long a member's calls to {@link Siblings} can take. */
+public final class SearchTime {
+  private SearchTime() {}
+
+  /**
+   * The milliseconds in which she passes so many silent servers, once she has tried their
+   * authorities.
+   */
+  public static long past(int silentServers) {
+    long turns =
+        Waves.of(silentServers) + (long) Math.ceilDiv(silentServers, BallotMaker.MOST_CALLS);
+    return turns * CastingLimits.MOST_PATIENCE;
+  }
+}
