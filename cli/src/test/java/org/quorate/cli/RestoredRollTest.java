@@ -206,7 +206,7 @@ class RestoredRollTest extends RestoreFixture {
     assertHolds("no code of", export(1, 0, "copy", "list-2", "--revoked=nobody"));
     export(0, 0, "copy", "list-2", "--revoked=01");
     restoreAll(2, list("list-1"), list("list-2"));
-    small.vote(5, firstCode(0));
+    assertEquals(1, small.states().revoked().cardinality());
   }
 
   /** B5: her whole machine is lost after a first restore. */
