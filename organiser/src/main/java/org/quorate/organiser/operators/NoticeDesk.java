@@ -183,7 +183,7 @@ public final class NoticeDesk {
                   + book.workers(party.number())
                       .indexOf(new Definition.Worker(add.address(), add.peerAddress())));
       case Notice.Move move ->
-          "Now stop the process at %s, and start it at %s with the same options."
+          "Now stop the process at %s, and start it at %s with the same options. Change any --listen that names the old address."
               .formatted(move.from(), move.to());
     };
   }
