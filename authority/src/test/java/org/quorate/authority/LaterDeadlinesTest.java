@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -337,19 +338,46 @@ class LaterDeadlinesTest extends OneAuthority {
     assertEquals(Fixture.CLOSES, signedDeadline());
   }
 
-  @Test
-  void afterARestartWithNoBoardItsServerKnowsTheExtension() throws IOException {
+  /** A folder of release 0.6.0 has no proof. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterARestartWithNoBoardItsServerKnowsTheExtension(boolean hasProof) throws IOException {
     assertAnExtensionOutlastsACrash();
-    String gauge =
+    connect(4);
+    eventually("the saved proof", () -> Files.exists(folder.resolve("data/logged-extension")));
+    connect(0);
+    node.close();
+    Files.delete(hasProof ? file("sums") : folder.resolve("data/logged-extension"));
+    start();
+    assertEquals(
+        LATER.getEpochSecond(), gauge("quorate_deadline_seconds"), "its server's deadline");
+  }
+
+  @Test
+  void afterARestartWithNoBoardAnExtendedCloseIsNotOverdue() throws IOException {
+    assertAnExtensionOutlastsACrash();
+    node.close();
+    clock.now = OVER.plusSeconds(60);
+    AtomicBoolean foundNoBoard = new AtomicBoolean();
+    network.handlers.put(
+        counterAddress(2),
+        request -> {
+          foundNoBoard.compareAndSet(false, request.path().equals("/evidence"));
+          return Response.text(404, "").now();
+        });
+    start();
+    eventually("it asks the others, having found no board", foundNoBoard::get);
+    assertEquals(0, gauge("quorate_close_overdue_seconds"));
+  }
+
+  private long gauge(String name) {
+    String line =
         ask(Request.get("/metrics"))
             .text()
             .lines()
-            .filter(line -> line.startsWith("quorate_deadline_seconds"))
+            .filter(one -> one.startsWith(name))
             .findFirst()
             .orElseThrow();
-    assertEquals(
-        LATER.getEpochSecond(),
-        (long) Double.parseDouble(gauge.substring(gauge.lastIndexOf(' '))),
-        "its server's deadline");
+    return (long) Double.parseDouble(line.substring(line.lastIndexOf(' ')));
   }
 }

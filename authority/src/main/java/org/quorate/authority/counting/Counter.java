@@ -20,6 +20,7 @@ import org.quorate.base.DiskWatch;
 import org.quorate.base.Futures;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.ClosingState;
+import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.HeadTracker;
@@ -207,6 +208,11 @@ public final class Counter implements AutoCloseable {
         "quorate.counter.halted",
         "1 after a fork or an invalid log",
         () -> haltedBy != null ? 1 : 0);
+  }
+
+  /** By its saved count, until the board has answered. */
+  public CountedDeadline countedDeadline() {
+    return later.counted();
   }
 
   private long secondsOverdue() {
@@ -535,10 +541,8 @@ public final class Counter implements AutoCloseable {
 
   private void publishStatus() {
     Count count = ledger.count();
-    closeDue =
-        count.closing().isPresent() || isFinal(outcome)
-            ? null
-            : ledger.rule().deadline().plus(self.definition().grace());
+    CountedDeadline counted = countedDeadline();
+    closeDue = counted.closed() ? null : counted.deadline().plus(self.definition().grace());
     Health health = health();
     if (health.state() == Health.State.DAMAGED && !health.equals(status.health())) {
       LOG.warn("this counter is not well: {}", health.cause());

@@ -76,15 +76,16 @@ final class RestoreNote {
   /** A node's election folder may be read-only, which must not keep a board down. */
   void write(long round) throws IOException {
     byte[] note = RestoredRound.encode(manifest, round);
-    boolean told = !ask(Request.post(RestoredRound.PATH, note)).isEmpty();
+
     try {
       PendingFile.replace(file, note);
     } catch (IOException e) {
-      if (!told) {
-        LoggerFactory.getLogger(RestoreNote.class)
-            .warn("cannot write {}, so remember to give a higher --era at any later restore", file);
-      }
+
+      LoggerFactory.getLogger(RestoreNote.class)
+          .warn(
+              "cannot write {}, so only the counters that answer will remember this restore", file);
     }
+    var _ = ask(Request.post(RestoredRound.PATH, note));
   }
 
   /** The round that each counter which answers then holds, by its node's name. */
