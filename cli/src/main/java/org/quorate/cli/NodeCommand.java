@@ -11,6 +11,7 @@ import org.quorate.election.Keyring;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.organiser.operators.Backup;
+import org.quorate.organiser.setup.EndedSetUp;
 import org.quorate.organiser.setup.Invitation;
 import org.quorate.organiser.setup.Operator;
 import org.quorate.organiser.setup.Participant;
@@ -95,6 +96,12 @@ final class NodeCommand implements Callable<Integer> {
         "this invitation is for the %s, who runs no node. Use `quorate election join`."
             .formatted(invitation.role()));
     if (Participant.hasJoined(invitation, node.election)) {
+      return false;
+    }
+    if (EndedSetUp.isIn(node.election, node.keys, invitation)) {
+      System.err.println(
+          "The coordinator does not answer, so this runs the signed election in %s. Check its id below."
+              .formatted(node.election));
       return false;
     }
     // Joining can take days, so a wrong certificate is refused first.

@@ -145,6 +145,21 @@ class NodeCommandTest {
     }
   }
 
+  @Test
+  void theSameCommandRunsOnARebuiltMachine() throws Exception {
+    try (PortBlock ports = PortBlock.reserve();
+        Programs programs = new Programs(dir)) {
+      String replica = ports.nextAddress();
+      List<String> lines = invite(ports, replica);
+      joinAll(lines);
+      Files.delete(dir.resolve("2.joined"));
+      Object[] command = node(lines.get(2), dir.resolve("copy.key"));
+      assertHolds(
+          "runs the signed election",
+          Files.readString(programs.start(Programs.quorate(List.of(), command), replica)));
+    }
+  }
+
   private Object[] node(String invitation, Path backup) {
     return new Object[] {
       "node",
