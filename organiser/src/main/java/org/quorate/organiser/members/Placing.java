@@ -17,7 +17,7 @@ import org.quorate.protocol.definition.ListColumns;
  */
 record Placing(String section, int weight) {
   /** A spreadsheet or a database may write 5 as 5.00. But 5.000 could be five thousand. */
-  private static final Pattern WEIGHT =
+  static final Pattern WEIGHT =
       Pattern.compile("0*+(?!\\d{1,3}[.,]000$)([1-9][0-9]{0,8})(?:[.,]0+)?");
 
   private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");

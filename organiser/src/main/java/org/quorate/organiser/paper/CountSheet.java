@@ -93,7 +93,7 @@ final class CountSheet {
     try {
       List<Line> lines =
           FilledSheet.read(file, HEADINGS).stream()
-              .filter(row -> !row.cells().getLast().matches("0?"))
+              .filter(row -> !row.cells().getLast().matches("0*([.,]0+)?"))
               .map(row -> line(row, layouts, piles.size()))
               .toList();
       requireEveryPaper(lines, piles, rules.size());
@@ -141,12 +141,13 @@ final class CountSheet {
 
   private static int number(FilledSheet.Row row, String heading, int most) {
     String cell = row.cells().get(HEADINGS.indexOf(heading));
-    if (!cell.matches("[1-9][0-9]{0,8}") || Integer.parseInt(cell) > most) {
+    int number = FilledSheet.number(cell).orElse(0);
+    if (number == 0 || number > most) {
       throw new IllegalArgumentException(
           "line %d: %s must be a number from 1 to %d, in digits alone, and is %s."
               .formatted(row.line(), heading, most, DisplayText.quoted(cell)));
     }
-    return Integer.parseInt(cell);
+    return number;
   }
 
   private static void requireEveryPaper(

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +27,7 @@ import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.group.SigningKey;
 import org.quorate.organiser.Csv;
+import org.quorate.organiser.members.FilledSheet;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.PaperVoting;
 import org.quorate.protocol.definition.Parameters;
@@ -38,15 +40,15 @@ import org.quorate.protocol.roll.PublicFiles;
 
 /** The envelopes that came: which to set aside unopened, and into which pile each other goes. */
 public final class EnvelopeSort {
-  /** Room for ten million codes. */
-  private static final int MAX_BYTES = 256 << 20;
+  /** Room for seven million codes. */
+  private static final int MAX_BYTES = 1 << 30;
 
   /** A terminal gets this many lines of a list. */
   private static final int MOST_SHOWN = 20;
 
   /** {@code owner} is the roll index that its member had at the close. */
   private record Received(
-      int line,
+      long line,
       EnvelopeCode code,
       int owner,
       Optional<String> whySetAside,
@@ -149,7 +151,8 @@ public final class EnvelopeSort {
   /** A slip must not cost a member her vote, so every line must be right before any is sorted. */
   private List<Received> read(Path list, PublicFiles roll) throws IOException {
     PaperAudit log = Objects.requireNonNull(report.paper());
-    List<String> lines = SmallFile.readText(list, MAX_BYTES).lines().toList();
+    List<FilledSheet.Row> rows = rowsOf(list);
+    List<String> lines = rows.stream().map(row -> String.join("", row.cells())).toList();
     List<Optional<EnvelopeCode>> codes =
         lines.parallelStream().map(line -> EnvelopeCode.check(manifest, roll, key, line)).toList();
     EnvelopeOwners owners =
@@ -158,8 +161,9 @@ public final class EnvelopeSort {
     // A member could sign her index twice, with other letters.
     Map<Map.Entry<Integer, EnvelopeCode.Rule>, Received> all = new LinkedHashMap<>();
     List<String> faults = new ArrayList<>();
-    for (int line = 1; line <= lines.size(); line++) {
-      EnvelopeCode code = codes.get(line - 1).orElse(null);
+    for (int row = 0; row < rows.size(); row++) {
+      long line = rows.get(row).line();
+      EnvelopeCode code = codes.get(row).orElse(null);
       if (code != null) {
         Received earlier =
             all.putIfAbsent(
@@ -175,7 +179,11 @@ public final class EnvelopeSort {
               "line %d repeats line %d. Delete it. If there are two envelopes, set the later one aside."
                   .formatted(line, earlier.line));
         }
-      } else if (!lines.get(line - 1).isBlank()) {
+      } else if (!EnvelopeCode.isWellFormed(manifest.definition(), lines.get(row))) {
+        faults.add(
+            "line %d must hold one whole envelope code, and nothing else. Scan or type it again, or delete it if it is a heading."
+                .formatted(line));
+      } else {
         faults.add(
             "line %d is not an envelope's code in this election. Type it again. If it stands so on the envelope, set that aside and delete the line."
                 .formatted(line));
@@ -185,6 +193,17 @@ public final class EnvelopeSort {
       throw new IllegalArgumentException(list + ":\n" + some(faults));
     }
     return List.copyOf(all.values());
+  }
+
+  private static List<FilledSheet.Row> rowsOf(Path list) throws IOException {
+    try {
+      Require.that(
+          Files.size(list) <= MAX_BYTES && Files.isRegularFile(list),
+          "it must be a saved file of at most 1 GiB.");
+      return FilledSheet.read(list);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(list + ": " + e.getMessage(), e);
+    }
   }
 
   static String some(List<String> lines) {

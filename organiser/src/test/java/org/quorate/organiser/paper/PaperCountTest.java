@@ -276,6 +276,21 @@ class PaperCountTest {
     assertEquals("[3, 11] [not quorate]", first.votes() + " " + first.decisions());
   }
 
+  /** B1242. */
+  @Test
+  void theListAndTheSheetReadAlikeHoweverASpreadsheetSavesThem() throws IOException {
+    EnvelopeSort sort =
+        sort('"' + code(3) + '"', code(4) + ",", " \"" + code(10) + "\"\r", code(13), code(14));
+    String reordered =
+        SHEET
+            .replace("\uFEFFpile;question;answer;papers", "Pile;QUESTION;Answer;Papers")
+            .replaceAll("(?m)^(.*);(.*)$", "$2;note;$1")
+            .replaceAll("(?m)^(\\d);", "$1,0;");
+    assertEquals(sign(usual(), SHEET).questions(), sign(sort, reordered).questions());
+    assertRefused("line 3 must hold one whole", () -> sort(code(3), "", code(4) + "," + code(10)));
+    assertRefused("papers must", () -> sign(sort, SHEET.replace("Yes;2", "Yes;2.000")));
+  }
+
   @Test
   void aWrongCodeOrCountIsRefusedByItsLine() throws IOException {
     assertRefused("line 2 is not", () -> sort(code(3), code(4).replace("E4-", "E5-")));
