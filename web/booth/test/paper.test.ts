@@ -9,9 +9,11 @@ import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { bundleInto } from "../bundle.ts";
 import { Board } from "../src/client/board.ts";
 import { MIRROR, NO_REPLY } from "../src/client/network.ts";
+import { areOpened } from "../src/client/opened-sums.ts";
 import { fetchPaper, readPaper } from "../src/client/paper.ts";
+import { PublicRecord } from "../src/client/record.ts";
 import { fetchMirroredEnding } from "../src/client/result.ts";
-import { concat, Invalid, utf8 } from "../src/protocol/bytes.ts";
+import { at, concat, Invalid, utf8 } from "../src/protocol/bytes.ts";
 import { decryptDisclosure, encryptDisclosure } from "../src/protocol/disclosure-key.ts";
 import { markOfBallot, openMark } from "../src/protocol/escrow/mark.ts";
 import { decodeScalar, sign } from "../src/protocol/group.ts";
@@ -109,6 +111,21 @@ test("the site's counts must be those of the openings, in groups that could be (
     }
     assert.equal(await resultFrom(published), undefined, JSON.stringify(damage));
   }
+});
+
+test("an authority's wrong openings do not hide its right one", async () => {
+  const record = new PublicRecord(manifest, async ({ path }) => ({
+    status: 200,
+    body: readFileSync(`${frozen}/record${path}`),
+  }));
+  const { openings } = (await record.inMirror((log) => record.ending(log))) ?? assert.fail();
+  // The second authority's sums, in the name of the first.
+  const wrong = at(openings, 1).map((byte, i) => (i === 2 ? 1 : byte));
+  const holds = (all: Uint8Array[]) => areOpened(manifest, all, online.groups ?? [], [1, 2], [1]);
+  assert.deepEqual(
+    [holds([wrong, ...openings, wrong]), holds([wrong, ...openings.slice(1)])],
+    [true, false],
+  );
 });
 
 /** The frozen counts with one byte raised, and signed again by the paper officer. */

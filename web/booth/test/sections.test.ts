@@ -115,8 +115,16 @@ test("with sections, figures that lack the weights cast are no result", async ()
     );
     return (await fetchEnding(board)).count.result;
   };
-  const group = (weight: unknown, ...cast: unknown[]) => ({ turnout: { weight, cast } });
-  const north = group(2, 2, 2, 0);
+  const group = (weight: unknown, ...cast: unknown[]) => ({
+    sections: [1],
+    yes: [0, 0, 1],
+    turnout: { ballots: 1, weight, cast },
+  });
+  const north = {
+    sections: [0],
+    yes: [1, 1, 0],
+    turnout: { ballots: 2, weight: 2, cast: [2, 2, 0] },
+  };
   const { weights } = (await resultWith([north, group(30, 30, 0, 30)])) ?? assert.fail();
   assert.deepEqual(weights, { total: 32, cast: [32, 2, 30] });
   for (const groups of [
@@ -135,7 +143,10 @@ test("a result is read however many groups it has", async () => {
   const section = (s: number) => concat(u16(4), utf8(`${1000 + s}`), u16(1), u16(0));
   const term = concat(
     ...[u32(1), u8(0), u16(1), u16(3), u16(count), ...times(count, section)],
-    ...[u16(1), u16(0), u32(1), u32(10), u32(0), u8(0)],
+    ...[
+      u16(count),
+      ...times(count, (s) => concat(u16(s), u32(1), u32(s < 10 ? 1 : 0), u32(0), u8(0))),
+    ],
   );
   const { manifest } = smallElection(honestly, [[0x20, term]]);
   const groups = times(count, (s) => {

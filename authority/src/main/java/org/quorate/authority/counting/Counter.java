@@ -520,7 +520,6 @@ public final class Counter implements AutoCloseable {
       outcomeSize = ledger.size();
       // The search can take a minute, in which nobody who has opened may be called awaited.
       outcome = isFinal(outcome) ? outcome : ledger.withoutSearch();
-      publishStatus();
       outcome = ledger.outcome(finder);
     }
     publishStatus();
