@@ -5,7 +5,6 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which key a port shows to whom, by the server name that the client asks for. */
@@ -22,14 +21,14 @@ final class ServerKeys {
     certificate = options.publicCertificate();
     CertifiedKey own = options.identity().certified();
     Set<Pin> peers = options.peers();
-    forNodes = make(own, peers == null ? _ -> true : peers::contains);
-    pinned = peers == null ? make(own, null) : forNodes;
+    forNodes = keep(Tls.server(own, peers == null ? _ -> true : peers::contains));
+    pinned = peers == null ? keep(Tls.server(own, null)) : forNodes;
     refresh();
   }
 
-  private SslContext make(CertifiedKey key, @Nullable Predicate<Pin> clients) {
-    made.add(Tls.server(key, clients));
-    return made.getLast();
+  private SslContext keep(SslContext context) {
+    made.add(context);
+    return context;
   }
 
   /** Takes up a renewed certificate. It reads files, so keep it off the event loops. */
@@ -39,7 +38,7 @@ final class ServerKeys {
       CertifiedKey key = certificate.current();
       Shown old = shown;
       if (old == null || !old.key().equals(key)) {
-        shown = new Shown(key, make(key, null));
+        shown = new Shown(key, keep(Tls.forBrowsers(key)));
       }
     }
   }

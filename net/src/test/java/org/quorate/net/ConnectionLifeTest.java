@@ -206,6 +206,18 @@ class ConnectionLifeTest {
   }
 
   @Test
+  void aBrowserGetsAProtocolInWhichItCanLeaveADeadConnection(@TempDir Path folder)
+      throws Exception {
+    TestCertificate shown =
+        TestCertificate.write(folder, "EC", "127.0.0.1", Instant.parse("2031-03-01T00:00:00Z"));
+    var options = new ListenOptions(open.address(), open.identity(), 0, null, shown.load());
+    Endpoint to = new Endpoint(at(server.listen(options, WHO)).address(), shown.pin());
+    try (var browser = RawHttp2.connect(to, "h2", "http/1.1")) {
+      assertEquals("http/1.1", browser.getApplicationProtocol());
+    }
+  }
+
+  @Test
   void aRenewedCertificateIsShownWithoutARestart(@TempDir Path folder) throws Exception {
     Instant expires = Instant.parse("2031-03-01T00:00:00Z");
     TestCertificate old = TestCertificate.write(folder, "RSA", "127.0.0.1", expires);

@@ -47,23 +47,23 @@ final class RawHttp2 implements AutoCloseable {
   }
 
   /** Asks by no server name, as a browser does for an IP address. */
-  static SSLSocket connect(Endpoint to, String protocol)
+  static SSLSocket connect(Endpoint to, String... protocols)
       throws IOException, GeneralSecurityException {
-    return secure(to, plain(to), protocol);
+    return secure(to, plain(to), protocols);
   }
 
   private static Socket plain(Endpoint to) throws IOException {
     return new Socket(InetAddress.getLoopbackAddress(), Addresses.parse(to.address()).port());
   }
 
-  private static SSLSocket secure(Endpoint to, Socket plain, String protocol)
+  private static SSLSocket secure(Endpoint to, Socket plain, String... protocols)
       throws IOException, GeneralSecurityException {
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(null, new TrustManager[] {Tls.trusting(to.pin()::equals)}, null);
     SSLSocket socket =
         (SSLSocket) tls.getSocketFactory().createSocket(plain, "127.0.0.1", plain.getPort(), true);
     SSLParameters parameters = socket.getSSLParameters();
-    parameters.setApplicationProtocols(new String[] {protocol});
+    parameters.setApplicationProtocols(protocols);
     socket.setSSLParameters(parameters);
     socket.startHandshake();
     return socket;
