@@ -10,3 +10,4 @@ State: fixed in version 3 of the ballot; open in elections of versions 1 and 2
 - **Test:** `EscrowSecrecyTest.herCodeAndThreeAuthoritiesDoNotReadABallotWithThreeEscrowSlots`. For version 2, `OpeningSecrecyTest.herCodeDoesNotGiveHerStandbyShare` is expected to fail.
 - **Cost:** None.
 - **Tried and failed:** On paper, within version 2: refusing standby slots stops all casting when one authority is down. The sealer's re-randomising happens under the mask, so it hides nothing from someone who has the mask. A mask that she draws herself and encrypts to the absent authority lets one member spoil that authority's opening, unless she proves that the encryption is right. That proof, or a pad that the other authorities hold in shares and release once, would work. Both need new tables, a new ballot and new verifiers, and neither was built.
+- **See also:** [What old formats keep](../what-old-formats-keep.md).

@@ -11,3 +11,4 @@ State: fixed in version 3; partly fixed in versions 1 and 2
 - **Still open:** An authority that is lastingly slower than the line goes on standby though it has not failed, against the promise. `ShortPauseTest.anAuthorityThatStaysSlowerThanTheLine...` is expected to fail. No rule can keep both this promise and the peak rate with three liars: a liar can answer exactly as the slow one does, so a line that waits for one waits for the other. In `one-core`, where servers have a seventh of a core and stall for up to 4 s, 19,591 ballots had 777 such slots.
 - **Tried and failed:** Shorter limits, in `one-core`: 2.5 s gave 15,439 slots and the last answer at 155 s, and 5 s gave 3,561 and 213 s, against 777 and 105 s. The review of casting built a gate that waits: it gave no slots, but three liars cut a burst from 72% of capacity to 18%, and the planned peak needs 34%.
 - **Version 3:** A missing mask becomes an escrow slot, which is as secret as a fresh one, so leaving a slow authority out breaks no promise. See [lingering](../lingering.md). `LingeringTest.anAuthorityThatStaysSlowerThanTheLineHoldsUpNoOtherSealer` is this case, and passes.
+- **See also:** [What old formats keep](../what-old-formats-keep.md).

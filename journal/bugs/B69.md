@@ -23,3 +23,4 @@ State: fixed for new elections
 - **Tried and failed:** Built, and taken out: a counter signs only once n - t + 1 authorities are willing, which needs no change to
   the log's format. The old deadline's close then no longer came. But with 2 of 7 up and no extension at all, the election had not
   closed after 90 s, and by that rule it never would.
+- **See also:** [What old formats keep](../what-old-formats-keep.md).

@@ -10,3 +10,4 @@ State: fixed in version 3 of the ballot; open in elections of versions 1 and 2
 - **Test:** `EscrowHidingTest.anAuthorityThatGaveOneFreshMaskDoesNotGiveItAway`. For version 2, the test of that name in `OpeningSecrecyTest` is expected to fail.
 - **Cost:** none
 - **Tried and failed:** Nothing was built, since each way fails on paper. The masked shares are public, and any t openings fix the polynomial of the summed shares. That gives every other authority's opening, so the leak is a function of the result and the log. Holding back one opening therefore hides nothing. Waiting for `authority confirm` leaves operators only the choice between the same leak and no result, and would let crashes within the bounds stop a tally that is promised. Leaving the exposed ballot out breaks its receipt. Padding with fresh masks needs ballots that nobody may cast. An authority cannot decline to give fresh masks until it knows that it will give many, since it cannot know when it will crash.
+- **See also:** [What old formats keep](../what-old-formats-keep.md).

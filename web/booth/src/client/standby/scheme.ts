@@ -31,9 +31,8 @@ class StandbySteps extends SessionSteps<StandbySession> {
   }
 }
 
-/** In version 1, all her ballots have the same standby masks, so two of them show which answers differ. */
+/** Her standby masks hide one ballot in version 1, and three in version 2. One more shows which answers differ. */
 function repeatsMasks(manifest: Manifest, ballot: Bytes): boolean {
-  if (manifest.version > 1) return false;
   const input = new Reader(ballot);
   input.raw(2 + 4 + 1 + 32); // The header and the session.
   return !manifest.authorities.every(() => input.u8() === FRESH && input.raw(FRESH_SLOT_BYTES));

@@ -268,10 +268,11 @@ class HomeTest extends ClientFixture {
     assertEquals(1, cluster.distinctBallots());
   }
 
-  @Test
-  void inVersionOneSheLooksHerselfUpAgainBeforePostingStandbySlots(@TempDir Path folder)
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void sheLooksHerselfUpAgainBeforePostingStandbySlots(int version, @TempDir Path folder)
       throws IOException {
-    Parties old = new Parties(folder, 1);
+    Parties old = new Parties(folder, version);
     try (Cluster nodes = new Cluster(old, capacity());
         VotingClient devices = new VotingClient(old.manifest, nodes.from(0), 1)) {
       nodes.conduct = Cluster.without(Set.of(1, 2, 3));
