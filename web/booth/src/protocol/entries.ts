@@ -38,6 +38,6 @@ export const readExtension = (entry: Bytes): number => Reader.of(Tag.extension, 
 /** The credentials that an amendment revokes and activates, if any. */
 export function readAmendment(entry: Bytes): Record<"revoked" | "activated", number | undefined> {
   const input = Reader.of(Tag.amendment, entry);
-  const index = () => (input.u8() === 1 ? input.u32() : undefined);
+  const index = () => (input.u8() > 0 ? input.u32() : undefined);
   return { revoked: index(), activated: index() };
 }
