@@ -47,11 +47,14 @@ test("Firefox saves no picture of the voting page, though it does of another", a
     );
   });
   // It reads its top sites when it starts.
-  await inFirefox(async (page) => {
-    await page.goto(address);
-    await sleep(STAY);
-    await page.goto(control);
-    await eventually("a picture of the control", async () => hasPicture(control));
-  });
+  await inFirefox((page) =>
+    eventually("a picture of the control", async () => {
+      for (const url of [address, control]) {
+        await page.goto(url);
+        await sleep(STAY);
+      }
+      return hasPicture(control);
+    }),
+  );
   assert.equal(hasPicture(address), false);
 });

@@ -1,4 +1,4 @@
-import { type Bytes, Reader } from "../../protocol/bytes.ts";
+import { type Bytes, Reader, unlessInvalid } from "../../protocol/bytes.ts";
 import { FRESH } from "../../protocol/fresh-slot.ts";
 import type { Manifest } from "../../protocol/manifest.ts";
 import { type Delivery, readMasks, UnwrapKey } from "../../protocol/relay.ts";
@@ -34,8 +34,12 @@ class StandbySteps extends SessionSteps<StandbySession> {
 /** Her standby masks hide one ballot in version 1, and three in version 2. One more shows which answers differ. */
 function repeatsMasks(manifest: Manifest, ballot: Bytes): boolean {
   const input = new Reader(ballot);
-  input.raw(2 + 4 + 1 + 32); // The header and the session.
-  return !manifest.authorities.every(() => input.u8() === FRESH && input.raw(FRESH_SLOT_BYTES));
+  const isAllFresh = () => {
+    input.raw(2 + 4 + 1 + 32); // The header and the session.
+    return manifest.authorities.every(() => input.u8() === FRESH && input.raw(FRESH_SLOT_BYTES));
+  };
+  // The board judges bytes that are no ballot.
+  return unlessInvalid(isAllFresh) === false;
 }
 
 export const STANDBY: Scheme = {
