@@ -1,5 +1,6 @@
 package org.quorate.authority;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -123,7 +124,7 @@ class SocketsTest extends OnSockets {
 
   /** Her own connection needs no peer. Any other might be a coercer's, after a snapshot. */
   @Test
-  void aStepOnAnotherConnectionThanItsOpenWaitsForThePeers() throws IOException {
+  void aStepIsServedOnceAndItsAnswerWaitsForThePeers() throws IOException {
     serveBoard();
     for (int authority = 2; authority <= 4; authority++) {
       start(config(authority, "data"));
@@ -146,13 +147,13 @@ class SocketsTest extends OnSockets {
 
     CompletableFuture<Boolean> healing = new CompletableFuture<>();
     healed.set(healing);
-    CompletableFuture<Void> taken = new CompletableFuture<>();
-    Request copy = Request.post("/commit", commit).withHold(new Hold(_ -> taken.complete(null)));
-    var stranger = keep(HttpNetwork.client(1)).send(server, copy, Duration.ofMinutes(1));
-    var _ = CompletableFuture.anyOf(taken, stranger).join();
-    assertEquals(200, send(server, Request.post("/commit", commit)).status(), "hers comes first");
-    healing.complete(true);
-    assertEquals(404, stranger.join().status());
+    Network client = keep(HttpNetwork.client(1));
+var one = client.send(server, Request.post("/commit", commit), Duration.ofMinutes(1));
+var copy = client.send(server, Request.post("/commit", commit), Duration.ofMinutes(1));
+assertEquals(404, one.applyToEither(copy, Response::status).join());
+assertFalse(one.isDone() && copy.isDone(), "no peer has answered");
+healing.complete(true);
+assertEquals(200, Math.min(one.join().status(), copy.join().status()));
   }
 
   @Test

@@ -205,7 +205,7 @@ final class CastingSteps implements AutoCloseable {
       Sealer.Opened opened = results.get(i).value();
       SealerSession session = opened.session();
       // Installing is atomic: of two copies of an open, one loses here.
-      if (!sessions.install(entrant.open().stamp(), entrant.connection(), session)) {
+      if (!sessions.install(entrant.open().stamp(), session)) {
         door.turnBack(entrant, STALE_OPEN);
         continue;
       }

@@ -36,13 +36,13 @@ public final class SessionTable {
 
   private static final class Live {
     final long stamp;
-    final long connection;
+    
     final long opened;
     final SealerSession session;
 
-    Live(long stamp, long connection, long opened, SealerSession session) {
+    Live(long stamp, long opened, SealerSession session) {
       this.stamp = stamp;
-      this.connection = connection;
+      
       this.opened = opened;
       this.session = session;
     }
@@ -79,7 +79,7 @@ public final class SessionTable {
   }
 
   /** Adds a session, or ends it if its open is no longer fresh. */
-  synchronized boolean install(long stamp, long connection, SealerSession session) {
+  synchronized boolean install(long stamp, SealerSession session) {
     int member = session.member();
     if (!isFresh(member, stamp)) {
       session.end();
@@ -90,7 +90,7 @@ public final class SessionTable {
     } else if (byAge.size() == capacity) {
       end(byAge.getFirst());
     }
-    Live live = new Live(stamp, connection, uptime.getAsLong(), session);
+    Live live = new Live(stamp, uptime.getAsLong(), session);
     byAge.add(live);
     byMember.computeIfAbsent(member, _ -> new ArrayList<>(1)).add(live);
     return true;
@@ -106,11 +106,7 @@ public final class SessionTable {
     return null;
   }
 
-  /** Whether the session is live, and its open came on another connection than this. */
-  synchronized boolean beganElsewhere(long connection, int member, byte[] id) {
-    return of(member).stream()
-        .anyMatch(live -> live.connection != connection && Arrays.equals(live.session.id(), id));
-  }
+  
 
   synchronized void releaseIfEnded(SealerSession session) {
     for (Live live : of(session.member())) {

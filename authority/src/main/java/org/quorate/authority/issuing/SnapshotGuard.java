@@ -102,6 +102,7 @@ final class SnapshotGuard {
   private byte[] key;
   private long run;
   private long number;
+ private long drops;
   private long usesAtMark = -1;
   private Sent latest = new Sent(0, "");
 
@@ -172,7 +173,10 @@ final class SnapshotGuard {
     return witnesses.whenAnswered(number + 1);
   }
 
-  /** Call it at each of the server's ticks. */
+  /** How often it has ended every session. */
+ synchronized long drops() { return drops; }
+
+ /** Call it at each of the server's ticks. */
   void tick() {
     synchronized (this) {
       if (witnesses.hasNewcomer()) {
@@ -243,6 +247,7 @@ final class SnapshotGuard {
   }
 
   private void dropSessions() {
+ drops++;
     forget.run();
     witnesses.startAfresh(number);
   }

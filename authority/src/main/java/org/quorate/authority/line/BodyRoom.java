@@ -24,10 +24,7 @@ public record BodyRoom(long heap, int largest) {
     return fitting(64);
   }
 
-  /** Steps that await the peers' word that this server is no old copy. */
-  public int movedSteps() {
-    return fitting(32);
-  }
+  
 
   private int fitting(int shares) {
     return Math.clamp(heap / shares / largest, 1, Integer.MAX_VALUE);

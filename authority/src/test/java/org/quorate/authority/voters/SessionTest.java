@@ -187,7 +187,7 @@ class SessionTest extends ClusterFixture {
 
   /** From a snapshot, it would give k of a session that its lost run had sealed. */
   @Test
-  @KnownBug(id = "B690", failsWith = "no peer has answered")
+  
   void aStepOnHerOwnConnectionWaitsForThePeersToo() {
     Attempt voter = attempt(3);
     byte[] forK = voter.commitRequest(spoilOne(voter.takeOpen(open(voter))));
