@@ -78,7 +78,8 @@ function replay(trace: string): void {
   const scheme = SCHEMES[at(at(at(steps, 0), 0).split(" "), 2) as keyof typeof SCHEMES];
   const [authorities = 0, threshold = 0, maxAbsent = 0] = numbers(1);
   const [replicas = 0, faults = 0] = numbers(2);
-  const [member = 0, roundTrip = 0, votingEnds = 0, deadline = 0, opens = 0] = numbers(3);
+  const [member = 0, roundTrip = 0, votingEnds = 0, deadline = 0, opens = 0, ballotBytes = 0] =
+    numbers(3);
   const asks: Ask[] = [];
   const live = new Set<Ask>();
   let [now, servers] = [0, 0];
@@ -87,6 +88,7 @@ function replay(trace: string): void {
   const world: World = {
     sizes: { authorities, threshold, maxAbsent, replicas, faults },
     roundTrip,
+    ballotBytes,
     now: () => now,
     opens: () => opens,
     deadline: () => deadline,

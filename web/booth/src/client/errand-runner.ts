@@ -104,6 +104,10 @@ export class ErrandRunner<E extends Errand> implements World {
     this.hooks.answered?.(ask, answer, reply);
   }
 
+  get ballotBytes(): number {
+    return this.judge.ballot?.length ?? 0;
+  }
+
   private exchange({ to, question }: Ask): Exchange {
     const { member, ballot } = this.judge;
     switch (question.kind) {

@@ -20,7 +20,12 @@ export interface Gathering {
 }
 
 /** What she does after a delivery. With helpers, she keeps her session and asks them for what it lacks. */
-export type Next = "commit" | "open-again" | "leave" | Helpers;
+export type Next = "commit" | "open-again" | "leave" | Doubt | Helpers;
+
+/** She tries another sealer at once, since only this one says that these are absent. */
+export interface Doubt {
+  readonly absent: number[];
+}
 
 /** The authorities that may fetch the masks which a session lacks. */
 export interface Helpers {

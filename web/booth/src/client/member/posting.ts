@@ -6,8 +6,10 @@ import {
 } from "../../protocol/casting-limits.ts";
 import { type Ask, NEVER, type Peer, server, worker } from "./ask.ts";
 import { Errand, Place, provesWithin } from "./errand.ts";
+import { leastQuestion } from "./siblings.ts";
 import type { Standing } from "./standing.ts";
 import { Turns } from "./turns.ts";
+import { Uplink } from "./uplink.ts";
 import type { Answer, Carriers, World } from "./world.ts";
 
 /** Her open calls to siblings. The crowd waits for sessions, so these are few members' calls. */
@@ -23,6 +25,7 @@ const MOST_CALLS = 32;
  */
 export class Posting extends Errand {
   private readonly replicas: Turns;
+  private readonly uplink: Uplink;
   /** The kind of word that each replica has given. It is not asked again. */
   private readonly said = new Map<number, string>();
   /** Siblings of silent processes that have answered. Her next tries go to them. */
@@ -50,6 +53,7 @@ export class Posting extends Errand {
     first: Carriers | number,
   ) {
     super(world, standing, member, MOST_CALLS);
+    this.uplink = new Uplink(kind === "post" ? (world.ballotBytes ?? 0) : 0);
     this.replicas = new Turns(this.sizes.replicas, world);
     for (const replica of standing.sayClosed) this.said.set(replica, "closed");
     this.replicas.putLast(standing.askedReplicas);
@@ -96,7 +100,6 @@ export class Posting extends Errand {
    * leaves the older replica alone, or a slow one would never answer.
    */
   private askNextReplica(isReliedOn: boolean): void {
-    const { kind } = this;
     const place = new Place(this.takeAlive(false) ?? this.nextWorker());
     this.standing.asks(place.peer.number);
     place.isReliedOn = isReliedOn;
@@ -104,7 +107,40 @@ export class Posting extends Errand {
     const newest = this.placesAt(false).slice(kept).pop();
     if (newest) this.leave(newest);
     this.places = [...this.places, place];
-    this.ask(place, place.peer, { kind });
+    this.approach(place);
+  }
+
+  /** On a slow uplink she first makes the least request that the node answers. */
+  private approach(place: Place): void {
+    this.ask(
+      place,
+      place.peer,
+      this.uplink.isSlow ? leastQuestion(place.peer) : { kind: this.kind },
+    );
+    this.uplink.posted(this.world.now());
+  }
+
+  private upload(place: Place): void {
+    for (const other of this.unheld()) if (other !== place) this.leave(other);
+    this.reserves.hangUp();
+    this.ask(place, place.peer, { kind: this.kind });
+    this.uplink.giveTo(place, this.world.now());
+  }
+
+  private unheld(): Place[] {
+    return this.places.filter((place) => place.heldSince === NEVER);
+  }
+
+  protected override linkTakenUntil(): number {
+    return this.uplink.takenUntil;
+  }
+
+  protected override failsAt(place: Place): number {
+    return Math.max(super.failsAt(place), this.linkTakenUntil());
+  }
+
+  protected override maySettle(ask: Ask): boolean {
+    return ask.question.kind === this.kind;
   }
 
   private placesAt(isAuthority: boolean): Place[] {
@@ -141,11 +177,15 @@ export class Posting extends Errand {
   }
 
   protected hedgeAt(): number {
-    return Math.min(this.otherCarriersAt(), this.searchAt());
+    const at = Math.min(this.uplink.slowAt, this.otherCarriersAt(), this.searchAt());
+    return Math.max(at, this.linkTakenUntil());
   }
 
   protected hedge(): void {
-    if (this.world.now() >= this.otherCarriersAt()) this.turnToOtherCarriers();
+    if (this.world.now() >= this.uplink.slowAt) {
+      this.uplink.isSlow = true;
+      for (const place of this.unheld()) this.approach(place);
+    } else if (this.world.now() >= this.otherCarriersAt()) this.turnToOtherCarriers();
     else this.search();
   }
 
@@ -225,7 +265,7 @@ export class Posting extends Errand {
     place.beatsWithin = within;
     place.provesWithin = provesWithin(this.beatsWithin);
     this.places = [...this.places, place];
-    this.ask(place, place.peer, { kind: this.kind });
+    this.approach(place);
   }
 
   private oneIsUnprovenAt(): number {
@@ -239,6 +279,7 @@ export class Posting extends Errand {
   protected held(place: Place): void {
     if (place.ask?.lacksBoard) place.isReliedOn = false;
     const now = this.world.now();
+    this.uplink.heard(place.heldSince);
     const isDialling = this.hedgedAt <= now && now - this.hedgedAt < 2 * this.roundTrip;
     const isSealer = place.peer.isAuthority && !this.others.includes(place.peer);
     if (
@@ -255,7 +296,12 @@ export class Posting extends Errand {
     }
   }
 
-  protected take(place: Place, _: Ask, answer: Answer): void {
+  protected take(place: Place, ask: Ask, answer: Answer): void {
+    if (answer.kind !== "failed" && !this.maySettle(ask)) {
+      this.upload(place);
+      return;
+    }
+    if (answer.kind !== "failed") this.uplink.heard(this.world.now());
     this.leave(place);
     const { isAuthority, number } = place.peer;
     if (answer.kind !== "failed") this[isAuthority ? "carrierSearchAt" : "replicaSearchAt"] = NEVER;

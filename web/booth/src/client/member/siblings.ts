@@ -1,7 +1,7 @@
 import { at } from "../../protocol/bytes.ts";
 import { MOST_PATIENCE, SEARCH_GAP } from "../../protocol/casting-limits.ts";
 import { waveOf } from "../waves.ts";
-import { Ask, NEVER, type Peer } from "./ask.ts";
+import { Ask, NEVER, type Peer, type Question } from "./ask.ts";
 import type { World } from "./world.ts";
 
 /** `at` is when it is due, and once it is open, when she hangs up. */
@@ -9,6 +9,9 @@ interface Call {
   readonly ask: Ask;
   readonly at: number;
 }
+
+export const leastQuestion = ({ isAuthority }: Peer): Question =>
+  isAuthority ? { kind: "hello", lookUp: false } : { kind: "look-up" };
 
 const to = (peer: Peer) => (call: Call) =>
   call.ask.to.isAuthority === peer.isAuthority && call.ask.to.number === peer.number;
@@ -33,10 +36,7 @@ export class Siblings {
     const count = first.isAuthority ? world.servers(first.number) : world.workers(first.number);
     const step = Math.max(SEARCH_GAP, patience);
     for (let rank = 1; rank < count; rank++) {
-      const ask = new Ask(
-        { ...first, index: (first.index + rank) % count },
-        first.isAuthority ? { kind: "hello", lookUp: false } : { kind: "look-up" },
-      );
+      const ask = new Ask({ ...first, index: (first.index + rank) % count }, leastQuestion(first));
       this.planned.push({ ask, at: world.now() + step * waveOf(rank) });
     }
     this.planned.sort((a, b) => a.at - b.at);

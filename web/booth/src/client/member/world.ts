@@ -80,6 +80,8 @@ export interface World {
   readonly sizes: Sizes;
   /** What she knows of her link. */
   readonly roundTrip: number;
+  /** The length of the ballot that she posts. */
+  readonly ballotBytes?: number;
   now(): number;
   /** Has the errand woken at about this time, in place of any time asked for before. */
   wakeAt(time: number): void;

@@ -1,8 +1,8 @@
 package org.quorate.authority;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
@@ -148,12 +148,12 @@ class SocketsTest extends OnSockets {
     CompletableFuture<Boolean> healing = new CompletableFuture<>();
     healed.set(healing);
     Network client = keep(HttpNetwork.client(1));
-var one = client.send(server, Request.post("/commit", commit), Duration.ofMinutes(1));
-var copy = client.send(server, Request.post("/commit", commit), Duration.ofMinutes(1));
-assertEquals(404, one.applyToEither(copy, Response::status).join());
-assertFalse(one.isDone() && copy.isDone(), "no peer has answered");
-healing.complete(true);
-assertEquals(200, Math.min(one.join().status(), copy.join().status()));
+    var one = client.send(server, Request.post("/commit", commit), Duration.ofMinutes(1));
+    var copy = client.send(server, Request.post("/commit", commit), Duration.ofMinutes(1));
+    assertEquals(404, one.applyToEither(copy, Response::status).join());
+    assertFalse(one.isDone() && copy.isDone(), "no peer has answered");
+    healing.complete(true);
+    assertEquals(200, Math.min(one.join().status(), copy.join().status()));
   }
 
   @Test

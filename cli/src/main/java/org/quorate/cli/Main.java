@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.ServiceLoader;
+import org.quorate.net.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -16,7 +17,7 @@ import picocli.CommandLine.Command;
 @Command(
     name = "quorate",
     mixinStandardHelpOptions = true,
-    version = "quorate 0.6.0",
+    version = "quorate " + Release.NUMBER,
     scope = CommandLine.ScopeType.INHERIT)
 public final class Main {
   private static final List<Class<?>> COMMANDS =

@@ -67,7 +67,7 @@ final class ReplicaCommand {
               node.publicCertificate(),
               node.threads,
               Fatal::stop);
-      return node.serve(keys.tls(), network -> ReplicaNode.start(config, network));
+      return node.serve(keys.tls(), network -> ReplicaNode.start(config, network, node.keys));
     }
   }
 }

@@ -14,18 +14,21 @@ import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Stream;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The server's side of an HTTP/2 connection: each stream is an {@link Exchange}. */
 final class Http2Server extends Http2EventAdapter implements ServerConnection.Protocol {
   private static final int HEAD_BYTES = 512;
+  private static final Duration PING_EVERY = Duration.ofSeconds(1);
 
   private final ServerConnection connection;
   private final Http2Codec codec;
   private final Http2Connection.PropertyKey key;
   private final ChannelHandlerContext context;
   private @Nullable OneWay oneWay;
+  private long pingedAt = System.nanoTime();
 
   private Http2Server(ChannelHandlerContext last, ServerConnection connection) {
     this.connection = connection;
@@ -81,7 +84,20 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
     if (exchange != null) {
       exchange.add(data, last);
     }
+    if (!last && connection.isPeer()) {
+      showLife();
+    }
     return consumed;
+  }
+
+  /** A peer's own ping may wait long behind its bodies, and it would take this end for dead. */
+  private void showLife() {
+    long now = System.nanoTime();
+    if (now - pingedAt > PING_EVERY.toNanos() && context.channel().isWritable()) {
+      pingedAt = now;
+      var _ = codec.encoder().writePing(context, false, 0, context.newPromise());
+      connection.flushSoon();
+    }
   }
 
   @Override

@@ -22,6 +22,8 @@ public record NodeFault(Kind kind, String cause) {
     /** Its disk has less room than the rest of the election may need. */
     DISK_NEARLY_FULL(State.READY),
     DISK_SLOW(State.READY),
+    /** Its key file is not the one that it started with. */
+    KEY_FILE_CHANGED(State.READY),
     /** It is warming up or catching up. */
     CATCHING_UP(State.STARTING),
     /** A board that has started as a whole waits for authorities to show their saved heads. */

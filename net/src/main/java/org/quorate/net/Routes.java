@@ -15,13 +15,21 @@ public final class Routes implements Handler {
 
   static final String METRICS = "/metrics";
 
+  private static final String STATUS = "/status";
+
   private record Route(String method, String path) {}
 
   private final Map<Route, Handler> exact = new HashMap<>();
   private final Map<Route, Handler> below = new LinkedHashMap<>();
 
+  /** An answer at /status names the {@link Release}, as one at /health does. */
   public Routes get(String path, Handler handler) {
-    return add("GET", path, handler);
+    return add(
+        "GET",
+        path,
+        path.equals(STATUS)
+            ? request -> handler.handle(request).thenApply(Release::stamp)
+            : handler);
   }
 
   public Routes post(String path, Handler handler) {
@@ -32,7 +40,8 @@ public final class Routes implements Handler {
   public Routes observed(Metrics metrics, String election, Supplier<Health> health) {
     metrics.include(health);
     get(METRICS, _ -> Response.text(200, metrics.scrape()).now());
-    Handler state = _ -> health.get().response().withHeader(ELECTION_HEADER, election).now();
+    Handler state =
+        _ -> Release.stamp(health.get().response()).withHeader(ELECTION_HEADER, election).now();
     return get(HEALTH, state).add("OPTIONS", HEALTH, state);
   }
 

@@ -36,13 +36,13 @@ public final class SessionTable {
 
   private static final class Live {
     final long stamp;
-    
+
     final long opened;
     final SealerSession session;
 
     Live(long stamp, long opened, SealerSession session) {
       this.stamp = stamp;
-      
+
       this.opened = opened;
       this.session = session;
     }
@@ -105,8 +105,6 @@ public final class SessionTable {
     }
     return null;
   }
-
-  
 
   synchronized void releaseIfEnded(SealerSession session) {
     for (Live live : of(session.member())) {

@@ -102,7 +102,7 @@ final class SnapshotGuard {
   private byte[] key;
   private long run;
   private long number;
- private long drops;
+  private long drops;
   private long usesAtMark = -1;
   private Sent latest = new Sent(0, "");
 
@@ -174,9 +174,11 @@ final class SnapshotGuard {
   }
 
   /** How often it has ended every session. */
- synchronized long drops() { return drops; }
+  synchronized long drops() {
+    return drops;
+  }
 
- /** Call it at each of the server's ticks. */
+  /** Call it at each of the server's ticks. */
   void tick() {
     synchronized (this) {
       if (witnesses.hasNewcomer()) {
@@ -247,7 +249,7 @@ final class SnapshotGuard {
   }
 
   private void dropSessions() {
- drops++;
+    drops++;
     forget.run();
     witnesses.startAfresh(number);
   }

@@ -24,8 +24,6 @@ public record BodyRoom(long heap, int largest) {
     return fitting(64);
   }
 
-  
-
   private int fitting(int shares) {
     return Math.clamp(heap / shares / largest, 1, Integer.MAX_VALUE);
   }

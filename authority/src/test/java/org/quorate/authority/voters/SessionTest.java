@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.quorate.authority.Attempt;
 import org.quorate.authority.issuing.CastingServer;
 import org.quorate.base.Json;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.UnfinishedStatus;
 import org.quorate.group.Point;
 import org.quorate.lab.fixture.memory.Unwrapped;
@@ -187,14 +186,34 @@ class SessionTest extends ClusterFixture {
 
   /** From a snapshot, it would give k of a session that its lost run had sealed. */
   @Test
-  
   void aStepOnHerOwnConnectionWaitsForThePeersToo() {
     Attempt voter = attempt(3);
     byte[] forK = voter.commitRequest(spoilOne(voter.takeOpen(open(voter))));
-    cluster.conduct = (_, _) -> Cluster.silent();
-    var answered = cluster.handle(1, Request.post("/commit", forK)).thenApply(_ -> true);
-    assertFalse(
-        answered.completeOnTimeout(false, 1, TimeUnit.MINUTES).join(), "no peer has answered");
+    CompletableFuture<Boolean> healed = new CompletableFuture<>();
+    cluster.conduct = (_, honest) -> healed.thenCompose(_ -> honest.get());
+    var answer = cluster.handle(1, Request.post("/commit", forK));
+    eventually("the step is served", () -> gauge("booth.sessions") == 0);
+    cluster.pass(Duration.ofMillis(500));
+    assertFalse(answer.isDone(), "no peer has answered");
+    healed.complete(true);
+    assertEquals(200, answer.join().status());
+  }
+
+  @Test
+  void theAnswerToAStepIsWithheldIfNoPeerCanShowThatTheServerIsNoOldCopy() {
+    Attempt voter = attempt(3);
+    byte[] forK = voter.commitRequest(spoilOne(voter.takeOpen(open(voter))));
+    CompletableFuture<Boolean> restarted = new CompletableFuture<>();
+    cluster.conduct =
+        (_, honest) ->
+            restarted
+                .thenCompose(_ -> honest.get())
+                .thenApply(reply -> reply.withHeader(Request.MARK, "another-run"));
+
+    var answer = cluster.handle(1, Request.post("/commit", forK));
+    eventually("the step is served", () -> gauge("booth.sessions") == 0);
+    restarted.complete(true);
+    assertEquals(404, answer.join().status());
   }
 
   @Test

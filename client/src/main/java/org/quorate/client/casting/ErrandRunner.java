@@ -362,6 +362,12 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   }
 
   @Override
+  public int ballotBytes() {
+    byte[] ballot = judge.ballot();
+    return ballot == null ? 0 : ballot.length;
+  }
+
+  @Override
   public long opens() {
     return parts.manifest().definition().opens().toEpochMilli();
   }

@@ -1,5 +1,6 @@
 package org.quorate.client.member;
 
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ public interface MaskRule {
     record OpenAgain() implements Next {}
 
     record Leave() implements Next {}
+
+    /** She tries another sealer at once, since only this one says that these are absent. */
+    record Doubt(List<Integer> absent) implements Next {}
 
     /** She keeps her session, and asks elsewhere for the masks that it lacks. */
     record AskOthers(Helpers helpers) implements Next {}

@@ -39,10 +39,14 @@ final class Siblings {
     long step = Math.max(SEARCH_GAP, patience);
     for (int rank = 1; rank < count; rank++) {
       Peer sibling = new Peer(first.isAuthority(), number, (first.index() + rank) % count);
-      Ask ask = new Ask(sibling, first.isAuthority() ? new Ask.Hello(false) : new Ask.LookUp());
+      Ask ask = new Ask(sibling, leastQuestion(sibling));
       planned.add(new Call(ask, world.now() + step * Waves.of(rank)));
     }
     planned.sort(Comparator.comparingLong(Call::at));
+  }
+
+  static Ask.Question leastQuestion(Peer to) {
+    return to.isAuthority() ? new Ask.Hello(false) : new Ask.LookUp();
   }
 
   /** Makes the calls that are due, and says when to call it again. */

@@ -25,6 +25,11 @@ public interface World extends Observer {
   /** What she knows of her link, in milliseconds. */
   int roundTrip();
 
+  /** The length of the ballot that she posts, or 0 where uploads take no time. */
+  default int ballotBytes() {
+    return 0;
+  }
+
   long opens();
 
   /** The latest deadline that she has proof of. */

@@ -17,8 +17,8 @@ final class EscrowRuleTest {
   private final int sealer = world.open(maker);
 
   @Test
-  void fourGoodNotesAreEnoughOnNobodysWord() {
-    deliver(Set.of(), Set.of(other(4)), sealer, other(1), other(2), other(3));
+  void fiveGoodNotesAreEnoughOnNobodysWord() {
+    deliver(Set.of(), Set.of(other(4)), sealer, other(1), other(2), other(3), other(5));
     assertEquals(1, assertInstanceOf(Ask.Commit.class, latest()).session());
   }
 
@@ -53,7 +53,7 @@ final class EscrowRuleTest {
   /** Otherwise a sealer could make her commit on a liar's mask for ever. */
   @Test
   void sheLeavesASealerThatBringsAProvenLiarsNoteAgain() {
-    deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3));
+    deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3), other(4));
     world.answer(maker, new Answer.WrongMasks(Set.of(other(1))));
     assertEquals(2, assertInstanceOf(Ask.Open.class, latest()).session());
     deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3));

@@ -65,7 +65,7 @@ final class Trace implements World {
     event("rule", escrow ? "escrow" : "standby");
     event("sizes", sizes.authorities(), sizes.threshold(), sizes.maxAbsent());
     event("board", sizes.replicas(), sizes.faults());
-    event("member", member, roundTrip, votingEnds, deadline(), opens);
+    event("member", member, roundTrip, votingEnds, deadline(), opens, ballotBytes());
     event("servers", servers);
     errand =
         seed % 5 == 4
@@ -297,6 +297,11 @@ final class Trace implements World {
   @Override
   public long now() {
     return now;
+  }
+
+  @Override
+  public int ballotBytes() {
+    return member % 3 == 0 ? 40_000 : 1_000;
   }
 
   @Override

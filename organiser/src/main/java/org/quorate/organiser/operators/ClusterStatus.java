@@ -65,6 +65,8 @@ public record ClusterStatus(
     DAMAGED,
     WRONG_ELECTION,
     HALTED,
+    /** It answers, and is not of the release that asks. */
+    OTHER_RELEASE,
     /** It closes connections, or ignores them while its peers hear it. No more is known. */
     BUSY,
     /** Nothing comes back. It may be overloaded or lost, or the way from this machine may be. */

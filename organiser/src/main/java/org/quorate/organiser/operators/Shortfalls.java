@@ -27,6 +27,7 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
   private static final List<Map.Entry<State, String>> GRAVE =
       List.of(
           Map.entry(State.HALTED, "Processes that have halted: %d. Read their logs."),
+          Map.entry(State.OTHER_RELEASE, "Processes of another release than this program: %d."),
           Map.entry(State.WRONG_ELECTION, "Processes on another election's folder: %d."),
           Map.entry(
               State.BAD_CERTIFICATE, "Processes with a certificate that browsers refuse: %d."));

@@ -29,6 +29,7 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.Network;
 import org.quorate.net.NodeFault;
+import org.quorate.net.Release;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.organiser.operators.ClusterStatus.Node;
@@ -296,11 +297,13 @@ public final class StatusProbe {
         .get(server, Routes.HEALTH)
         .thenApply(
             health ->
-                reply(
-                    server,
-                    health,
-                    health.headers().get(Routes.ELECTION_HEADER),
-                    Health.of(health)))
+                health.headers().containsKey(Routes.ELECTION_HEADER) && !Release.stamped(health)
+                    ? this.<Response>ofAnotherRelease(server)
+                    : reply(
+                        server,
+                        health,
+                        health.headers().get(Routes.ELECTION_HEADER),
+                        Health.of(health)))
         .exceptionally(e -> unanswered(server, e))
         .thenCombine(
             askLine(server),
@@ -376,7 +379,16 @@ public final class StatusProbe {
     if (response.status() != 200) {
       return new Reply<>(network.book().place(node), State.DOWN, "HTTP " + response.status());
     }
-    return judge.apply(Json.read(response.body(), type));
+    return Release.stamped(response)
+        ? judge.apply(Json.read(response.body(), type))
+        : ofAnotherRelease(node);
+  }
+
+  private <T> Reply<T> ofAnotherRelease(Endpoint node) {
+    return new Reply<>(
+        network.book().place(node),
+        State.OTHER_RELEASE,
+        "it does not run release " + Release.NUMBER);
   }
 
   /** The figures of another election's node are left out, like those of one that is down. */

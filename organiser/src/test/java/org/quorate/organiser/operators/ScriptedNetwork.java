@@ -3,6 +3,7 @@ package org.quorate.organiser.operators;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,7 @@ import org.quorate.net.Handler;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Listener;
 import org.quorate.net.Network;
+import org.quorate.net.Release;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
@@ -31,9 +33,15 @@ final class ScriptedNetwork implements Network {
   /** What every address that is up says to the probe at a path. */
   volatile Function<String, Response> probes = _ -> Response.text(503, "no quorum");
 
+  /** The addresses whose replies name no release. */
+  final Set<String> older = ConcurrentHashMap.newKeySet();
+
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     Response reply = script.apply(request).orElse(replies.get(to.address()));
+    if (reply != null && !older.contains(to.address())) {
+      reply = Release.stamp(reply);
+    }
     return reply == null
         ? CompletableFuture.failedFuture(new Unreachable(failure, false))
         : (request.path().startsWith(BoardProbe.PATH) ? probes.apply(request.path()) : reply).now();

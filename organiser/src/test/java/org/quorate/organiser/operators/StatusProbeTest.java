@@ -2,7 +2,6 @@ package org.quorate.organiser.operators;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.ClosingState;
@@ -151,7 +149,6 @@ class StatusProbeTest {
 
   /** The answer has the fields of release 0.5.0. */
   @Test
-  @KnownBug(id = "B975", failsWith = "an older node that answers is called down")
   void aHealthyNodeOfAnOlderReleaseIsNotCalledDown() {
     String older =
         """
@@ -160,11 +157,18 @@ class StatusProbeTest {
         """
             .formatted(election, Response.json(Health.READY.state()).text());
     network.replies.put(manifest.definition().authority(1).counter(), Response.text(200, older));
+    network.older.add(manifest.definition().authority(1).counter());
     Part counter = ask().authorities().getFirst().parts().getFirst();
-    assertNotEquals(
-        ClusterStatus.State.DOWN,
-        counter.state(),
-        "an older node that answers is called down: " + counter);
+    assertEquals(ClusterStatus.State.OTHER_RELEASE, counter.state());
+  }
+
+  @Test
+  void aReplicaThatWasLeftOnAnOlderReleaseIsNamedThoughItsAnswerCanBeRead() {
+    askAll();
+    network.older.add(address(2));
+    assertEquals(List.of("By their own word, replica 2: other_release."), ask().claims());
+    network.older.add(address(3));
+    assertTrue(ask().problems().contains("Processes of another release than this program: 2."));
   }
 
   @Test

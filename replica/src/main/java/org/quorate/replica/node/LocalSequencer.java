@@ -114,7 +114,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
           .warn("replica {} is joining: {}", peers.self(), LateStart.JOINING.cause());
     }
 
-    probe = new SequencerProbe(replica, sequencer::orders);
+    probe = new SequencerProbe(replica, sequencer::orders, sequencer::understands);
     sizePoll = new SharedCall<>("poll-sizes", () -> pollSizes(replica.committee().quorum()));
     replica
         .metrics()

@@ -24,6 +24,7 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.BoardWatch;
 import org.quorate.client.health.DiskSpace;
 import org.quorate.client.health.HealthChecks;
+import org.quorate.client.health.KeyFileWatch;
 import org.quorate.client.reading.ElectionRepair;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
@@ -100,9 +101,15 @@ public final class ReplicaNode implements AutoCloseable {
 
   /** Returns once it listens. It catches up by itself, and answers voters only when it has. */
   public static ReplicaNode start(Config config, Network network) throws IOException {
+    return start(config, network, null);
+  }
+
+  /** The same, and it warns if the file that its keys were read from changes. */
+  public static ReplicaNode start(Config config, Network network, @Nullable Path keyFile)
+      throws IOException {
     ReplicaNode node = new ReplicaNode();
     try {
-      node.assemble(config, network);
+      node.assemble(config, network, node.own(new KeyFileWatch(keyFile, config.onFatal())));
       return node;
     } catch (IOException | RuntimeException e) {
       node.close();
@@ -110,7 +117,7 @@ public final class ReplicaNode implements AutoCloseable {
     }
   }
 
-  private void assemble(Config config, Network sockets) throws IOException {
+  private void assemble(Config config, Network sockets, KeyFileWatch keys) throws IOException {
     Manifest manifest = config.election().manifest();
     int self = config.keys().numberIn(manifest.definition());
     DataFolder data = own(DataFolder.open(config.data()));
@@ -139,7 +146,8 @@ public final class ReplicaNode implements AutoCloseable {
                 data.path(),
                 () -> toCome.stream().mapToLong(LongSupplier::getAsLong).sum(),
                 config.onFatal()));
-    Supplier<Health> storage = both(files::health, space::health);
+    Supplier<Health> warnings = both(space::health, keys::health);
+    Supplier<Health> storage = both(files::health, warnings);
     boolean hasSequencer = ReplicaPart.hasSequencerOf(config.part(), own);
     PeerContact contact =
         own(
@@ -180,7 +188,7 @@ public final class ReplicaNode implements AutoCloseable {
                                   .health()
                                   .and(contact.health())
                                   .and(sequencer.health())
-                                  .and(workers.isEmpty() ? space.health() : Health.READY))));
+                                  .and(workers.isEmpty() ? warnings.get() : Health.READY))));
       storage = both(storage, sequencer::trouble);
       toCome.add(() -> sequencer.bytesToCome(manifest.definition().members()));
       ordering = sequencer;

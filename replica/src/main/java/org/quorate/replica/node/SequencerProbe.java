@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -20,10 +21,16 @@ import org.quorate.tlog.Hash;
 final class SequencerProbe {
   private final PeerPorts peers;
   private final BooleanSupplier votes;
+  private final IntPredicate understands;
   private final ProbeQuorum signatures;
 
-  /** {@code votes} tells whether this sequencer would vote for a block now. */
-  SequencerProbe(Replica replica, BooleanSupplier votes) {
+  /**
+   * {@code votes} tells whether this sequencer would vote for a block now. A peer takes part only
+   * while it {@code understands} that one's messages, since a link that works does not show that
+   * votes count.
+   */
+  SequencerProbe(Replica replica, BooleanSupplier votes, IntPredicate understands) {
+    this.understands = understands;
     this.peers = replica.peers();
     this.votes = votes;
     signatures = new ProbeQuorum(replica, BoardProbe.Role.SEQUENCER);
@@ -36,7 +43,9 @@ final class SequencerProbe {
         replica ->
             replica == peers.self()
                 ? vote(challenge).now()
-                : peers.ask(peers.sequencer(replica), request, ProbeQuorum.TIMEOUT));
+                : understands.test(replica)
+                    ? peers.ask(peers.sequencer(replica), request, ProbeQuorum.TIMEOUT)
+                    : Response.busy(Duration.ZERO).now());
   }
 
   /**
@@ -48,7 +57,11 @@ final class SequencerProbe {
     return peers
         .ask(
             peers.sequencer(peers.sender(request)), Request.get(Routes.HEALTH), ProbeQuorum.TIMEOUT)
-        .handle((_, failure) -> failure == null ? vote(challenge) : Response.busy(Duration.ZERO));
+        .handle(
+            (_, failure) ->
+                failure == null && understands.test(peers.sender(request))
+                    ? vote(challenge)
+                    : Response.busy(Duration.ZERO));
   }
 
   private Response vote(Hash challenge) {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import org.quorate.base.Disk;
 import org.quorate.base.DiskWatch;
@@ -44,6 +45,9 @@ public final class Sequencer implements AutoCloseable {
 
   /** Before a slow sync, it receives for this part of the time that the sync takes. */
   private static final int GATHERING_PART = 10;
+
+  /** Far longer than the gap between an idle peer's messages, or than a slow sync. */
+  private static final long UNDERSTOOD_FOR_MS = 30_000;
 
   private static final Duration MARK_EVERY = Duration.ofSeconds(1);
 
@@ -109,6 +113,7 @@ public final class Sequencer implements AutoCloseable {
   private final FeedServer feeds;
   private final DiskWatch disk;
   private final WorkerDisks workerDisks = new WorkerDisks();
+  private final AtomicLongArray understoodUntil;
   private final List<Thread> threads;
   private final List<RepeatedTask> chores = new CopyOnWriteArrayList<>();
   private final long startedAt = System.nanoTime();
@@ -128,6 +133,7 @@ public final class Sequencer implements AutoCloseable {
     this.onFatal = onFatal;
     inbox = new Inbox(members.size());
     stretchInbox = new Inbox(members.size());
+    understoodUntil = new AtomicLongArray(members.size() + 1);
     feeds = new FeedServer(core);
     chores.add(new RepeatedTask("sequencer-mark-" + self, MARK_EVERY, core::raiseMark, this::fail));
     chores.add(RepeatedTask.scrub("sequencer-scrub-" + self, core::scrub, this::fail));
@@ -261,6 +267,11 @@ public final class Sequencer implements AutoCloseable {
     return feeds.view().orders() && !hangs();
   }
 
+  /** Whether that peer has lately sent consensus a message that it could read. */
+  public boolean understands(int peer) {
+    return now() < understoodUntil.get(peer);
+  }
+
   public Status status() {
     SequencerCore.View view = feeds.view();
     return new Status(
@@ -392,6 +403,7 @@ public final class Sequencer implements AutoCloseable {
       LOG.debug("Dropped a malformed message from replica {}: {}", replica, e.getMessage());
       return;
     }
+    understoodUntil.set(replica, now + UNDERSTOOD_FOR_MS);
     core.receive(replica, envelope, now);
   }
 

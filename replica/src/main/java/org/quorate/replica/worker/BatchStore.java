@@ -247,6 +247,10 @@ public final class BatchStore implements Closeable {
         digests, segments().stream().flatMap(one -> one.log().remains().stream()).toList());
   }
 
+  long bytes() {
+    return segments().stream().mapToLong(segment -> segment.log().size()).sum();
+  }
+
   private List<Segment> segments() {
     return Stream.concat(Stream.of(current), full.stream()).toList();
   }

@@ -17,6 +17,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.quorate.base.DiskWatch;
 import org.quorate.client.reading.BundleRoom;
 import org.quorate.client.reading.DownloadWindow;
@@ -33,6 +35,9 @@ final class Bundler {
   /** A batch gets this long to arrive in the usual way, and a failed search this long a rest. */
   private static final long WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** A pass that takes longer holds up every bundle that is not written yet. */
+  private static final long LONG_PASS_NANOS = Duration.ofSeconds(3).toNanos();
+
   /** A bundle this far from the log's end is no longer on its way. */
   private static final int RECENT_BUNDLES = 512;
 
@@ -48,6 +53,7 @@ final class Bundler {
   private final EntryFinder finder;
   private final DiskWatch disk;
   private final Semaphore room;
+  private final LongSupplier nanos;
   private final DownloadWindow window = new DownloadWindow();
 
   /** Bundles to keep that have no good file, and when other replicas may be asked for each. */
@@ -68,9 +74,18 @@ final class Bundler {
   private final Queue<Long> handedBack = new ConcurrentLinkedQueue<>();
 
   private volatile long examined;
+  private volatile long passBeganAt;
   private long nextToCheck;
 
-  Bundler(LogIndex log, BundleFiles files, EntryFinder finder, DiskWatch disk, BundleRoom room) {
+  Bundler(
+      LogIndex log,
+      BundleFiles files,
+      EntryFinder finder,
+      DiskWatch disk,
+      BundleRoom room,
+      LongSupplier nanos) {
+    this.nanos = nanos;
+    passBeganAt = nanos.getAsLong();
     this.room = new Semaphore(room.bundles());
     this.log = log;
     this.files = files;
@@ -80,7 +95,8 @@ final class Bundler {
 
   /** Call it often. */
   void step() throws IOException, InterruptedException {
-    long now = System.nanoTime();
+    long now = nanos.getAsLong();
+    passBeganAt = now;
     long full = log.tree().size() / Tile.WIDTH;
     for (long bundle = examined; bundle < full; bundle++) {
       if (finder.owns(bundle) && !finder.hasWholeFile(bundle)) {
@@ -128,7 +144,7 @@ final class Bundler {
   }
 
   private void settleWanted() throws IOException, InterruptedException {
-    long now = System.nanoTime();
+    long now = nanos.getAsLong();
     wanted.forEach(
         (bundle, askAt) -> {
           if (now - askAt >= 0) {
@@ -173,7 +189,7 @@ final class Bundler {
     if (!found.isComplete() && askOthers) {
       finder.elsewhere(found, window.patience());
       slot.measure();
-      wanted.put(bundle, System.nanoTime() + WAIT_NANOS);
+      wanted.put(bundle, nanos.getAsLong() + WAIT_NANOS);
     }
     if (found.isComplete()) {
       try (var _ = disk.begin()) {
@@ -194,7 +210,17 @@ final class Bundler {
 
   /** Bundles that this worker should hold and does not. */
   int behind() {
-    return late.size();
+    int behind = late.size();
+    if (nanos.getAsLong() - passBeganAt > LONG_PASS_NANOS) {
+      // Only the next pass will look at what the log has gained meanwhile.
+      behind =
+          wanted.size()
+              + (int)
+                  LongStream.range(examined, log.tree().size() / Tile.WIDTH)
+                      .filter(finder::owns)
+                      .count();
+    }
+    return behind;
   }
 
   /** Whether a file is damaged or gone, or a search of every replica has failed. */
@@ -204,7 +230,7 @@ final class Bundler {
 
   /** Whether it holds its bundles below this position, and has no large gap after it. */
   boolean hasCaughtUp(long position) {
-    return settledBelow() >= position && late.size() <= TOLERATED;
+    return settledBelow() >= position && behind() <= TOLERATED;
   }
 
   /** Finds files that are gone or cut short, long before the scrub would. For one thread. */

@@ -12,6 +12,7 @@ import org.quorate.base.DiskWatch;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.worker.EntrySources.Source;
 import org.quorate.tlog.Tile;
 import org.slf4j.Logger;
@@ -37,21 +38,22 @@ final class EntryFinder {
 
   /** {@code worker} counts from 0. */
   EntryFinder(
-      Replica replica,
+      Manifest manifest,
+      PeerPorts peers,
       int worker,
       LogIndex log,
       BatchStore store,
       BundleFiles files,
       DiskWatch disk) {
-    this.manifest = replica.manifest().encode();
-    this.peers = replica.peers();
+    this.manifest = manifest.encode();
+    this.peers = peers;
     this.worker = worker;
     this.log = log;
     this.store = store;
     this.files = files;
     this.disk = disk;
     this.fetcher = new BatchFetcher(peers, worker);
-    owners = new BundleOwners(replica.manifest().definition());
+    owners = new BundleOwners(manifest.definition());
   }
 
   BatchFetcher fetcher() {

@@ -48,6 +48,7 @@ final class WorkerStore implements Closeable {
   private record Recent(long position, CompletableFuture<byte[]> entry) {}
 
   private final Replica replica;
+  private final Path folder;
   private final LogIndex log;
   private final BatchStore batches;
   private final DiskWatch disk = new DiskWatch();
@@ -80,6 +81,7 @@ final class WorkerStore implements Closeable {
   WorkerStore(Replica replica, int worker, Path folder, LogIndex log, Admission admission)
       throws IOException {
     this.replica = replica;
+    this.folder = folder;
     this.log = log;
     BundleRoom room = BundleRoom.of(replica.manifest());
     recent = new AtomicReferenceArray<>(room.atMost(4) * Tile.WIDTH);
@@ -88,9 +90,10 @@ final class WorkerStore implements Closeable {
     forPeers = new ReadPool("read-batch", room.atMost(2), 1024);
     batches = new BatchStore(folder, disk);
     files = new BundleFiles(folder);
-    finder = new EntryFinder(replica, worker, log, batches, files, disk);
+    finder =
+        new EntryFinder(replica.manifest(), replica.peers(), worker, log, batches, files, disk);
     writer = new BatchWriter(replica, worker, batches, disk);
-    bundler = new Bundler(log, files, finder, disk, room);
+    bundler = new Bundler(log, files, finder, disk, room, System::nanoTime);
     open = new OpenBundle(log, batches, writer, finder.fetcher());
     undecided = new UndecidedBatches(replica, worker, log, batches, writer, admission);
     cover = new BundleCover(replica, worker, log, batches, files, finder, bundler);
@@ -109,7 +112,9 @@ final class WorkerStore implements Closeable {
             replica.manifest(),
             folder,
             order,
-            index -> new EntryFinder(replica, worker, index, batches, files, disk));
+            index ->
+                new EntryFinder(
+                    replica.manifest(), replica.peers(), worker, index, batches, files, disk));
   }
 
   /** Syncs a head and only then serves it, so that this disk outlives every receipt's head. */
@@ -223,6 +228,7 @@ final class WorkerStore implements Closeable {
     }
     batches.rotateIfLarge();
     retirer.step();
+    DiskReserve.growTowards(folder, batches.bytes());
   }
 
   /** False while the log is shorter than the head that an earlier run saved, or lacks it. */

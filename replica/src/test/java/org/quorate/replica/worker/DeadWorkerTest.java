@@ -3,7 +3,9 @@ package org.quorate.replica.worker;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -11,7 +13,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 
 /** A worker stays down, and its sibling deletes old batches all the same. */
 class DeadWorkerTest {
@@ -93,22 +94,31 @@ class DeadWorkerTest {
    * sequencer is down, to hold it at that point.
    */
   @Test
-  @KnownBug(id = "B767", failsWith = "it has freed nothing")
-  void aStartingWorkerFreesBatchesThatBundlesHoldBeforeItNeedsRoom() throws IOException {
+  void aStartingWorkerFreesAsMuchAsItsBatchesTakeBeforeItNeedsRoom() throws IOException {
     try (TestBoard board = new TestBoard(folder, 2).startAll()) {
       board.cast(board.ballots(0, 280), LIVE, REPLICA);
       TestBoard.eventually("the owner has it", () -> Files.exists(firstBundle(board, DEAD)));
+      Path data = board.data(REPLICA, LIVE);
+      long batches = bytesIn(data, "segment-");
+      TestBoard.eventually("it has a reserve", () -> bytesIn(data, DiskReserve.NAME) >= batches);
       board.stop(REPLICA, LIVE);
       board.stop(REPLICA, TestBoard.SEQUENCER);
-      long before = bytesIn(board.data(REPLICA, LIVE));
+      long before = bytesIn(data, "");
       board.start(REPLICA, LIVE, Clock.systemUTC());
-      assertTrue(bytesIn(board.data(REPLICA, LIVE)) < before, "it has freed nothing");
+      long freed = before - bytesIn(data, "");
+      assertTrue(freed > batches * 0.99, "it has freed " + freed + " bytes of " + batches);
     }
   }
 
-  private static long bytesIn(Path data) throws IOException {
+  private static long bytesIn(Path data, String prefix) {
     try (var files = Files.walk(data)) {
-      return files.mapToLong(file -> file.toFile().length()).sum();
+      return files
+          .map(Path::toFile)
+          .filter(file -> file.getName().startsWith(prefix))
+          .mapToLong(File::length)
+          .sum();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -93,6 +93,16 @@ class ProbeTest {
   }
 
   @Test
+  void itFailsWhileEveryLinkWorksAndConsensusHearsNothing() throws Exception {
+    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
+      board.lost = request -> request.path().startsWith(PeerProtocol.CONSENSUS);
+      TestBoard.eventually("no probe passes", () -> !anyPasses(board, 1, 2, 3, 4));
+      board.lost = _ -> false;
+      TestBoard.eventually("a probe passes", () -> anyPasses(board, 1));
+    }
+  }
+
+  @Test
   void itPassesOnlyThroughAWorkerWhosePeerPortLetsNothingIn() throws Exception {
     try (TestBoard board = new TestBoard(folder, 1).startAll()) {
       board.walledOff.add(
