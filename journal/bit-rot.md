@@ -76,5 +76,5 @@ another name, which `restore` and `mirror --saved` read and no voter does.
 - A scrub reads through the page cache, since direct reads need a JDK-internal option. It finds a bad sector only after the page has been dropped.
 - A stretch that is damaged at the same bytes in every replica, and whose blocks are gone, needs a restore.
 - A copy whose damage covers the bytes that it is found by takes no part in the vote.
-- `journal` is not merged. A block that was never committed anywhere has no receipt, but if it is finalized and damaged in every journal, the board waits for a restore.
-- Key files are checked when read, and not scrubbed.
+
+[B1064](bugs/B1064.md) has what came later for `journal` and for key files.

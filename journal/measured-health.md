@@ -49,7 +49,7 @@ In the B403 row `quorate close` failed, since it needs answers from the workers 
 
 ## What it does not show
 
-- It runs no round and no sync. If consensus or a disk fails while every link works, it passes until a real ballot has waited at the worker that is asked.
+- It runs no round and no sync. If consensus or a disk fails while every link works and [every message is read](bugs/B1061.md), it passes until a real ballot has waited at the worker that is asked.
 - f liars can sign probes and withhold real votes. That matters only while others are down too.
 - A worker that has missed an amendment does not sign, though it would acknowledge most ballots. The member with the new code could not vote through it.
 - Sealing is still judged by what servers say of their links to each other.

@@ -1,8 +1,8 @@
 # B1064: A block that is damaged in every journal needs a restore, and key files are not checked for rot
 
-State: open
+State: fixed
 
-- **Found by:** a model, reading [the journal](../bit-rot.md). It was not run again.
-- **Cause:** A finalized block is repaired only from a whole copy. A node reads its key file only as it starts.
-- **Test:** None yet.
-- **Plan:** Mend a block from its damaged copies, as batches are mended. Have the scrub read the key file, and warn while the node still runs.
+- **Found by:** a model, reading [the journal](../bit-rot.md).
+- **The block:** That page was out of date. `ChainMender` already pieces such a block together, as `StartTest.aBlockThatIsNotCommittedYetAndIsDamagedInEveryJournalIsPiecedTogether` shows.
+- **The key file:** A node read it only as it started. It now reads it every few seconds, and warns in its log and at `/health` while it differs. It does not write the file back, which would undo a new passphrase or an erasure.
+- **Test:** `KeyFileWatchTest`.

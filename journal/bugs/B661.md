@@ -1,15 +1,15 @@
 # B661: A server resumed from a snapshot can reuse a session if no peer remembers
 
-State: fixed, but for one limit of any design, and [B690](B690.md)
+State: fixed, but for one limit of any design
 
 - **Found by:** a model, in the design of [prepared sessions](../prepared-sessions.md)
 - **How it showed:** Only in tests with two copies of the guard. No real snapshot was resumed.
 - **Cause:** Nothing on the machine shows that it went back, so its peers are the witnesses. A peer that had restarted said nothing, and that counted as "no lost run". A commit or a response asked no peer at all.
 - **Fix:** A peer's answer names its own run, and a new run is no witness until an older one has confirmed a later mark (`MarkWitnesses`). With no witness, the server drops its sessions.
-  A step on another connection than its session's open waits until peers have answered a new mark. A coercer has her code, but not the keys of her connection.
+  The answer to a step waits until peers have answered a new mark ([B690](B690.md)).
 - **Test:** `SnapshotGuardTest.aRestoredSealerForgetsThoughEveryPeerHasRestarted` failed with `its sessions are kept`. Its neighbours cover silent witnesses, a long cut and the open session.
-  `SocketsTest.aStepOnAnotherConnectionThanItsOpenWaitsForThePeers` fails with `hers comes first` if the wait is taken out.
-- **Cost:** A member who reconnects within a session waits for a frame's round trip at each later step, and up to 150 ms more at an idle server. So may one behind a proxy with a pool of connections. A server drops what it prepared before its first peer answered.
+  `SocketsTest.aStepIsServedOnceAndItsAnswerWaitsForThePeers` covers the step.
+- **Cost:**  A server drops what it prepared before its first peer answered.
 - **Not built:** Dropping sessions whenever one peer, or three, do not remember. Three liars could then end every session all day. Holding their notes harms only them.
 
 ## What no design can fix

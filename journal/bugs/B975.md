@@ -1,8 +1,9 @@
 # B975: `status` calls healthy nodes of 0.5.0 down
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester.
-- **How it showed:** During an upgrade each old node was `down`, with a Java error as its note.
-- **Cause:** Their answers lack the field `faults`, and an answer that cannot be read is shown as `down`.
-- **Test:** `StatusProbeTest.aHealthyNodeOfAnOlderReleaseIsNotCalledDown`, which is expected to fail.
+- **How it showed:** During an upgrade each old node was `down`, with a Java error as its note. A replica of `7191dd6e`, whose answer can be read, was `up`.
+- **Cause:** Nothing in an answer named the release.
+- **Fix:** `/status` and `/health` name it in a header. A node that names another, or none, is `other_release`.
+- **Test:** `StatusProbeTest.aHealthyNodeOfAnOlderReleaseIsNotCalledDown`, and the case after it.

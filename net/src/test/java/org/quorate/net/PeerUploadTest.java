@@ -38,7 +38,8 @@ class PeerUploadTest {
             .post("/jam", _ -> reads.join().now())
             .post("/silent", _ -> new CompletableFuture<>());
     var options = ListenOptions.peers("127.0.0.1:0", identity, 1 << 20, Set.of(identity.pin()));
-    Endpoint to = new Endpoint("127.0.0.1:" + server.listen(options, routes).port(), identity.pin());
+    Endpoint to =
+        new Endpoint("127.0.0.1:" + server.listen(options, routes).port(), identity.pin());
     peer.send(to, Request.post("/quick", new byte[1]), Duration.ofSeconds(30)).join();
     return to;
   }

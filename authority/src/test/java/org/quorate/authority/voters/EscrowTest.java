@@ -49,10 +49,19 @@ class EscrowTest extends ClientFixture {
   void sheCastsWithThreeAuthoritiesPausedAndAsksNobodyElse() {
     cluster.conduct =
         (call, honest) -> call.isTo(Set.of(2, 4, 6)) ? Cluster.silent() : honest.get();
+    cluster.awaitSilent(Set.of(2, 4, 6));
     assertEquals(Set.of(2, 4, 6), absent(receipt(patientlyAt(1))));
     assertEquals(1, count("opens"));
     assertEquals(3, count("standby_slots"));
     assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
+  }
+
+  @Test
+  void beforeAnyNoteNamesThemThreePausedAuthoritiesCostHerOneMoreOpenAtMost() {
+    cluster.conduct =
+        (call, honest) -> call.isTo(Set.of(2, 4, 6)) ? Cluster.silent() : honest.get();
+    assertEquals(Set.of(2, 4, 6), absent(receipt(patientlyAt(1))));
+    assertTrue(count("opens") <= 2);
   }
 
   /** A proxy in front of a dead server takes each connection, and closes it. */
@@ -62,6 +71,7 @@ class EscrowTest extends ClientFixture {
     cluster.conduct =
         (call, honest) ->
             call.isTo(Set.of(2, 4, 6)) ? CompletableFuture.failedFuture(dropped) : honest.get();
+    cluster.awaitSilent(Set.of(2, 4, 6));
     assertEquals(Set.of(2, 4, 6), absent(receipt(patientlyAt(1))));
     assertEquals(1, count("opens"));
   }
@@ -108,8 +118,10 @@ class EscrowTest extends ClientFixture {
                   : openedAgain.thenCompose(_ -> honest.get());
         };
     assertEquals(Set.of(5, 6, 7), absent(receipt(patientlyAt(1))));
-    assertEquals(List.of(Parties.ALL, List.of(1, 2, 3, 4)), opens(open -> open.order().wanted()));
-    assertTrue(hers().allMatch(call -> call.isTo(Set.of(1))));
+    var wanted = opens(open -> open.order().wanted());
+    assertEquals(List.of(Parties.ALL, List.of(1, 2, 3, 4)), wanted.subList(0, 2));
+    assertTrue(wanted.size() <= 4, "two at each sealer");
+    assertEquals(2, hers("/open").stream().map(Call::node).distinct().count());
     assertEquals(0, count("lies_caught"));
   }
 

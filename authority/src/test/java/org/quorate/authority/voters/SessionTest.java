@@ -213,6 +213,7 @@ class SessionTest extends ClusterFixture {
     var answer = cluster.handle(1, Request.post("/commit", forK));
     eventually("the step is served", () -> gauge("booth.sessions") == 0);
     restarted.complete(true);
+    cluster.runClock();
     assertEquals(404, answer.join().status());
   }
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.protocol.line.Ticket;
 
 /** Her sealer brings four masks. With its own share, the three in escrow would give her answers. */
@@ -59,6 +60,14 @@ final class WithheldMasksTest {
     greet();
     deliver(List.of(), Set.of());
     assertTrue(hasCommitted());
+  }
+
+  @Test
+  @KnownBug(id = "B1271", failsWith = "two slots in escrow")
+  void twoLiarsCannotPutTwoSlotsInEscrow() {
+    world.answer(
+        maker, ScriptedWorld.notes(after(0, 1, 2, 3, 4).stream().mapToInt(j -> j).toArray()));
+    assertFalse(hasCommitted(), "two slots in escrow");
   }
 
   private void greet() {

@@ -107,7 +107,9 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
                     opened.contains(a.number())
                         || anyUp(a, "counter")
                         || lacksOnly(a, "counter", FEW_AUTHORITIES, CATCHING_UP)
-                        || (casting && isCatchingUp(a, "counter")))
+                        || (!orders
+                            && lacksOnly(a, "counter", FEW_AUTHORITIES, CATCHING_UP, NO_BOARD))
+                        || ((casting || !orders) && isCatchingUp(a, "counter")))
             .count();
     if (counting < threshold && (openings != null || phase != Phase.CLOSED)) {
       problems.add(

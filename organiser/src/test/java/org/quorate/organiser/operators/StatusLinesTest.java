@@ -33,6 +33,7 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Health;
 import org.quorate.net.HttpNetwork;
+import org.quorate.net.Release;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
@@ -233,7 +234,7 @@ class StatusLinesTest {
             }
             connected.set(true);
             var status = new AuthorityStatus(manifest.idHex(), 1, Health.READY, 1, 0, false, false);
-            return (forNotices ? Response.ok(book.encode()) : Response.json(status))
+            return (forNotices ? Response.ok(book.encode()) : Release.stamp(Response.json(status)))
                 .withHeader("notices", book.tag())
                 .now();
           }

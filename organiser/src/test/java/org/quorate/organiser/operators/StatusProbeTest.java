@@ -172,6 +172,14 @@ class StatusProbeTest {
   }
 
   @Test
+  void countersThatLackOnlyTheBoardAreNotBlamedWhileItIsOff() {
+    health = Health.starting("").and(Health.of(NodeFault.Kind.NO_BOARD, ""));
+    IntStream.rangeClosed(1, 3).forEach(j -> authority(j, 1));
+    List<String> problems = ask().problems();
+    assertEquals(1, problems.size(), problems.toString());
+  }
+
+  @Test
   void theWordingOfACauseDecidesNothing() {
     askAll();
     health = Health.starting(ReplicaStatus.CHECKS_BALLOTS.cause());

@@ -108,8 +108,6 @@ class BatchCertifierTest {
     assertTrue(verifications <= 7, verifications + " verifications of one batch");
   }
 
-  
-
   private static int verificationsWithin(int millis) {
     var certifier =
         new BatchCertifier<BatchHeader>(10, Collections.nCopies(10, 2), FakeKeys::checkAcks);
