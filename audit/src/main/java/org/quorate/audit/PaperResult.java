@@ -1,6 +1,7 @@
 package org.quorate.audit;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,7 @@ import org.quorate.client.reading.Outcome;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionRule;
+import org.quorate.protocol.paper.Appointment;
 import org.quorate.protocol.paper.PaperCounts;
 import org.quorate.protocol.paper.PaperGroups;
 import org.quorate.protocol.paper.PaperVotes;
@@ -19,6 +21,7 @@ import org.quorate.protocol.tally.GroupCount;
  * What paper ballots add to a result.
  *
  * @param verified always false: the counts are the paper officer's word
+ * @param deputyAppointedBy the authorities who let a deputy sign, or none if the paper officer did
  * @param withheld the numbers of the questions whose paper ballots are too few to show
  * @param online each question's figures from the log alone
  * @param paper each question's figures from paper alone, but for those withheld
@@ -28,6 +31,7 @@ import org.quorate.protocol.tally.GroupCount;
 public record PaperResult(
     boolean verified,
     Instant signedAt,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> deputyAppointedBy,
     long ballots,
     long weight,
     int minimumGroup,
@@ -50,25 +54,26 @@ public record PaperResult(
     for (int q = 0; q < rules.size(); q++) {
       QuestionRule rule = rules.get(q);
       PaperVotes sum = PaperVotes.none(rule);
-      for (PaperCounts.Counted group : counts.groups()) {
-        sum = sum.plus(1, group.questions().get(q));
+      long cast = 0;
+      for (int g = 0; g < counts.groups().size(); g++) {
+        sum = sum.plus(1, counts.groups().get(g).questions().get(q));
+        cast += groups.cast(g, q);
       }
       QuestionCount own = logged.get(q).decide(rule, quorate);
       QuestionCount total = logged.get(q).plus(1, sum).decide(rule, quorate);
       online.add(Breakdown.Figures.of(q + 1, own));
       if (groups.isWithheld(q)) {
         withheld.add(q + 1);
-        totals.add(
-            new QuestionCount(
-                rule, own.votes(), own.voting(), own.abstain(), total.decisions(), own.table()));
+        totals.add(own.withDecisions(total.decisions()));
       } else {
-        paper.add(Breakdown.Figures.of(q + 1, sum.decide(rule, quorate)));
-        totals.add(total);
+        paper.add(figures(q, rule, sum, cast));
+        totals.add(total.withSpoilt(paper.getLast().spoilt()));
       }
     }
     return new PaperResult(
         false,
         counts.signedAt(),
+        counts.appointments().stream().map(Appointment::authority).toList(),
         groups.ballots(),
         groups.weight(),
         definition.paperVoting().orElseThrow().minimum(),
@@ -88,7 +93,7 @@ public record PaperResult(
     int first = 0;
     for (QuestionCount count : log.questions(definition)) {
       int end = first + count.rule().answers();
-      all.add(new PaperVotes(count.voting() + count.abstain(), yes.subList(first, end)));
+      all.add(new PaperVotes(count.cast(), yes.subList(first, end)));
       first = end;
     }
     return all;
@@ -116,12 +121,13 @@ public record PaperResult(
         piles.stream().mapToLong(pile -> pile.ballots() * pile.weight()).sum(),
         IntStream.range(0, rules.size())
             .filter(q -> all.cast(g, q) > 0 && !all.isWithheld(q))
-            .mapToObj(
-                q ->
-                    Breakdown.Figures.of(
-                        q + 1, group.questions().get(q).decide(rules.get(q), true)))
+            .mapToObj(q -> figures(q, rules.get(q), group.questions().get(q), all.cast(g, q)))
             .toList(),
         Breakdown.ON_PAPER);
+  }
+
+  private static Breakdown.Figures figures(int q, QuestionRule rule, PaperVotes votes, long cast) {
+    return Breakdown.Figures.of(q + 1, votes.decide(rule, true).withSpoilt(cast - votes.valid()));
   }
 
   /** The questions' texts for the table of totals. */
@@ -148,8 +154,13 @@ public record PaperResult(
     lines.addAll(CountTable.ofGroup(questions, totals, online));
     lines.add("");
     lines.add(
-        "On paper, NOT verified. Ballots: %s. The paper officer signed these counts at %s."
-            .formatted(CountTable.number(ballots), signedAt));
+        "On paper, NOT verified. Ballots: %s. %s signed these counts at %s."
+            .formatted(
+                CountTable.number(ballots),
+                deputyAppointedBy.isEmpty()
+                    ? "The paper officer"
+                    : "A deputy, appointed by authorities " + deputyAppointedBy + ",",
+                signedAt));
     if (!withheld.isEmpty()) {
       lines.add("The figures of questions " + withheld + " are withheld.");
     }
