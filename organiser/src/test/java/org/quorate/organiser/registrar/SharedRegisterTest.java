@@ -115,7 +115,8 @@ class SharedRegisterTest {
       roll.board.connected =
           new CompletableFuture<Boolean>().completeOnTimeout(true, 5, TimeUnit.SECONDS);
       assertRefused(
-          "can still take", () -> new RollRecovery(desk).export(record, copy.resolve("list")));
+          "can still take",
+          () -> new RollRecovery(desk).export(record, List.of(), copy.resolve("list")));
     }
   }
 }
