@@ -1,9 +1,10 @@
 # B1047: A clerk cannot cancel a stolen letter's envelope
 
-State: open
+State: fixed
 
 - **Found by:** a model, by reading.
-- **How it shows:** A new code [leaves the old envelope good](../envelopes-and-new-codes.md). If the member then does not vote, a thief's envelope counts. Only `roll revoke` and then `roll add` cancels it. The desk has no such step, and the board refuses it past the cap on revocations, which is 0 in a section of one member.
-- **Cause:** The log has one kind of replacement.
-- **Test:** None. The step does not exist to be called.
-- **A fix, not yet tried:** A page at the desk that does both under one approval. Lifting the cap needs a new kind of amendment.
+- **How it showed:** A new code [leaves the old envelope good](../envelopes-and-new-codes.md). If the member then did not vote, a thief's envelope counted. Only `roll revoke` and then `roll add` cancelled it. The desk had no such step, and the board refused it past the cap on revocations.
+- **Cause:** The log had one kind of replacement.
+- **Fix:** In [version 2 of paper voting](../signed-envelopes.md) a replacement can cancel her letters: by a box at the desk, or `roll replace --cancel-letters`. `paper sort` sets those envelopes aside, and both verifiers refuse counts that have one. It is in the log before the close, so no two counts can differ by it. Earlier elections are [B1244](B1244.md).
+- **Test:** `CancelledLettersTest`, and `SignedEnvelopesTest.aCancelledLetterCountsForNobodyAndAnyOtherForHerNewCode`.
+- **Cost:** One option, one box, and one more kind of line in the register's journal.

@@ -233,13 +233,23 @@ final class HelpDeskCommands {
             "Let --column or the list change her section or weight. If that is refused, she keeps her code.")
     private boolean move;
 
+    @Option(
+        names = "--cancel-letters",
+        description =
+            "Her letter was lost or stolen: no envelope of her earlier letters will count.")
+    private boolean cancel;
+
     @Override
     Amender.Report give(HelpDesk desk, Amender amender) throws IOException {
       Amender.Report report = super.give(desk, amender);
       if (!report.done().isEmpty()
+          && !cancel
           && desk.board().manifest().definition().paperVoting().isPresent()) {
         System.err.println(
-            "note: the envelope of her earlier letter still counts, unless she votes online or posts a newer one, or that letter says otherwise. To cancel a lost or stolen letter, run `quorate roll revoke` and then `quorate roll add`."
+            "note: the envelope of her earlier letter still counts, unless she votes online or posts a newer one, or that letter says otherwise. To cancel a lost or stolen letter, run "
+                + (desk.board().manifest().definition().paperVersion() > 1
+                    ? "this with --cancel-letters."
+                    : "`quorate roll revoke` and then `quorate roll add`.")
                 + (move
                     ? " If the move changes her questions, or whether she is counted in public, it no longer counts: tell her to vote again."
                     : ""));
@@ -254,7 +264,7 @@ final class HelpDeskCommands {
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      Permit permit = move ? Permit.MOVE : Permit.NONE;
+      Permit permit = (move ? Permit.MOVE : Permit.NONE).cancellingIf(cancel);
       return report("Codes replaced", give(desk, amender(desk, Action.REPLACE, permit)));
     }
   }

@@ -80,14 +80,22 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return SingleMails.canReach(member.email()) ? Optional.empty() : Optional.of(Reason.NO_EMAIL);
   }
 
-  void sendNewCode(Staff staff, Holder seen) throws IOException {
-    change(staff, Act.NEW_CODE, seen, () -> replaceAndMail(seen));
+  void sendNewCode(Staff staff, Holder seen, boolean cancels) throws IOException {
+    change(
+        staff,
+        cancels ? Act.CANCEL_LETTERS : Act.NEW_CODE,
+        seen,
+        () -> replaceAndMail(seen, cancels));
   }
 
   void replaceAndMail(Holder seen) throws IOException {
+    replaceAndMail(seen, false);
+  }
+
+  private void replaceAndMail(Holder seen, boolean cancels) throws IOException {
     DeskRefusal.unless(SingleMails.canReach(seen.email()), Reason.NO_EMAIL);
     mails.requireRecipient(seen);
-    mail(live.replace(seen));
+    mail(live.replace(seen, cancels));
   }
 
   /** Sends a code that the mail server did not take, unless it has gone another way since. */

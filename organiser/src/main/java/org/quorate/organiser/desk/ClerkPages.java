@@ -73,6 +73,7 @@ record ClerkPages(Casework work, FormSeal seal) {
     call.model.put(
         "isAsked",
         work.live().proposals().stream().anyMatch(one -> one.member().id().equals(member.id())));
+    call.model.put("canCancel", work.live().definition().paperVersion() > 1);
     call.model.put("obstacle", work.obstacle(member).map(call.words::get).orElse(""));
     call.model.put("hasBands", !work.live().banding.isSingle());
     call.model.putIfAbsent("form", form(member));
@@ -121,7 +122,7 @@ record ClerkPages(Casework work, FormSeal seal) {
   void sendNewCode(PageCall call, Staff staff) throws IOException {
     try {
       Holder member = seen(call);
-      work.sendNewCode(staff, member);
+      work.sendNewCode(staff, member, !call.field("cancel").isEmpty());
       call.redirect(link(member) + "&news=code_sent");
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       member(call, staff, call.explain(e));

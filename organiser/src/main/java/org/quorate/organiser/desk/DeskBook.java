@@ -48,6 +48,7 @@ public final class DeskBook implements AutoCloseable {
     SEARCH,
     VIEW,
     NEW_CODE,
+    CANCEL_LETTERS,
     ASK_CORRECTION,
     ASK_ADDITION,
     APPROVE,

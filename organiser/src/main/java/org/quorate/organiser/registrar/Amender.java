@@ -60,18 +60,23 @@ public final class Amender {
    * What the registrar allows that would otherwise be refused as a likely mistake.
    *
    * @param unlike the ids of members whom a newcomer resembles, and is known not to be
+   * @param cancel whether a replacement also cancels the envelopes of her earlier letters
    */
-  public record Permit(boolean anotherPerson, boolean move, List<String> unlike) {
-    public static final Permit NONE = new Permit(false, false, List.of());
+  public record Permit(boolean anotherPerson, boolean move, List<String> unlike, boolean cancel) {
+    public static final Permit NONE = new Permit(false, false, List.of(), false);
 
     /** Add a member despite the {@link Doubts} that an earlier run has shown. */
-    public static final Permit ANOTHER_PERSON = new Permit(true, false, List.of());
+    public static final Permit ANOTHER_PERSON = new Permit(true, false, List.of(), false);
 
     /** Give her a code of the section and weight that her cells name, if hers is of others. */
-    public static final Permit MOVE = new Permit(false, true, List.of());
+    public static final Permit MOVE = new Permit(false, true, List.of(), false);
 
     static Permit otherThan(List<String> ids) {
-      return new Permit(false, false, ids);
+      return new Permit(false, false, ids, false);
+    }
+
+    public Permit cancellingIf(boolean letters) {
+      return new Permit(anotherPerson, move, unlike, letters);
     }
   }
 

@@ -30,6 +30,9 @@ final class ChangeJournal {
   /** The id of a pending change in which an earlier release kept details that her row lacks. */
   static final String CARRIED = "carried";
 
+  /** The next change to activate this spare also cancels her letters. */
+  static final String CANCELLING = "cancelling";
+
   static final String DOUBTED = "doubted";
   static final String SETTLED = "settled";
   static final String ASKED = "asked";
@@ -41,6 +44,7 @@ final class ChangeJournal {
 
   private final List<Twins> twins = new ArrayList<>();
 
+  private final Set<Integer> cancelling = new HashSet<>();
   private final BitSet promised = new BitSet();
   private final Map<String, Change> pending = new LinkedHashMap<>();
 
@@ -135,9 +139,9 @@ final class ChangeJournal {
   }
 
   private boolean applyChange(String kind, List<String> fields, Consumer<Holder> standing) {
-    Change change =
-        new Change(
-            Holder.read(fields.subList(0, fields.size() - 1)), Integer.parseInt(fields.getLast()));
+    int spare = Integer.parseInt(fields.getLast());
+    Holder holder = Holder.read(fields.subList(0, fields.size() - 1));
+    Change change = new Change(holder, spare, cancelling.contains(spare));
     String id = change.holder().id();
     switch (kind) {
       // Formats 1 and 2 have "begun", whose signature has no mark.
@@ -186,6 +190,7 @@ final class ChangeJournal {
           held.add(change.activate());
         }
       }
+      case CANCELLING -> cancelling.add(spare);
       case "copied" -> copied.add(change.activate());
       case "handing" -> {
         handedOnce.remove(change.activate());
@@ -205,6 +210,7 @@ final class ChangeJournal {
         renaming.remove(id);
         setPromised(change, false);
         copied.remove(change.activate());
+        cancelling.remove(spare);
       }
       default -> {
         return false;
@@ -302,6 +308,10 @@ final class ChangeJournal {
 
   boolean mayHaveStrayed(int index) {
     return strayed.contains(index);
+  }
+
+  boolean hasCancelled(int spare) {
+    return cancelling.contains(spare);
   }
 
   boolean isAddition(int index) {

@@ -36,6 +36,7 @@ final class ChangePlan {
   private final Action action;
   private final Doubts doubts;
   private final boolean mayMove;
+  private final boolean cancels;
   private final List<String> unlike;
   private final @Nullable Requests requests;
   private final @Nullable IdChange idChange;
@@ -69,6 +70,10 @@ final class ChangePlan {
     banding = Banding.of(desk.board().manifest().definition());
     this.doubts = doubts;
     mayMove = permit.move();
+    cancels = permit.cancel();
+    Require.that(
+        !cancels || desk.board().manifest().definition().paperVersion() > 1,
+        "in this election a new code cannot cancel a letter. Run `quorate roll revoke` and then `quorate roll add`.");
     unlike = permit.unlike();
     this.idChange = idChange;
     this.requests = requests;
@@ -107,7 +112,7 @@ final class ChangePlan {
               "the election has closed, so its roll cannot be amended.");
         } else {
           Holder now = upToDate.apply(holder.get());
-          changes.add(new Change(now, takeSpare(now, spares)));
+          changes.add(new Change(now, takeSpare(now, spares), cancels));
           Holder earlier = register.find(asked.id()).orElse(now);
           notes.addAll(now.changesFrom(earlier));
           if (now.hasCode() && !now.isStoredLike(earlier)) {
@@ -228,6 +233,14 @@ final class ChangePlan {
             "%s for %s was interrupted. Run that again first."
                 .formatted(Action.of(begun).command(), who));
       }
+      Require.that(
+          !cancels || begun.cancels(),
+          "a new code for "
+              + who
+              + " was interrupted, and does not cancel her letters. Finish that first, without cancelling.");
+      if (begun.cancels() && !cancels) {
+        notes.add("this finishes an earlier change, which cancels the letters of " + who + ".");
+      }
       if (!mayMove && register.isMoving(asked.id())) {
         notes.add(
             "this finishes an earlier move of %s to %s."
@@ -237,7 +250,9 @@ final class ChangePlan {
       correct(upToDate.apply(holder), earlier, begun.activate(), like);
       return Optional.empty();
     }
-    if (hasNewCode(earlier) && !moves(holder)) {
+    if (hasNewCode(earlier)
+        && !moves(holder)
+        && (!cancels || register.journal().hasCancelled(earlier.index()))) {
       boolean held = register.journal().isHeld(earlier.index());
       if (!held) {
         requireSameDetails(holder, earlier);

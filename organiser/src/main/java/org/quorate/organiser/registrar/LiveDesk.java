@@ -52,7 +52,7 @@ public final class LiveDesk implements AutoCloseable {
       boolean isOldCopy,
       boolean lacksMembers) {}
 
-  private record Order(Holder seen, CompletableFuture<Amender.NewCode> code) {}
+  private record Order(Holder seen, boolean cancels, CompletableFuture<Amender.NewCode> code) {}
 
   /** Keeps the codes for the caller, who has them erased once they are mailed. */
   private final class Collected implements Amender.Delivery {
@@ -192,8 +192,13 @@ public final class LiveDesk implements AutoCloseable {
    * who act on one member, one is refused.
    */
   public Amender.NewCode replace(Holder seen) throws IOException {
+    return replace(seen, false);
+  }
+
+  /** The same, and if it {@code cancels}, the envelopes of her earlier letters no longer count. */
+  public Amender.NewCode replace(Holder seen, boolean cancels) throws IOException {
     DeskRefusal.unless(definition().registrars() == 1, Reason.TWO_REGISTRARS);
-    Order order = new Order(seen, new CompletableFuture<>());
+    Order order = new Order(seen, cancels, new CompletableFuture<>());
     orders.add(order);
     amending.execute(this::serveOrders);
     try {
@@ -278,7 +283,10 @@ public final class LiveDesk implements AutoCloseable {
                 order.code.completeExceptionally(refusal);
               }
             }
-            serve(register, view, List.copyOf(good.values()));
+            for (List<Order> alike :
+                good.values().stream().collect(Collectors.groupingBy(Order::cancels)).values()) {
+              serve(register, view, alike);
+            }
           });
     } catch (IOException | RuntimeException e) {
       takeOrders(taken);
@@ -307,7 +315,11 @@ public final class LiveDesk implements AutoCloseable {
     List<String> refusals;
     try {
       refusals =
-          new Amender(desk, Amender.Action.REPLACE, Amender.Permit.NONE, null)
+          new Amender(
+                  desk,
+                  Amender.Action.REPLACE,
+                  Amender.Permit.NONE.cancellingIf(batch.getFirst().cancels),
+                  null)
               .run(register, view, idsAlone, fresh, null)
               .refusals();
     } catch (IllegalArgumentException | IllegalStateException mistake) {

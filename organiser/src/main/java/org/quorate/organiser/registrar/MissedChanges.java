@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
@@ -64,8 +65,8 @@ record MissedChanges(HelpDesk desk, Register register, CredentialStates states) 
   }
 
   private void followReplacements(List<Amendment> amendments) throws IOException {
-    Map<Integer, Integer> next = new HashMap<>();
-    amendments.forEach(one -> next.put(one.revoke(), one.activate()));
+    Map<Integer, Amendment> next = new HashMap<>();
+    amendments.forEach(one -> next.put(one.revoke(), one));
     next.remove(Amendment.NONE);
     List<Holder> members = holdersOf(next.keySet());
     if (!members.isEmpty()) {
@@ -73,7 +74,8 @@ record MissedChanges(HelpDesk desk, Register register, CredentialStates states) 
           () -> {
             for (Holder first : members) {
               for (Holder now = first; next.containsKey(now.index()); ) {
-                now = register.follow(now, next.get(now.index()));
+                Amendment step = Objects.requireNonNull(next.get(now.index()));
+                now = register.follow(now, step.activate(), step.cancels());
               }
             }
           });
@@ -104,7 +106,7 @@ record MissedChanges(HelpDesk desk, Register register, CredentialStates states) 
       }
     }
     for (Holder member : holdersOf(unexplained())) {
-      var _ = register.follow(member, Amendment.NONE);
+      var _ = register.follow(member, Amendment.NONE, false);
     }
   }
 

@@ -39,14 +39,18 @@ final class Register implements AutoCloseable {
    * An amendment for a member. {@code holder} has the index that it revokes. Her details in it mark
    * the signature, and {@link #after} has the current ones.
    */
-  record Change(Holder holder, int activate) {
+  record Change(Holder holder, int activate, boolean cancels) {
+    Change(Holder holder, int activate) {
+      this(holder, activate, false);
+    }
+
     /** For a line of the journal that is about her, and changes no code. */
     static Change none(Holder member) {
       return new Change(member, member.index());
     }
 
     Amendment amendment() {
-      return new Amendment(holder.index(), activate);
+      return new Amendment(holder.index(), activate, cancels);
     }
 
     void markIn(CredentialStates states) {
@@ -412,6 +416,7 @@ final class Register implements AutoCloseable {
 
   /** Call it before the amendments are signed, so that no spare is ever promised twice. */
   void begin(List<Change> changes) throws IOException {
+    append(ChangeJournal.CANCELLING, changes.stream().filter(Change::cancels).toList());
     append("promised", changes);
   }
 
@@ -540,12 +545,15 @@ final class Register implements AutoCloseable {
   }
 
   /** Records another copy's change of her code, and returns her as she then stands. */
-  Holder follow(Holder member, int activate) throws IOException {
+  Holder follow(Holder member, int activate, boolean cancels) throws IOException {
     Holder placed =
         moves(new Change(member, activate)) ? member.placedAt(activate, banding) : member;
     atOnce(
         () -> {
           refused(journal.pending(member.id()).stream().toList());
+          append(
+              ChangeJournal.CANCELLING,
+              cancels ? List.of(new Change(placed, activate)) : List.of());
           append("followed", List.of(new Change(placed, activate)));
           erase(List.of(member.index(), activate));
         });

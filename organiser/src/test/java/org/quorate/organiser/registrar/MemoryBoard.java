@@ -91,6 +91,10 @@ public final class MemoryBoard implements Network {
     states.activated().clear();
   }
 
+  synchronized List<byte[]> entries() {
+    return List.copyOf(log);
+  }
+
   public synchronized int amendments() {
     return log.size();
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.function.Executable;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
@@ -49,6 +50,17 @@ public final class OpenRoll {
 
   OpenRoll(Path dir, int registrars, int members, int spares, String sectionHeading)
       throws IOException {
+    this(dir, registrars, members, spares, sectionHeading, UnaryOperator.identity());
+  }
+
+  OpenRoll(
+      Path dir,
+      int registrars,
+      int members,
+      int spares,
+      String sectionHeading,
+      UnaryOperator<Definition> withTerms)
+      throws IOException {
     this.dir = dir;
     Sections halves =
         new Sections(
@@ -65,7 +77,8 @@ public final class OpenRoll {
         LocalElection.offline(2, 1).questions(1).sections(halves).begin(dir.resolve("parties"));
     election = parties.electionDir();
     Definition definition =
-        SetUp.readDefinition(election)
+        withTerms
+            .apply(SetUp.readDefinition(election))
             .with(Term.REGISTRARS, registrars)
             .with(Term.LIST_COLUMNS, new ListColumns(sectionHeading, ""));
     Files.move(election, dir.resolve("draft"));

@@ -1,0 +1,84 @@
+package org.quorate.organiser.registrar;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.ElectionFolder;
+import org.quorate.group.SigningKey;
+import org.quorate.organiser.registrar.MemoryBoard.Posts;
+import org.quorate.protocol.definition.PaperVoting;
+import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.entries.Amendment;
+
+/** B1047. */
+class CancelledLettersTest {
+  @TempDir Path dir;
+
+  private OpenRoll withPaper(int version) throws IOException {
+    PaperVoting paper = new PaperVoting(SigningKey.generate().verifyingKey(), 2, version);
+    return new OpenRoll(dir, 1, 6, 4, "Branch", draft -> draft.with(Term.PAPER_VOTING, paper));
+  }
+
+  private static void replace(OpenRoll roll, String id, boolean cancels) throws IOException {
+    var _ =
+        roll.amender(1, Amender.Action.REPLACE, Amender.Permit.NONE.cancellingIf(cancels))
+            .run(List.of(OpenRoll.id(id)), roll.handed::addAll);
+  }
+
+  private static void interrupt(OpenRoll roll, Posts how, String id, boolean cancels) {
+    roll.board.posts = how;
+    assertThrows(IOException.class, () -> replace(roll, id, cancels));
+    roll.board.posts = Posts.TAKEN;
+  }
+
+  /** The register must have the same, since a restore posts its changes again. */
+  private static void assertLogCancels(OpenRoll roll, Boolean... each) throws IOException {
+    ElectionFolder election = ElectionFolder.open(roll.desk(1).election());
+    List<Amendment> logged =
+        roll.board.entries().stream()
+            .map(entry -> Amendment.decode(roll.manifest, election, entry))
+            .toList();
+    assertEquals(List.of(each), logged.stream().map(Amendment::cancels).toList());
+    try (Register register = roll.desk(1).open()) {
+      assertEquals(
+          logged, register.journal().logged().stream().map(Register.Change::amendment).toList());
+    }
+  }
+
+  @Test
+  void aNewCodeCancelsLettersOnlyIfTheClerkSaysSo() throws IOException {
+    OpenRoll roll = withPaper(2);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.mailed(desk.replace(roll.member("M1"), true));
+      desk.mailed(desk.replace(roll.member("M1")));
+    }
+    assertLogCancels(roll, true, false);
+  }
+
+  @Test
+  void anInterruptedChangeNeitherLosesACancellationNorStandsInForOne() throws IOException {
+    OpenRoll roll = withPaper(2);
+    interrupt(roll, Posts.LOST, "M1", true);
+    replace(roll, "M1", false);
+    interrupt(roll, Posts.TAKEN_UNANSWERED, "M2", false);
+    replace(roll, "M2", true);
+    interrupt(roll, Posts.TAKEN_UNANSWERED, "M4", true);
+    replace(roll, "M4", true);
+    interrupt(roll, Posts.LOST, "M5", false);
+    assertRefused("does not cancel", () -> replace(roll, "M5", true));
+    assertLogCancels(roll, true, false, true, true);
+  }
+
+  @Test
+  void anEarlierElectionRefusesItAndSaysWhatToDo() throws IOException {
+    OpenRoll roll = withPaper(1);
+    assertRefused("roll revoke", () -> replace(roll, "M1", true));
+    assertLogCancels(roll);
+  }
+}
