@@ -98,6 +98,35 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     mail(live.replace(seen, cancels));
   }
 
+  /** A new code for her own screen. She needs no mailbox, but one that she has must be in reach. */
+  Amender.NewCode replaceToShow(Holder seen) throws IOException {
+    try {
+      if (SingleMails.canReach(seen.email())) {
+        mails.requireRecipient(seen);
+      }
+    } catch (DeskRefusal refusal) {
+      if (refusal.reason != Reason.NO_EMAIL) {
+        throw refusal;
+      }
+    }
+    return live.replace(seen);
+  }
+
+  /** Mails such a code. Until that succeeds, her page says that it may not have gone out. */
+  void mailShown(Amender.NewCode code) throws IOException {
+    try {
+      if (SingleMails.canReach(code.holder().email())) {
+        DeskRefusal.unless(
+            member(code.holder().id()).equals(code.holder()), Reason.CHANGED_MEANWHILE);
+        mails.sendCode(code, deadline.get());
+      }
+    } catch (IOException | RuntimeException e) {
+      live.notMailed(code);
+      throw e;
+    }
+    live.mailed(code);
+  }
+
   /** Sends a code that the mail server did not take, unless it has gone another way since. */
   void mailAgain(String id) throws IOException {
     Holder member = member(id);

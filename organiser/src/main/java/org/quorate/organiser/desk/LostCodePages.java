@@ -17,7 +17,6 @@ import org.quorate.group.Entropy;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Allowance;
-import org.quorate.organiser.mail.SingleMails;
 import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.CodeState;
@@ -216,31 +215,30 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
 
   private void vote(PageCall call) throws IOException {
     Holder member = byPortal.holder(call).orElse(null);
-    List<String> link = new ArrayList<>();
+    List<Amender.NewCode> made = new ArrayList<>();
     if (member == null) {
       say(call, 403, "portal_failed");
-    } else if (replace(call, Act.PORTAL_CODE, member, () -> link.add(newLink(member)))) {
-      call.leadOnTo(link.getFirst());
-      call.model.put("ballot", link.getFirst());
+    } else if (replace(call, Act.PORTAL_CODE, member, () -> made.add(work.replaceToShow(member)))) {
+      Amender.NewCode fresh = made.getFirst();
+      String link = work.mails().linkTo(fresh);
+      call.leadOnTo(link);
+      call.model.put("ballot", link);
       call.model.put("heading", call.words.get("to_ballot"));
-      call.show("lost_code");
+      try {
+        call.show("lost_code");
+      } finally {
+        mailToo(fresh);
+      }
     }
   }
 
-  /**
-   * The code is mailed too, so that she can come back, and hears if it was not she who signed in.
-   */
-  private String newLink(Holder member) throws IOException {
-    Amender.NewCode fresh = work.live().replace(member);
+  /** So she can come back, and hears if it was not she who signed in. */
+  void mailToo(Amender.NewCode shown) throws IOException {
     try {
-      if (SingleMails.canReach(member.email())) {
-        work.mails().sendCode(fresh, work.deadline().get());
-      }
-    } catch (DeskRefusal unsent) {
-      LOG.warn("the code that a member got by the portal was not mailed: {}", unsent.getMessage());
+      work.mailShown(shown);
+    } catch (DeskRefusal refusal) {
+      retries.after(refusal, "shown " + shown.holder().index(), () -> work.mailShown(shown));
     }
-    work.live().mailed(fresh);
-    return work.mails().linkTo(fresh);
   }
 
   /** Tells her if it fails. */

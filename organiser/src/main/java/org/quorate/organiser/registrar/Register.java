@@ -534,6 +534,8 @@ final class Register implements AutoCloseable {
     atOnce(
         () -> {
           refused(journal.pending(id).stream().toList());
+          append(
+              ChangeJournal.CANCELLING, one.change().cancels() ? List.of(one.change()) : List.of());
           append("resumed", List.of(one.change()));
           if (find(next).filter(Holder::hasCode).isEmpty()
               && journal.pending(next).isEmpty()

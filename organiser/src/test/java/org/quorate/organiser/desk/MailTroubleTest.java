@@ -267,4 +267,19 @@ class MailTroubleTest {
     Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
     assertRefused("ASKER_GONE", () -> work.approve(olive, work.live().proposals().getFirst()));
   }
+
+  @Test
+  void thePortalRevokesNoCodeWhileMailIsDownAndMailsADeferredOneLater() throws Exception {
+    relay.onRecipient = _ -> "451 4.7.1 later";
+    assertRefused("MAIL_DOWN", () -> work.replaceToShow(roll.member("M1")));
+    assertEquals(0, roll.board.amendments());
+    relay.onRecipient = _ -> "250 ok";
+    AtomicInteger offered = new AtomicInteger();
+    relay.onDot = _ -> offered.incrementAndGet() <= 2 ? "451 4.7.1 later" : "250 ok";
+    Amender.NewCode shown = work.replaceToShow(roll.member("M1"));
+    assertRefused("NOT_TAKEN", () -> work.mailShown(shown));
+    assertEquals(Optional.of(CodeState.UNSENT), work.live().stateOf(roll.member("M1")));
+    lost.mailToo(shown);
+    assertSheGetsTheOneSpare();
+  }
 }
