@@ -1,12 +1,14 @@
 package org.quorate.organiser.mail;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.organiser.OtherProcess;
@@ -33,14 +35,32 @@ class SentLogLockTest {
   @Test
   void aWriteThatFailsHalfwayDoesNotTearTheLog(@TempDir Path dir) throws Exception {
     Path file = dir.resolve("mail.sent");
-    try (SentLog log = SentLog.open(file)) {
-      log.note(SentLog.key("first"), SentLog.State.SENT);
-      // What a full disk leaves of a line, here longer than the next.
-      Files.writeString(
-          file, "SITE https://vote.example.org/" + "x".repeat(80), StandardOpenOption.APPEND);
-      log.note(SentLog.key("second"), SentLog.State.SENT);
-    }
+    assertHolds("one write failed", OtherProcess.output(CrampedMailing.class, file));
     SentLog.open(file).close();
     assertEquals(new SentLog.Counts(2, 0, 0), SentLog.countsIn(file));
+  }
+
+  /** A limit on its files' size stands for a disk that is full for a moment. */
+  static final class CrampedMailing {
+    private CrampedMailing() {}
+
+    public static void main(String[] args) throws Exception {
+      try (SentLog log = SentLog.open(Path.of(args[0]))) {
+        log.note(SentLog.key("first"), SentLog.State.SENT);
+        limitFilesTo(String.valueOf(Files.size(Path.of(args[0])) + 10));
+        assertThrows(IOException.class, () -> log.note(SentLog.key("torn"), SentLog.State.UNKNOWN));
+        limitFilesTo("unlimited");
+        log.note(SentLog.key("second"), SentLog.State.SENT);
+      }
+      System.out.println("one write failed");
+    }
+
+    private static void limitFilesTo(String bytes) throws Exception {
+      Process limit =
+          new ProcessBuilder(
+                  "prlimit", "--pid=" + ProcessHandle.current().pid(), "--fsize=" + bytes + ":")
+              .start();
+      assertTrue(limit.waitFor(Duration.ofMinutes(1)) && limit.exitValue() == 0, "prlimit failed");
+    }
   }
 }
