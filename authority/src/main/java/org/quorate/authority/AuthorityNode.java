@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
@@ -26,6 +27,7 @@ import org.quorate.authority.issuing.BoardRelay;
 import org.quorate.authority.issuing.CastingServer;
 import org.quorate.authority.issuing.CloseWatch;
 import org.quorate.authority.issuing.MovingServers;
+import org.quorate.authority.issuing.OwnPortCheck;
 import org.quorate.authority.issuing.SessionTable;
 import org.quorate.authority.issuing.VotingHours;
 import org.quorate.base.CpuUse;
@@ -168,6 +170,7 @@ public final class AuthorityNode implements AutoCloseable {
   /** What to close, last opened first. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
+  private final List<OwnPortCheck> portChecks = new ArrayList<>();
   private volatile boolean closed;
 
   private AuthorityNode(Config config, Network sockets, Consumer<Throwable> onFatal)
@@ -224,6 +227,22 @@ public final class AuthorityNode implements AutoCloseable {
       node.close();
       throw e;
     }
+  }
+
+  /**
+   * For a node on real sockets: its servers also try their public ports, on connections of their
+   * own.
+   */
+  public synchronized AuthorityNode checkingOwnPorts() {
+    portChecks.forEach(
+        check ->
+            own(
+                new RepeatedTask(
+                    "own-port",
+                    OwnPortCheck.EVERY,
+                    check::run,
+                    failure -> LOG.warn("it no longer checks its own port", failure))));
+    return this;
   }
 
   /** Stops listening, erases all sessions, checkpoints the sums and frees the data folder. */
@@ -407,6 +426,10 @@ public final class AuthorityNode implements AutoCloseable {
                 () -> System.nanoTime() - startedAt,
                 metrics));
     casting.addTo(routes);
+    portChecks.add(
+        casting.ownPortCheck(
+            () ->
+                new Endpoint(network.place(address, self.keys().tls()), self.keys().tls().pin())));
     repeat(Duration.ofMillis(CastingLimits.TICK), casting::tick);
     repeat(CHORES_EVERY, casting::doChores);
     CloseWatch watch = new CloseWatch(self, network, hours);

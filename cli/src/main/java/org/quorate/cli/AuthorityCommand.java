@@ -101,7 +101,8 @@ final class AuthorityCommand {
               node.publicCertificate(),
               AuthorityNode.Config.PATIENCE,
               node.keys);
-      return node.serve(keys.tls(), network -> AuthorityNode.start(config, network));
+      return node.serve(
+          keys.tls(), network -> AuthorityNode.start(config, network).checkingOwnPorts());
     }
   }
 

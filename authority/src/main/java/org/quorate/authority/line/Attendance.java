@@ -6,7 +6,7 @@ package org.quorate.authority.line;
  */
 public final class Attendance {
   /** One who was turned away earlier has had her turn at an honest server since. */
-  private static final int LOOKS_BACK = 60_000;
+  public static final int LOOKS_BACK = 60_000;
 
   /** How long a connection may wait for its handshake before it is shed. */
   private static final int LOOKS_ON = 3_000;
