@@ -1,5 +1,6 @@
 package org.quorate.organiser.registrar;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
@@ -7,8 +8,10 @@ import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.SigningKey;
 import org.quorate.organiser.registrar.MemoryBoard.Posts;
@@ -46,8 +49,13 @@ class CancelledLettersTest {
             .toList();
     assertEquals(List.of(each), logged.stream().map(Amendment::cancels).toList());
     try (Register register = roll.desk(1).open()) {
-      assertEquals(
-          logged, register.journal().logged().stream().map(Register.Change::amendment).toList());
+      byte[] list = register.sign(register.list(Optional.empty()));
+      assertArrayEquals(
+          roll.board.entries().toArray(),
+          AmendmentList.decode(roll.manifest, election, list).amendments().stream()
+              .filter(AmendmentList.Signed::logged)
+              .map(one -> one.amendment().encode(List.of(one.signature())))
+              .toArray());
     }
   }
 
