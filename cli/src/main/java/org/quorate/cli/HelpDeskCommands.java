@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.addresses.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
+import org.quorate.organiser.desk.CommandLog;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.Amender.Action;
 import org.quorate.organiser.registrar.Amender.Permit;
@@ -135,7 +136,17 @@ final class HelpDeskCommands {
       return list != null;
     }
 
-    Amender.Report amend(Amender amender, Particulars given, Amender.Delivery delivery)
+    Amender.Report amend(
+        HelpDesk desk, Amender amender, Particulars given, Amender.Delivery delivery)
+        throws IOException {
+      try (CommandLog log = CommandLog.amending(desk, amender.action(), id == null ? "" : id)) {
+        Amender.Report report = amend(amender, given, delivery);
+        log.ended(report);
+        return report;
+      }
+    }
+
+    private Amender.Report amend(Amender amender, Particulars given, Amender.Delivery delivery)
         throws IOException {
       String newId = newId();
       if (newId != null) {
@@ -157,7 +168,7 @@ final class HelpDeskCommands {
 
     int report(String done, Amender.Report report) {
       report.refusals().forEach(refusal -> System.err.println("quorate: " + refusal));
-      report.done().forEach(System.err::println);
+      report.done().forEach(member -> System.err.println(member.describe()));
       if (!report.requested().isEmpty()) {
         report.requested().forEach(System.err::println);
         System.err.printf(
@@ -192,12 +203,12 @@ final class HelpDeskCommands {
       Links links = new Links(site, desk.board().manifest().definition().wordings());
       if (out != null) {
         ElectionFolder.requireOutside(folder.dir, out);
-        return amend(amender, given, NewCodesFile.at(out, links));
+        return amend(desk, amender, given, NewCodesFile.at(out, links));
       }
       if (isList()) {
         throw new IllegalArgumentException("with --list, name the file for the codes with --out.");
       }
-      return amend(amender, given, codes -> print(codes, links));
+      return amend(desk, amender, given, codes -> print(codes, links));
     }
 
     private static void print(List<Amender.NewCode> codes, Links links) throws IOException {
@@ -304,7 +315,7 @@ final class HelpDeskCommands {
     @Override
     int run(HelpDesk desk) throws IOException {
       Amender amender = amender(desk, Action.REVOKE, Permit.NONE);
-      return report("Codes revoked", amend(amender, new Particulars(), _ -> {}));
+      return report("Codes revoked", amend(desk, amender, new Particulars(), _ -> {}));
     }
   }
 

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.organiser.desk.CommandLog;
 import org.quorate.organiser.registrar.Corrector;
 import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.ListConverter;
 import org.quorate.organiser.registrar.RegisterBackup;
 import picocli.CommandLine.Command;
@@ -51,8 +53,12 @@ final class RegisterCommands {
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      List<String> done = correct(new Corrector(desk, codes));
-      done.forEach(System.out::println);
+      List<Holder> done;
+      try (CommandLog log = CommandLog.correcting(desk, id == null ? "" : id)) {
+        done = correct(new Corrector(desk, codes));
+        log.done(done);
+      }
+      done.forEach(member -> System.out.println(member.describe()));
       if (codes != null) {
         System.out.println(codes + " now has checks of the addresses in your file.");
       }
@@ -60,7 +66,7 @@ final class RegisterCommands {
       return 0;
     }
 
-    private List<String> correct(Corrector corrector) throws IOException {
+    private List<Holder> correct(Corrector corrector) throws IOException {
       if (id == null && list == null && codes != null) {
         given.requireNone();
         return corrector.run();

@@ -66,6 +66,8 @@ class DeskPagesTest extends ServedDeskFixture {
     DeskVisitor carl = as("carl");
     DeskVisitor olive = as("olive");
     assertHolds("/member?id=01", carl.post("/", "q", "ADA"));
+    assertFalse(carl.at.toString().contains("ADA"));
+    assertHolds("/member?id=01", carl.get(carl.at.toString()));
     carl.get("/member?id=01");
     assertHolds("has been sent", carl.post("/new-code"));
     assertEquals(List.of(), codesIn(carl.page));
@@ -111,6 +113,16 @@ class DeskPagesTest extends ServedDeskFixture {
     assertHolds("that ballot stands", carl.post("/new-code"));
     roll(0, 1, "revoke", "04");
     assertHolds("Taken off", carl.get("/member?id=04"));
+    assertHolds("<td>(command)<td>Taken off the roll<td>04<td>Done", olive.get("/log"));
+    roll(1, 1, "revoke", "05");
+    assertHolds("<td>Taken off the roll<td>05<td>Failed", olive.get("/log"));
+    roll(
+        0,
+        1,
+        "correct",
+        "--list",
+        Files.writeString(dir.resolve("new.csv"), "member_id,email\n05,ed@example.net\n"));
+    assertHolds("<td>Correct the details<td>05<td>Done", olive.get("/log"));
     await(olive, "/overview", "<td>3<td>5<td>");
     assertHolds("<td>carl<td>Approve<td>02<td>Failed", olive.get("/log?q=02"));
     assertFalse(

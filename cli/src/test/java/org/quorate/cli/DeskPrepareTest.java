@@ -235,6 +235,18 @@ class DeskPrepareTest extends ServedDeskFixture {
     assertHolds("letters-", press(organiser, "codes", "write_letters", "address", "Street+Town"));
     String letters = organiser.page.replaceFirst("(?s).*(/prepare/files/letters/[^\"]+).*", "$1");
     assertHolds("Cy\n3 Elm Rd York", organiser.get(letters));
+    assertFalse(organiser.get("/prepare/codes").contains("out of date"));
+    Cli.run(
+        0,
+        "roll",
+        "correct",
+        "3",
+        "--name=Cyd",
+        "--election",
+        small.election,
+        "--secret",
+        dir.resolve("roll.secret"));
+    assertHolds("letters are out of date", organiser.get("/prepare/codes"));
     for (String path : List.of(letters, "/prepare/codes", "/staff")) {
       olive.get(path);
       assertEquals(404, olive.status);

@@ -63,6 +63,10 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return live.find(id).orElseThrow(() -> new DeskRefusal(Reason.NO_MEMBER));
   }
 
+  boolean hasClosed() {
+    return live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get());
+  }
+
   /** Why she can get no new code here, as far as is known without asking the board. */
   Optional<Reason> obstacle(Holder member) {
     if (live.stateOf(member).equals(Optional.of(CodeState.VOTED))) {
@@ -71,7 +75,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     if (!member.hasCode()) {
       return Optional.of(Reason.NO_CODE);
     }
-    if (live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get())) {
+    if (hasClosed()) {
       return Optional.of(Reason.CLOSED);
     }
     if (live.definition().registrars() == 2) {
@@ -188,6 +192,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
   }
 
   void askAddition(Staff staff, Holder newcomer, List<String> unlike) throws IOException {
+    DeskRefusal.unless(!hasClosed(), Reason.CLOSED);
     DeskRefusal.unless(isBare(newcomer.email()), Reason.BAD_EMAIL);
 
     change(

@@ -57,7 +57,10 @@ public final class DeskBook implements AutoCloseable {
     PORTAL_CODE,
     PREPARE,
     ADD_STAFF,
-    REMOVE_STAFF
+    REMOVE_STAFF,
+    ADD_MEMBER,
+    CORRECT_DETAILS,
+    REVOKED
   }
 
   /** How an act ended. One that a kill cut short stays begun. */
@@ -210,6 +213,31 @@ public final class DeskBook implements AutoCloseable {
 
   synchronized void end(long number, Ending ending) throws IOException {
     database.run("UPDATE log SET outcome = ? WHERE number = ?", ending.name(), number);
+  }
+
+  /** The same, but a line for each of these members, if there are any, takes that line's place. */
+  synchronized void endForEach(long number, Ending ending, List<String> members)
+      throws IOException {
+    database.transaction(
+        () -> {
+          end(number, ending);
+          for (String member : members) {
+            database.run(
+                "INSERT INTO log SELECT NULL, ?, who, act, ?, outcome, allowance FROM log WHERE number = ?",
+                clock.millis(),
+                member,
+                number);
+          }
+          database.run("DELETE FROM log WHERE number = ? AND ?", number, !members.isEmpty());
+        });
+  }
+
+  /** Whether anyone's details may have changed after this line. */
+  synchronized boolean hasCorrectionsAfter(long number) throws IOException {
+    return database.number(
+            "SELECT EXISTS (SELECT * FROM log WHERE act IN ('APPROVE', 'CORRECT_DETAILS') AND number > ? AND outcome <> 'FAILED')",
+            number)
+        > 0;
   }
 
   private void spend(String who, Act act, String member, Ending ending, Allowance allowance)

@@ -71,6 +71,10 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
 
   @Override
   public void serve(PageCall call) throws IOException {
+    if (work.hasClosed() && call.path().equals("/")) {
+      say(call, 410, "closed");
+      return;
+    }
     switch (call.route()) {
       case "GET /" -> {
         call.model.put("asks", true);

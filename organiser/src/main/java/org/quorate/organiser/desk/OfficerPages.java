@@ -35,6 +35,11 @@ record OfficerPages(
     Supplier<SentLog.Counts> mailing) {
   private static final int LINES_ON_A_PAGE = 100;
 
+  /** Why the election cannot go on now. */
+  List<String> problems() {
+    return status.get().map(ClusterStatus::problems).orElse(List.of());
+  }
+
   void overview(PageCall call) throws IOException {
     DeskWords words = call.words;
     Optional<LiveDesk.Heard> heard = live.heard();
@@ -139,7 +144,7 @@ record OfficerPages(
       }
     }
     call.model.put("nodes", rows);
-    call.model.put("problems", nodes.problems());
+
     call.model.put("isClosed", nodes.phase() == ClusterStatus.Phase.CLOSED);
     call.model.put("deadline", time(nodes.deadline()) + " " + live.definition().zone().getId());
   }

@@ -241,6 +241,13 @@ final class PreparationPages {
       case "codes" -> {
         model.put("hasCodes", Files.exists(folder.codes));
         model.put("letters", files.links("letters"));
+        model.put("failures", files.failures());
+        var written = book.last(DeskBook.Act.PREPARE, StepViews.actionOf(Step.WRITE_LETTERS));
+        model.put(
+            "lettersAreOld",
+            Files.exists(folder.letters)
+                && written.isPresent()
+                && book.hasCorrectionsAfter(written.get().number()));
       }
       case "result" -> {
         model.put("results", files.links("result"));

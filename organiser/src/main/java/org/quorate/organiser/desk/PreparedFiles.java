@@ -25,6 +25,17 @@ record PreparedFiles(OfficeFolder folder) {
   private static final String POLICY =
       "default-src 'none'; style-src 'unsafe-inline'; script-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'; base-uri 'none'; form-action 'none'";
 
+  /** The members whom mail did not reach. These hold no code. */
+  private static final List<String> FAILURES =
+      List.of("codes-failed.csv", "codes-reminders-failed.csv");
+
+  List<Map<String, String>> failures() {
+    return FAILURES.stream()
+        .filter(name -> Files.exists(folder.codes.resolveSibling(name)))
+        .map(name -> Map.of("label", name, "link", PATH + name))
+        .toList();
+  }
+
   private Path place(String kind) {
     return switch (kind) {
       case "preview" -> folder.preview;
@@ -53,8 +64,8 @@ record PreparedFiles(OfficeFolder folder) {
     }
     Matcher parts = NAME.matcher(name);
     Path file = parts.matches() ? place(parts.group(1)).resolve(parts.group(2)) : null;
-    if (name.equals("election.toml")) {
-      file = folder.electionFile;
+    if (name.equals("election.toml") || FAILURES.contains(name)) {
+      file = folder.electionFile.resolveSibling(name);
     }
     if (file == null || !Files.isRegularFile(file)) {
       return false;

@@ -155,6 +155,7 @@ final class StaffPages implements WebFront.Pages {
     }
     if (open != null) {
       open.clerk.fillFrame(call);
+      call.model.put("problems", open.officer.problems());
     }
   }
 

@@ -114,13 +114,13 @@ public final class Amender {
   /**
    * What became of the members.
    *
-   * @param done a line for each one who has a new code, or has none any more
+   * @param done each one who has a new code, or has none any more
    * @param requested a line for each one who waits for the second registrar; then no code was
    *     handed out
    * @param refusals a sentence for each one whom the board would not amend
    */
   public record Report(
-      List<String> done, List<String> requested, List<String> refusals, long sparesLeft) {}
+      List<Holder> done, List<String> requested, List<String> refusals, long sparesLeft) {}
 
   private final HelpDesk desk;
   private final Manifest manifest;
@@ -138,6 +138,10 @@ public final class Amender {
     this.manifest = desk.board().manifest();
     this.action = action;
     this.permit = permit;
+  }
+
+  public Action action() {
+    return action;
   }
 
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
@@ -244,7 +248,7 @@ public final class Amender {
                 plan.withNewCodes(
                     toMake == null || toMake.isDoneIn(register) ? members : List.of()),
                 delivery);
-    return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
+    return new Report(done, List.of(), refusals, sparesLeft(register, states));
   }
 
   /** What the first registrar asks, if this is the second. */
@@ -398,7 +402,7 @@ public final class Amender {
         .accept(
             "this only finishes the command that wrote %s, and the codes in it stay good. To revoke them, run it with another file."
                 .formatted(earlier.file()));
-    return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
+    return new Report(done, List.of(), refusals, sparesLeft(register, states));
   }
 
   private static long sparesLeft(Register register, CredentialStates states) {

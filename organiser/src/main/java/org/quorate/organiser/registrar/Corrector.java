@@ -44,7 +44,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
    * Corrects nobody, but brings a file of codes up to the register, or gives it any checks that it
    * lacks.
    */
-  public List<String> run() throws IOException {
+  public List<Holder> run() throws IOException {
     try (Register register = desk.open()) {
       return run(register, List.of());
     }
@@ -61,14 +61,14 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
     }
   }
 
-  /** Returns a line for her. */
-  public List<String> run(Holder member) throws IOException {
+  /** Returns her as she now is. */
+  public List<Holder> run(Holder member) throws IOException {
     try (Register register = desk.open()) {
       return run(register, List.of(member));
     }
   }
 
-  public List<String> run(MemberList list) throws IOException {
+  public List<Holder> run(MemberList list) throws IOException {
     try (Register register = desk.open()) {
       LaterList later = new LaterList(list, desk.warn());
       later.requireSameMembers(register::nameOf);
@@ -76,7 +76,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
     }
   }
 
-  private List<String> run(Register register, List<Holder> asked) throws IOException {
+  private List<Holder> run(Register register, List<Holder> asked) throws IOException {
     List<Holder> corrected = new ArrayList<>();
     List<String> notes = new ArrayList<>();
 
@@ -101,7 +101,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       }
     }
     notes.forEach(desk.warn());
-    return corrected.stream().map(Holder::describe).toList();
+    return corrected;
   }
 
   /** A row is known by its code, since a spreadsheet may have changed its id. */

@@ -140,7 +140,7 @@ public record Holder(
   }
 
   /** Her id, name and addresses, for a message. */
-  String describe() {
+  public String describe() {
     return Stream.of(id, name, email, details.street())
         .filter(text -> !text.isEmpty())
         .map(Holder::shown)

@@ -182,4 +182,8 @@ public final class RegisterTurns {
   static Map<String, Object> touched(Path file) throws IOException {
     return Files.readAttributes(file, "unix:ino,ctime");
   }
+
+  public Path path() {
+    return path;
+  }
 }

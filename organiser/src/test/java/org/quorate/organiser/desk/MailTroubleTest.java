@@ -167,6 +167,16 @@ class MailTroubleTest {
   }
 
   @Test
+  void afterTheCloseNobodyIsPromisedACode() throws Exception {
+    roll.now = roll.manifest.definition().closes();
+    assertHolds("Voting has closed", List.of(post("/", "who=M1")));
+    Staff carl = Staff.of("carl", Staff.Role.CLERK, 1, "password");
+    assertRefused(
+        "CLOSED",
+        () -> work.askAddition(carl, Holder.named("M9", "Kit", "kit@example.org"), List.of()));
+  }
+
+  @Test
   void pressesWhileHerMailIsDeferredCostHerNothing() throws Exception {
     String button = askForLink();
     relay.onRecipient = _ -> "451 4.7.1 later";

@@ -1,0 +1,80 @@
+package org.quorate.organiser.desk;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.quorate.organiser.desk.DeskBook.Act;
+import org.quorate.organiser.desk.DeskBook.Ending;
+import org.quorate.organiser.registrar.Amender;
+import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Holder;
+
+/**
+ * Puts a command's change to the roll into the help desk's log, if there is one. It counts as
+ * failed unless it is told otherwise. A log that cannot be written holds no change up.
+ */
+public final class CommandLog implements AutoCloseable {
+  private interface Writing {
+    void to(DeskBook book) throws IOException;
+  }
+
+  private final HelpDesk desk;
+  private long line;
+  private Ending ending = Ending.FAILED;
+  private List<Holder> members = List.of();
+
+  private CommandLog(HelpDesk desk, Act act, String id) {
+    this.desk = desk;
+    write(book -> line = book.begin(DeskBook.COMMAND, act, id, DeskBook.Allowance.UNLIMITED));
+  }
+
+  /** {@code id} is empty for a list. */
+  public static CommandLog amending(HelpDesk desk, Amender.Action action, String id) {
+    Act act =
+        switch (action) {
+          case REPLACE -> Act.NEW_CODE;
+          case ADD -> Act.ADD_MEMBER;
+          case REVOKE -> Act.REVOKED;
+        };
+    return new CommandLog(desk, act, id);
+  }
+
+  public static CommandLog correcting(HelpDesk desk, String id) {
+    return new CommandLog(desk, Act.CORRECT_DETAILS, id);
+  }
+
+  public void done(List<Holder> changed) {
+    ending = Ending.DONE;
+    members = changed;
+  }
+
+  /** A request that waits for the second registrar stays begun. */
+  public void ended(Amender.Report report) {
+    if (!report.done().isEmpty()) {
+      done(report.done());
+    } else if (!report.requested().isEmpty()) {
+      ending = Ending.BEGUN;
+    }
+  }
+
+  private void write(Writing writing) {
+    try {
+      Path secret = desk.turns().path();
+      if (Files.exists(secret) && Files.exists(DeskBook.beside(secret.toRealPath()))) {
+        try (DeskBook book = new DeskBook(secret.toRealPath(), desk.clock())) {
+          writing.to(book);
+        }
+      }
+    } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      desk.warn().accept("the help desk's log lacks this change: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    if (line > 0) {
+      write(book -> book.endForEach(line, ending, members.stream().map(Holder::id).toList()));
+    }
+  }
+}
