@@ -375,6 +375,16 @@ final class ChangeJournal {
     return followed;
   }
 
+  /** The new codes that may have left the file. */
+  BitSet handedOut() {
+    BitSet codes = new BitSet();
+    logged.stream()
+        .map(Change::activate)
+        .filter(code -> code != Amendment.NONE && !held.contains(code))
+        .forEach(codes::set);
+    return codes;
+  }
+
   BitSet promised() {
     return (BitSet) promised.clone();
   }

@@ -50,7 +50,8 @@ final class LatestBackup {
   }
 
   static void name(Path register, Path backup) throws IOException {
-    PendingFile.replaceSecret(note(register), (KIND + backup.toRealPath()).getBytes(UTF_8));
+    PendingFile.replaceSecret(
+        note(register), (startFor(register) + backup.toRealPath()).getBytes(UTF_8));
   }
 
   static Optional<Path> of(Path register) throws IOException {
@@ -59,26 +60,39 @@ final class LatestBackup {
       return Optional.empty();
     }
     String text = new String(SmallFile.read(note, MAX_BYTES), UTF_8);
-    if (!text.startsWith(KIND)) {
-      throw new IOException(note + " is damaged.");
+    String start = startFor(register);
+    if (!text.startsWith(start)) {
+      throw new IOException(register + " has been moved or copied since its backup was made.");
     }
-    Path own = register.toRealPath();
-    return Optional.of(Path.of(text.substring(KIND.length()))).filter(copy -> !copy.equals(own));
+    return Optional.of(Path.of(text.substring(start.length())));
   }
 
-  /** Takes what only the backup has, as it does if the register was put back from a snapshot. */
-  synchronized void restore(RegisterTables own) {
-    var _ =
-        withCopy(
-            own,
-            (path, copy) -> {
-              if (copy.journalLength() >= own.journalLength()
-                  && bringUp(own, own.spares(), copy, copy.spares())) {
-                tell.accept(
-                    "%s was older than its backup %s, and has taken the later changes."
-                        .formatted(register, path));
-              }
-            });
+  /** The note names its register too, so that a copy of the folder leaves the backup alone. */
+  private static String startFor(Path register) throws IOException {
+    return KIND + register.toRealPath() + "\n";
+  }
+
+  /**
+   * Takes what only the backup has, as it does if the register was put back from a snapshot.
+   * Returns why it could not, or nothing.
+   */
+  synchronized String restore(RegisterTables own) {
+    return withCopy(
+        own,
+        (path, copy) -> {
+          if (copy.journalLength() < own.journalLength()) {
+            return;
+          }
+          boolean tookLines = bringUp(own, new BitSet(), copy, new BitSet());
+          // A spare that a damaged backup fails to list was not sent.
+          BitSet handedOut = RegisterTurns.replay(own).handedOut();
+          handedOut.and(own.spares());
+          if (bringUp(own, handedOut, copy, copy.spares()) || tookLines) {
+            tell.accept(
+                "%s was older than its backup %s, and has taken the later changes."
+                    .formatted(register, path));
+          }
+        });
   }
 
   /** {@code changed} is whether this turn has written anything. */

@@ -127,6 +127,31 @@ public final class RegisterBackup {
     make(path, out, null, tell);
   }
 
+  /**
+   * Gives a register from a snapshot the later changes. Only that takes its passphrase. Call it in
+   * a turn.
+   */
+  static void catchUp(Path register, Consumer<String> tell) throws IOException {
+    Copy own = Copy.at(register);
+    try {
+      Path path = LatestBackup.of(register).filter(Files::isRegularFile).orElse(null);
+      Copy latest = path == null ? null : Copy.at(path);
+      if (latest == null || !latest.sealing.equals(own.sealing) || own.hasAllOf(latest)) {
+        return;
+      }
+    } catch (IOException unusable) {
+      tell.accept("the earlier backup was not compared: " + unusable.getMessage());
+      return;
+    }
+    try (RegisterTables tables = RegisterTables.open(register, RegisterKey.NONE)) {
+      String trouble = new LatestBackup(register, tell).restore(tables);
+      if (!trouble.isEmpty()) {
+        tell.accept("keep the earlier backup: " + trouble);
+      }
+    }
+    RegisterFiles.eraseRollbackFile(register);
+  }
+
   /** The latest backup, if it is within reach and the register has all of it. Call it in a turn. */
   static Optional<Copy> replaceable(Path register) throws IOException {
     Path path = LatestBackup.of(register).filter(Files::isRegularFile).orElse(null);
@@ -144,6 +169,9 @@ public final class RegisterBackup {
   static void make(Path path, Path out, @Nullable Copy older, Consumer<String> tell)
       throws IOException {
     RegisterFiles.requireRegister(path);
+    Path folder = out.toAbsolutePath().resolveSibling("");
+    Require.that(
+        Files.isDirectory(folder), "there is no folder " + folder + ". Is its disk mounted?");
     boolean replaces = Files.exists(out, LinkOption.NOFOLLOW_LINKS);
     Path target = replaces ? out.toRealPath() : out;
     if (replaces
@@ -151,6 +179,9 @@ public final class RegisterBackup {
             || !RegisterFiles.isRegister(target)
             || Files.isSameFile(path, target))) {
       throw new FileAlreadyExistsException(out.toString());
+    }
+    try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
+      catchUp(path, tell);
     }
     try (var _ = RegisterLock.BACKUPS.await(path, RegisterLock.PATIENCE, tell);
         var _ = lockIfUsed(target);

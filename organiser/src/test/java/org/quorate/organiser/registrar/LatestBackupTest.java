@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.organiser.Database;
 
 class LatestBackupTest {
@@ -124,5 +126,48 @@ class LatestBackupTest {
         assertEquals(1234, Files.getAttribute(file, "unix:uid"), file::toString);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewBackupOrPassphraseAfterASnapshotKeepsTheLaterChanges(boolean relocks)
+      throws IOException {
+    byte[] snapshot = Files.readAllBytes(roll.secret(1));
+    roll.correct(CORRECTED);
+    Files.write(roll.secret(1), snapshot);
+    if (relocks) {
+      RegisterFiles.relock(roll.secret(1), () -> "for tests only", _ -> {});
+    } else {
+      RegisterBackup.make(roll.secret(1), dir.resolve("tonight"), _ -> {});
+    }
+    assertEquals(1, RegisterBackup.Copy.at(roll.secret(1)).lines());
+  }
+
+  @Test
+  void sparesThatItHasLostStayInTheRegister() throws IOException {
+    List<Object> before = content(roll.secret(1));
+    try (Database damaged = new Database(backup)) {
+      damaged.run("DELETE FROM spares");
+    }
+    roll.desk(1).open().close();
+    assertEquals(before, content(roll.secret(1)));
+  }
+
+  @Test
+  void aCopyOfTheFolderLeavesItAlone(@TempDir Path trial) throws IOException {
+    List<Object> before = content(backup);
+    Path secret = Files.copy(roll.secret(1), trial.resolve("secret"));
+    Files.copy(Path.of(roll.secret(1) + ".backed-up"), trial.resolve("secret.backed-up"));
+    try (Register copy = new RegisterTurns(secret, roll.manifest, roll.notes::add).open()) {
+      copy.correct(List.of(roll.member("M1").withEmail("trial@example.net")));
+    }
+    assertEquals(before, content(backup));
+    assertHolds("is in no backup", roll.notes);
+  }
+
+  @Test
+  void noneIsMadeWhereItsDiskIsNotMounted() {
+    assertRefused(
+        "no folder", () -> RegisterBackup.make(roll.secret(1), dir.resolve("usb/backup"), _ -> {}));
   }
 }
