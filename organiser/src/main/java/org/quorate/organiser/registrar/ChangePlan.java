@@ -250,8 +250,12 @@ final class ChangePlan {
       correct(upToDate.apply(holder), earlier, begun.activate(), like);
       return Optional.empty();
     }
+    // Only an amendment gives her a new id in both registrars' files.
+    boolean needsRequest =
+        idChange != null && desk.board().manifest().definition().registrars() == 2;
     if (hasNewCode(earlier)
         && !moves(holder)
+        && !needsRequest
         && (!cancels || register.journal().hasCancelled(earlier.index()))) {
       boolean held = register.journal().isHeld(earlier.index());
       if (!held) {

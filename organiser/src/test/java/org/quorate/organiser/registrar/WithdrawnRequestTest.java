@@ -3,6 +3,7 @@ package org.quorate.organiser.registrar;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
@@ -91,5 +92,15 @@ class WithdrawnRequestTest {
     run(Action.REVOKE, OpenRoll.id("N1"), 1);
     run(Action.ADD, late.withId("N2"), 1, 2, 1);
     assertBothHalvesOfOneCodeIn("North");
+  }
+
+  @Test
+  void aNewIdThatIsGivenOnlyInTheLastStepReachesBothFiles() throws IOException {
+    run(Action.REPLACE, M1, 1, 2);
+    for (int k : List.of(1, 2, 1)) {
+      roll.amender(k, Action.REPLACE, Permit.NONE).rename("M1", OpenRoll.id("X1"), _ -> {});
+    }
+    assertHolds("has not voted", roll.desk(2).lookUp("X1"));
+    assertEquals(roll.desk(1).lookUp("X1"), roll.desk(2).lookUp("X1"));
   }
 }
