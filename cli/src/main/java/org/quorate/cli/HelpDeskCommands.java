@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.addresses.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
+import org.quorate.organiser.desk.CommandLog;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.Amender.Action;
 import org.quorate.organiser.registrar.Amender.Permit;
@@ -47,7 +48,7 @@ final class HelpDeskCommands {
         names = "--wait",
         paramLabel = "SECONDS",
         defaultValue = "30",
-        description = "How long to wait for the board. Default: 30.")
+        description = "How long to wait for the board, or for another command. Default: 30.")
     private int seconds;
 
     abstract int run(HelpDesk desk) throws IOException;
@@ -135,7 +136,17 @@ final class HelpDeskCommands {
       return list != null;
     }
 
-    Amender.Report amend(Amender amender, Particulars given, Amender.Delivery delivery)
+    Amender.Report amend(
+        HelpDesk desk, Amender amender, Particulars given, Amender.Delivery delivery)
+        throws IOException {
+      try (CommandLog log = CommandLog.amending(desk, amender.action(), id == null ? "" : id)) {
+        Amender.Report report = amend(amender, given, delivery);
+        log.ended(report);
+        return report;
+      }
+    }
+
+    private Amender.Report amend(Amender amender, Particulars given, Amender.Delivery delivery)
         throws IOException {
       String newId = newId();
       if (newId != null) {
@@ -157,7 +168,7 @@ final class HelpDeskCommands {
 
     int report(String done, Amender.Report report) {
       report.refusals().forEach(refusal -> System.err.println("quorate: " + refusal));
-      report.done().forEach(System.err::println);
+      report.done().forEach(member -> System.err.println(member.describe()));
       if (!report.requested().isEmpty()) {
         report.requested().forEach(System.err::println);
         System.err.printf(
@@ -192,12 +203,12 @@ final class HelpDeskCommands {
       Links links = new Links(site, desk.board().manifest().definition().wordings());
       if (out != null) {
         ElectionFolder.requireOutside(folder.dir, out);
-        return amend(amender, given, NewCodesFile.at(out, links));
+        return amend(desk, amender, given, NewCodesFile.at(out, links));
       }
       if (isList()) {
         throw new IllegalArgumentException("with --list, name the file for the codes with --out.");
       }
-      return amend(amender, given, codes -> print(codes, links));
+      return amend(desk, amender, given, codes -> print(codes, links));
     }
 
     private static void print(List<Amender.NewCode> codes, Links links) throws IOException {
@@ -233,13 +244,23 @@ final class HelpDeskCommands {
             "Let --column or the list change her section or weight. If that is refused, she keeps her code.")
     private boolean move;
 
+    @Option(
+        names = "--cancel-letters",
+        description =
+            "Her letter was lost or stolen: no envelope of her earlier letters will count.")
+    private boolean cancel;
+
     @Override
     Amender.Report give(HelpDesk desk, Amender amender) throws IOException {
       Amender.Report report = super.give(desk, amender);
       if (!report.done().isEmpty()
+          && !cancel
           && desk.board().manifest().definition().paperVoting().isPresent()) {
         System.err.println(
-            "note: the envelope of her earlier letter still counts, unless she votes online or posts a newer one, or that letter says otherwise. To cancel a lost or stolen letter, run `quorate roll revoke` and then `quorate roll add`."
+            "note: the envelope of her earlier letter still counts, unless she votes online or posts a newer one, or that letter says otherwise. To cancel a lost or stolen letter, run "
+                + (desk.board().manifest().definition().paperVersion() > 1
+                    ? "this with --cancel-letters."
+                    : "`quorate roll revoke` and then `quorate roll add`.")
                 + (move
                     ? " If the move changes her questions, or whether she is counted in public, it no longer counts: tell her to vote again."
                     : ""));
@@ -254,7 +275,7 @@ final class HelpDeskCommands {
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      Permit permit = move ? Permit.MOVE : Permit.NONE;
+      Permit permit = (move ? Permit.MOVE : Permit.NONE).cancellingIf(cancel);
       return report("Codes replaced", give(desk, amender(desk, Action.REPLACE, permit)));
     }
   }
@@ -294,7 +315,7 @@ final class HelpDeskCommands {
     @Override
     int run(HelpDesk desk) throws IOException {
       Amender amender = amender(desk, Action.REVOKE, Permit.NONE);
-      return report("Codes revoked", amend(amender, new Particulars(), _ -> {}));
+      return report("Codes revoked", amend(desk, amender, new Particulars(), _ -> {}));
     }
   }
 

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.organiser.desk.CommandLog;
 import org.quorate.organiser.registrar.Corrector;
 import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.ListConverter;
 import org.quorate.organiser.registrar.RegisterBackup;
 import picocli.CommandLine.Command;
@@ -51,8 +53,12 @@ final class RegisterCommands {
 
     @Override
     int run(HelpDesk desk) throws IOException {
-      List<String> done = correct(new Corrector(desk, codes));
-      done.forEach(System.out::println);
+      List<Holder> done;
+      try (CommandLog log = CommandLog.correcting(desk, id == null ? "" : id)) {
+        done = correct(new Corrector(desk, codes));
+        log.done(done);
+      }
+      done.forEach(member -> System.out.println(member.describe()));
       if (codes != null) {
         System.out.println(codes + " now has checks of the addresses in your file.");
       }
@@ -60,7 +66,7 @@ final class RegisterCommands {
       return 0;
     }
 
-    private List<String> correct(Corrector corrector) throws IOException {
+    private List<Holder> correct(Corrector corrector) throws IOException {
       if (id == null && list == null && codes != null) {
         given.requireNone();
         return corrector.run();
@@ -109,7 +115,8 @@ final class RegisterCommands {
 
   @Command(
       name = "backup",
-      description = "Registrar: copy your file safely, even while the help desk runs.",
+      description =
+          "Registrar: copy your file safely, even while the help desk runs. Later changes reach that copy too.",
       footer = {
         "%nExample:",
         "  quorate roll backup --secret roll.secret --out /media/safe/roll.secret"
@@ -131,8 +138,8 @@ final class RegisterCommands {
 
     @Override
     public Integer call() throws IOException {
-      RegisterBackup.make(secret, out);
-      System.out.println("Copied to " + out + ".");
+      RegisterBackup.make(secret, out, text -> System.err.println("note: " + text));
+      System.out.println("Copied to " + out + ". Later changes reach it too, while it is there.");
       return 0;
     }
   }

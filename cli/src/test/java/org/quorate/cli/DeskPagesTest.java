@@ -16,6 +16,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -63,6 +66,8 @@ class DeskPagesTest extends ServedDeskFixture {
     DeskVisitor carl = as("carl");
     DeskVisitor olive = as("olive");
     assertHolds("/member?id=01", carl.post("/", "q", "ADA"));
+    assertFalse(carl.at.toString().contains("ADA"));
+    assertHolds("/member?id=01", carl.get(carl.at.toString()));
     carl.get("/member?id=01");
     assertHolds("has been sent", carl.post("/new-code"));
     assertEquals(List.of(), codesIn(carl.page));
@@ -108,6 +113,16 @@ class DeskPagesTest extends ServedDeskFixture {
     assertHolds("that ballot stands", carl.post("/new-code"));
     roll(0, 1, "revoke", "04");
     assertHolds("Taken off", carl.get("/member?id=04"));
+    assertHolds("<td>(command)<td>Taken off the roll<td>04<td>Done", olive.get("/log"));
+    roll(1, 1, "revoke", "05");
+    assertHolds("<td>Taken off the roll<td>05<td>Failed", olive.get("/log"));
+    roll(
+        0,
+        1,
+        "correct",
+        "--list",
+        Files.writeString(dir.resolve("new.csv"), "member_id,email\n05,ed@example.net\n"));
+    assertHolds("<td>Correct the details<td>05<td>Done", olive.get("/log"));
     await(olive, "/overview", "<td>3<td>5<td>");
     assertHolds("<td>carl<td>Approve<td>02<td>Failed", olive.get("/log?q=02"));
     assertFalse(
@@ -187,13 +202,18 @@ class DeskPagesTest extends ServedDeskFixture {
       small.vote(0, mailedCode("ada@example.org"));
       assertHolds("has been used", member.get(link));
 
+      Instant hour = Instant.now().truncatedTo(ChronoUnit.HOURS);
       for (int tries = 4; tries <= 20; tries++) {
         member.post("/", "who", "2");
         assertEquals(tries < 20 ? 200 : 429, member.status);
       }
       requireNonNull(desk).destroy();
       desk.waitFor();
-      assertEquals(Collections.nCopies(3, "bo@example.org"), mails.stream().map(Mail::to).toList());
+      // Three for the day, and one for each hour in which she asked.
+      int links =
+          Duration.between(hour, Instant.now()).toHours() == 0 ? 4 : Math.clamp(mails.size(), 4, 5);
+      assertEquals(
+          Collections.nCopies(links, "bo@example.org"), mails.stream().map(Mail::to).toList());
       assertEquals(1, small.states().revoked().cardinality());
     }
   }

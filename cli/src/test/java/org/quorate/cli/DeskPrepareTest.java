@@ -223,6 +223,7 @@ class DeskPrepareTest extends ServedDeskFixture {
     olive.get("/approvals");
     olive.post("/approve");
     assertEquals(List.of(), codesIn(mails.take().text()));
+    assertHolds("no member has a code yet", press(organiser, "codes", "send_reminders"));
     assertHolds("2 sent", press(organiser, "codes", "send_codes"));
     assertHolds("0 sent, 2 sent before", press(organiser, "codes", "send_codes"));
     Mail bos =
@@ -234,6 +235,18 @@ class DeskPrepareTest extends ServedDeskFixture {
     assertHolds("letters-", press(organiser, "codes", "write_letters", "address", "Street+Town"));
     String letters = organiser.page.replaceFirst("(?s).*(/prepare/files/letters/[^\"]+).*", "$1");
     assertHolds("Cy\n3 Elm Rd York", organiser.get(letters));
+    assertFalse(organiser.get("/prepare/codes").contains("out of date"));
+    Cli.run(
+        0,
+        "roll",
+        "correct",
+        "3",
+        "--name=Cyd",
+        "--election",
+        small.election,
+        "--secret",
+        dir.resolve("roll.secret"));
+    assertHolds("letters are out of date", organiser.get("/prepare/codes"));
     for (String path : List.of(letters, "/prepare/codes", "/staff")) {
       olive.get(path);
       assertEquals(404, olive.status);
@@ -249,11 +262,18 @@ class DeskPrepareTest extends ServedDeskFixture {
 
     organiser.get("/member?id=1");
     organiser.post("/new-code");
-    small.vote(0, mailedCode("al@example.org"));
+    String als = mailedCode("al@example.org");
     organiser.get("/add");
     organiser.post("/add", "id", "9", "name", "Kit", "email", "kit@example.org");
     olive.get("/approvals");
     olive.post("/approve");
-    small.vote(0, mailedCode("kit@example.org"));
+    String kits = mailedCode("kit@example.org");
+    assertHolds("2 sent, 0 sent before", press(organiser, "codes", "send_reminders"));
+    assertEquals(
+        List.of("al@example.org", "kit@example.org"),
+        mails.stream().map(Mail::to).sorted().toList());
+    mails.clear();
+    small.vote(0, als);
+    small.vote(0, kits);
   }
 }

@@ -102,6 +102,7 @@ final class SnapshotGuard {
   private byte[] key;
   private long run;
   private long number;
+  private long drops;
   private long usesAtMark = -1;
   private Sent latest = new Sent(0, "");
 
@@ -170,6 +171,11 @@ final class SnapshotGuard {
   synchronized CompletableFuture<Void> askPeers() {
     renewMark();
     return witnesses.whenAnswered(number + 1);
+  }
+
+  /** How often it has ended every session. */
+  synchronized long drops() {
+    return drops;
   }
 
   /** Call it at each of the server's ticks. */
@@ -243,6 +249,7 @@ final class SnapshotGuard {
   }
 
   private void dropSessions() {
+    drops++;
     forget.run();
     witnesses.startAfresh(number);
   }

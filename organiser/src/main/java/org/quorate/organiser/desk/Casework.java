@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.desk.DeskBook.Act;
@@ -16,6 +17,7 @@ import org.quorate.organiser.registrar.CodeState;
 import org.quorate.organiser.registrar.DeskProposal;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
+import org.quorate.organiser.registrar.Details;
 import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.LiveDesk;
 import org.quorate.organiser.registrar.MemberSearch;
@@ -61,6 +63,10 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return live.find(id).orElseThrow(() -> new DeskRefusal(Reason.NO_MEMBER));
   }
 
+  boolean hasClosed() {
+    return live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get());
+  }
+
   /** Why she can get no new code here, as far as is known without asking the board. */
   Optional<Reason> obstacle(Holder member) {
     if (live.stateOf(member).equals(Optional.of(CodeState.VOTED))) {
@@ -69,7 +75,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     if (!member.hasCode()) {
       return Optional.of(Reason.NO_CODE);
     }
-    if (live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get())) {
+    if (hasClosed()) {
       return Optional.of(Reason.CLOSED);
     }
     if (live.definition().registrars() == 2) {
@@ -78,14 +84,51 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return SingleMails.canReach(member.email()) ? Optional.empty() : Optional.of(Reason.NO_EMAIL);
   }
 
-  void sendNewCode(Staff staff, Holder seen) throws IOException {
-    change(staff, Act.NEW_CODE, seen, () -> replaceAndMail(seen));
+  void sendNewCode(Staff staff, Holder seen, boolean cancels) throws IOException {
+    change(
+        staff,
+        cancels ? Act.CANCEL_LETTERS : Act.NEW_CODE,
+        seen,
+        () -> replaceAndMail(seen, cancels));
   }
 
   void replaceAndMail(Holder seen) throws IOException {
+    replaceAndMail(seen, false);
+  }
+
+  private void replaceAndMail(Holder seen, boolean cancels) throws IOException {
     DeskRefusal.unless(SingleMails.canReach(seen.email()), Reason.NO_EMAIL);
     mails.requireRecipient(seen);
-    mail(live.replace(seen));
+    mail(live.replace(seen, cancels));
+  }
+
+  /** A new code for her own screen. She needs no mailbox, but one that she has must be in reach. */
+  Amender.NewCode replaceToShow(Holder seen) throws IOException {
+    try {
+      if (SingleMails.canReach(seen.email())) {
+        mails.requireRecipient(seen);
+      }
+    } catch (DeskRefusal refusal) {
+      if (refusal.reason != Reason.NO_EMAIL) {
+        throw refusal;
+      }
+    }
+    return live.replace(seen);
+  }
+
+  /** Mails such a code. Until that succeeds, her page says that it may not have gone out. */
+  void mailShown(Amender.NewCode code) throws IOException {
+    try {
+      if (SingleMails.canReach(code.holder().email())) {
+        DeskRefusal.unless(
+            member(code.holder().id()).equals(code.holder()), Reason.CHANGED_MEANWHILE);
+        mails.sendCode(code, deadline.get());
+      }
+    } catch (IOException | RuntimeException e) {
+      live.notMailed(code);
+      throw e;
+    }
+    live.mailed(code);
   }
 
   /** Sends a code that the mail server did not take, unless it has gone another way since. */
@@ -110,7 +153,30 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     live.mailed(code);
   }
 
-  void askCorrection(Staff staff, Holder seen, Holder wanted) throws IOException {
+  /** Her details as a form gave them back. It changes line breaks in fields that nobody touched. */
+  private static Holder edited(Holder seen, Holder typed) {
+    BinaryOperator<String> field =
+        (before, after) -> withoutBreaks(before).equals(withoutBreaks(after)) ? before : after;
+    List<String> headings = seen.details().headings();
+    List<String> cells =
+        headings.stream()
+            .map(one -> field.apply(seen.details().get(one), typed.details().get(one)))
+            .toList();
+    return new Holder(
+        seen.index(),
+        seen.id(),
+        field.apply(seen.name(), typed.name()),
+        field.apply(seen.email(), typed.email()),
+        field.apply(seen.language(), typed.language()),
+        new Details(headings, cells));
+  }
+
+  private static String withoutBreaks(String text) {
+    return text.replaceAll("[\r\n]", "").strip();
+  }
+
+  void askCorrection(Staff staff, Holder seen, Holder typed) throws IOException {
+    Holder wanted = edited(seen, typed);
     DeskRefusal.unless(!wanted.equals(seen), Reason.NOTHING_NEW);
     DeskRefusal.unless(
         wanted.email().isEmpty() || wanted.email().equals(seen.email()) || isBare(wanted.email()),
@@ -126,6 +192,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
   }
 
   void askAddition(Staff staff, Holder newcomer, List<String> unlike) throws IOException {
+    DeskRefusal.unless(!hasClosed(), Reason.CLOSED);
     DeskRefusal.unless(isBare(newcomer.email()), Reason.BAD_EMAIL);
 
     change(
@@ -149,7 +216,8 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
         proposal.member(),
         () -> {
           DeskRefusal.unless(!staff.name().equals(proposal.by()), Reason.OWN_PROPOSAL);
-          DeskRefusal.unless(book.find(proposal.by()).isPresent(), Reason.ASKER_GONE);
+          DeskRefusal.unless(
+              book.hasStayed(proposal.by(), proposal.member().id()), Reason.ASKER_GONE);
           if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
             Holder old = member(proposal.member().id());
             // First, so that no kill leaves an address changed and its owner untold.

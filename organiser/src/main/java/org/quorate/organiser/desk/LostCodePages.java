@@ -17,7 +17,6 @@ import org.quorate.group.Entropy;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Allowance;
-import org.quorate.organiser.mail.SingleMails;
 import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.CodeState;
@@ -72,6 +71,10 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
 
   @Override
   public void serve(PageCall call) throws IOException {
+    if (work.hasClosed() && call.path().equals("/")) {
+      say(call, 410, "closed");
+      return;
+    }
     switch (call.route()) {
       case "GET /" -> {
         call.model.put("asks", true);
@@ -104,21 +107,28 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     }
     say(call, 200, "link_sent");
     String typed = call.field("who");
+
     mailing.execute(() -> mailLinks(typed));
+  }
+
+  private List<Holder> named(String typed) throws IOException {
+    return work.live().search(typed).members().stream()
+        .filter(
+            member ->
+                member.email().equalsIgnoreCase(typed)
+                    || MemberIds.likeness(member.id()).equals(MemberIds.likeness(typed)))
+        .toList();
   }
 
   private void mailLinks(String typed) {
     try {
-      for (Holder member : work.live().search(typed).members()) {
-        boolean named =
-            member.email().equalsIgnoreCase(typed)
-                || MemberIds.likeness(member.id()).equals(MemberIds.likeness(typed));
-        if (named) {
-          try {
-            mailLink(member.id());
-          } catch (DeskRefusal refusal) {
-            retries.after(refusal, "link " + member.id(), () -> mailLink(member.id()));
-          }
+      List<Holder> asTyped = named(typed);
+      // A phone's keyboard curls an apostrophe.
+      for (Holder member : asTyped.isEmpty() ? named(typed.replaceAll("[‘’]", "'")) : asTyped) {
+        try {
+          mailLink(member.id());
+        } catch (DeskRefusal refusal) {
+          retries.after(refusal, "link " + member.id(), () -> mailLink(member.id()));
         }
       }
     } catch (IOException | IllegalStateException e) {
@@ -136,17 +146,32 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
         address.resolve(
             "/confirm?id=%s&until=%s&seal=%s"
                 .formatted(PageCall.encoded(member.id()), pass.get("until"), pass.get("seal")));
-    Allowance links = Allowance.daily("links " + id, LINKS_A_DAY).exceptFailures();
-    work.book()
-        .change(
-            "",
-            Act.SEND_LINK,
-            id,
-            links,
-            () ->
-                DeskRefusal.unless(
-                    work.tell(member, "link_mail", member.name() + "\n" + link, false),
-                    DeskRefusal.Reason.NO_EMAIL));
+    Database.Work mail =
+        () ->
+            DeskRefusal.unless(
+                work.tell(member, "link_mail", member.name() + "\n" + link, false),
+                DeskRefusal.Reason.NO_EMAIL);
+    try {
+      work.book()
+          .change(
+              "",
+              Act.SEND_LINK,
+              id,
+              Allowance.daily("links " + id, LINKS_A_DAY).exceptFailures(),
+              mail);
+    } catch (DeskRefusal refusal) {
+      if (refusal.reason != DeskRefusal.Reason.OVER_LIMIT) {
+        throw refusal;
+      }
+      // Anyone can ask in her name, so she is refused only while a link that she was sent works.
+      work.book()
+          .change(
+              "",
+              Act.SEND_LINK,
+              id,
+              Allowance.inAll("link " + byMail.series(member), 1).exceptFailures(),
+              mail);
+    }
   }
 
   private void confirm(PageCall call) throws IOException {
@@ -188,34 +213,36 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     }
     call.model.put("votes", byPortal.issue(member));
     call.model.put("heading", member.name().isEmpty() ? member.id() : member.name());
-    call.letFormsLeadTo(work.mails().site);
+
     call.show("lost_code");
   }
 
   private void vote(PageCall call) throws IOException {
     Holder member = byPortal.holder(call).orElse(null);
-    List<String> link = new ArrayList<>();
+    List<Amender.NewCode> made = new ArrayList<>();
     if (member == null) {
       say(call, 403, "portal_failed");
-    } else if (replace(call, Act.PORTAL_CODE, member, () -> link.add(newLink(member)))) {
-      call.redirect(link.getFirst());
+    } else if (replace(call, Act.PORTAL_CODE, member, () -> made.add(work.replaceToShow(member)))) {
+      Amender.NewCode fresh = made.getFirst();
+      String link = work.mails().linkTo(fresh);
+      call.leadOnTo(link);
+      call.model.put("ballot", link);
+      call.model.put("heading", call.words.get("to_ballot"));
+      try {
+        call.show("lost_code");
+      } finally {
+        mailToo(fresh);
+      }
     }
   }
 
-  /**
-   * The code is mailed too, so that she can come back, and hears if it was not she who signed in.
-   */
-  private String newLink(Holder member) throws IOException {
-    Amender.NewCode fresh = work.live().replace(member);
+  /** So she can come back, and hears if it was not she who signed in. */
+  void mailToo(Amender.NewCode shown) throws IOException {
     try {
-      if (SingleMails.canReach(member.email())) {
-        work.mails().sendCode(fresh, work.deadline().get());
-      }
-    } catch (DeskRefusal unsent) {
-      LOG.warn("the code that a member got by the portal was not mailed: {}", unsent.getMessage());
+      work.mailShown(shown);
+    } catch (DeskRefusal refusal) {
+      retries.after(refusal, "shown " + shown.holder().index(), () -> work.mailShown(shown));
     }
-    work.live().mailed(fresh);
-    return work.mails().linkTo(fresh);
   }
 
   /** Tells her if it fails. */

@@ -60,7 +60,8 @@ public record Holder(
       throw new IllegalArgumentException(
           "a member's id is 1 to " + MAX_ID_CHARS + " characters on one line.");
     }
-    Stream.of(List.of(name, email), details.headings(), details.cells())
+    // The headings are the roll's own, or are refused for not being so.
+    Stream.of(List.of(name, email), details.cells())
         .flatMap(List::stream)
         .forEach(DisplayText::requireUngarbled);
     return this;
@@ -82,25 +83,64 @@ public record Holder(
     return new Holder(other, id, name, email, language, details);
   }
 
-  /** These details, with any that are empty taken from an earlier record. */
-  Holder over(Holder earlier) {
+  /**
+   * These details, with any that are empty taken from an earlier record. A new postal address
+   * leaves her section, even if that is a part of it.
+   */
+  Holder over(Holder earlier, Banding banding) {
     Details both;
     try {
       both = details.over(earlier.details);
     } catch (IllegalArgumentException doubt) {
       throw new IllegalArgumentException(shown(id) + ": " + doubt.getMessage(), doubt);
     }
+    int section =
+        banding.columns().section().isEmpty() ? -1 : both.indexOf(banding.columns().section());
+    if (section >= 0 && both.cells().get(section).isEmpty()) {
+      both.cells().set(section, earlier.details.get(banding.columns().section()));
+    }
     return new Holder(
-        earlier.index,
-        id,
-        name.isEmpty() ? earlier.name : name,
-        email.isEmpty() ? earlier.email : email.equalsIgnoreCase(NO_EMAIL) ? "" : email,
-        language.isEmpty() ? earlier.language : language,
-        both);
+            earlier.index,
+            id,
+            name.isEmpty() ? earlier.name : name,
+            email.isEmpty() ? earlier.email : email.equalsIgnoreCase(NO_EMAIL) ? "" : email,
+            language.isEmpty() ? earlier.language : language,
+            both)
+        .withNameAfter(earlier);
+  }
+
+  /** Carries a new first or last name into her whole name, unless that is new too. */
+  Holder withNameAfter(Holder earlier) {
+    if (!name.equals(earlier.name)) {
+      return this;
+    }
+    String whole = withPart(withPart(name, earlier, true), earlier, false);
+    return new Holder(index, id, whole, email, language, details);
+  }
+
+  private String withPart(String whole, Holder earlier, boolean isFirst) {
+    int column =
+        Headings.surest(isFirst ? Headings.FIRST_NAME : Headings.LAST_NAME, details.headings());
+    String was = column < 0 ? "" : earlier.details.get(details.headings().get(column));
+    String part = column < 0 ? "" : details.cells().get(column);
+    if (was.equals(part)) {
+      return whole;
+    }
+    String words = " " + whole + " ";
+    if (words.contains(" " + part + " ") && part.contains(was)) {
+      return whole;
+    }
+    if (was.isEmpty()) {
+      return (isFirst ? part + words : words + part).strip();
+    }
+    int at = isFirst ? words.indexOf(" " + was + " ") : words.lastIndexOf(" " + was + " ");
+    return at < 0
+        ? whole
+        : (words.substring(0, at + 1) + part + words.substring(at + 1 + was.length())).strip();
   }
 
   /** Her id, name and addresses, for a message. */
-  String describe() {
+  public String describe() {
     return Stream.of(id, name, email, details.street())
         .filter(text -> !text.isEmpty())
         .map(Holder::shown)
@@ -156,6 +196,13 @@ public record Holder(
       }
     }
     return new Holder(index, id, name, email, language, new Details(details.headings(), cells));
+  }
+
+  /** The same, with those of this code. */
+  Holder placedAt(int code, Banding banding) {
+    Map<String, String> cells = banding.cellsOf(banding.bandAt(code));
+    Details place = new Details(List.copyOf(cells.keySet()), List.copyOf(cells.values()));
+    return placedAs(new Holder(index, id, name, email, language, place), banding);
   }
 
   boolean isStoredLike(Holder other) {

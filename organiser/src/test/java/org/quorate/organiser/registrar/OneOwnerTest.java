@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.base.SecretDraft;
 import org.quorate.base.testing.KnownBug;
+import org.quorate.organiser.members.Banding;
 import org.quorate.protocol.entries.Amendment;
 
 /** A member's row owns her details, and no pending change or waiting request overwrites it. */
@@ -81,9 +82,14 @@ class OneOwnerTest {
     }
   }
 
-  private static DeskProposal ask(LiveDesk desk, Holder typed) throws IOException {
+  private DeskProposal ask(LiveDesk desk, Holder typed) throws IOException {
     Holder seen = desk.find(typed.id()).orElseThrow();
-    var asked = DeskProposal.change("carl", DeskProposal.Kind.CORRECTION, seen, typed.over(seen));
+    var asked =
+        DeskProposal.change(
+            "carl",
+            DeskProposal.Kind.CORRECTION,
+            seen,
+            typed.over(seen, Banding.of(roll.manifest.definition())));
     desk.propose(asked);
     return asked;
   }
@@ -171,7 +177,8 @@ class OneOwnerTest {
     roll.correct(MOVED);
     assertEquals("North", roll.member("M1").details().get("Branch"));
     assertRefused("interrupted", () -> roll.amend(Amender.Action.ADD, NIA.withId("S1")));
-    assertRefused("interrupted", () -> roll.amend(Amender.Action.REPLACE, M1));
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertHolds("is withdrawn", roll.notes);
     moveToNewId(1);
     moveToNewId(2);
     moveToNewId(1);
@@ -229,6 +236,7 @@ class OneOwnerTest {
       assertRefused("LIKE_A_MEMBER", () -> desk.propose(daughter("77")));
       desk.propose(daughter("77", "M1"));
       assertRefused("\"77\"", () -> desk.propose(daughter("0077", "M1")));
+      assertRefused("\"M1\"", () -> roll.amend(Amender.Action.ADD, daughter("88").member()));
       roll.amender(1, Amender.Action.ADD, Amender.Permit.ANOTHER_PERSON)
           .run(List.of(daughter("88").member()), roll.handed::addAll);
       assertRefused("\"88\"", () -> desk.add(daughter("77", "M1")));
@@ -241,7 +249,7 @@ class OneOwnerTest {
     Path backup = dir.resolve("backup");
     try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
       desk.propose(daughter("77", "M1"));
-      RegisterBackup.make(roll.secret(1), backup);
+      roll.backUpAndDetach(backup);
       desk.mailed(desk.add(daughter("77", "M1")));
     }
     Files.copy(backup, roll.secret(1), StandardCopyOption.REPLACE_EXISTING);
@@ -264,8 +272,8 @@ class OneOwnerTest {
   }
 
   @Test
-  @KnownBug(id = "B1012", failsWith = "printed twice")
-  void aRegisterFromASnapshotPrintsNoCodeTwice() throws IOException {
+  @KnownBug(id = "B1200", failsWith = "printed twice")
+  void aRegisterFromASnapshotPrintsNoCodeTwiceEvenWithNoBackup() throws IOException {
     killAfter(Step.HELD, Amender.Action.REPLACE, M1);
     byte[] snapshot = Files.readAllBytes(roll.secret(1));
     roll.amend(Amender.Action.REPLACE, M1);
