@@ -9,7 +9,7 @@ Models, as testers, left these leads after release 0.6.0. Each was seen once, or
 | `extend` writes the hold on the old machine of a moved counter | Read. A time that she signs now reaches that counter as [a stance](bugs/B121.md). A withdrawal does so only if the counter has no hold of its own, and the command says which file it wrote. |
 | After `notice move`, "the same options" fail with `--listen OLD=...` | Read. The node rightly refuses an address that it does not serve. The command and the manual now say to change it. |
 | 0.5.0's `extend` against an upgraded counter, and 0.5.0 on a migrated folder | Not changed: old programs need not work with new nodes or files. |
-| `roll backup --out` makes missing folders | Not tried here. |
+| `roll backup --out` makes missing folders | Not changed here. |
 | With only the board off, `status` says that the count has no authorities | Read: a counter that waits for the board is left out of that number. Not changed here. |
 | One replaced code in a section of one makes counters wait for `authority confirm` | Read. It is meant: all of that section's first codes are then withdrawn, and the wait loses nothing. |
 | The board dies between a confirmed change and the authorities' saving of its head | Read. `restore` goes by [the replicas' marks](bugs/B968.md), which need no authority. |
@@ -35,4 +35,7 @@ Each case ran once on the real programs, with two authorities and one replica. E
 | 63 or 64 replicas | The formats take 64, and `election define` refuses more than 63 | The consensus page says both. |
 | A quorum of 6 replicas | Consensus takes 5, and a head 4. Any two of either share an honest replica | The consensus page names both. |
 | The sizes of a ballot and of the election folder | The larger ballot, and the smaller folder | The table of disks was version 2's, and a quarter too low for workers. It is recomputed from the specification. |
+| Until when an extension wins | Until the close is signed, which [no design can improve](bugs/B765.md) | The manual says so where it gives the command. |
+| Keeping `codes.csv` | Only `--again` and reminders with her own link need it | The page on mail says so. |
+| What clerks can do | Less than the commands | The manual no longer says "the same". |
 | What the second verifier leaves out | `sections` too | Its README says so. |

@@ -108,7 +108,7 @@ public final class DataFolder implements AutoCloseable {
 
   /** Replaces a private file durably. After a crash it holds the old bytes or the new, whole. */
   public synchronized void write(String name, byte[] bytes) throws IOException {
-    PendingFile.replaceSecret(resolve(name), bytes);
+    PendingFile.replacePrivate(resolve(name), bytes);
     known.put(name, bytes);
   }
 
@@ -124,7 +124,7 @@ public final class DataFolder implements AutoCloseable {
           try {
             if (!holds(name, bytes)) {
               LOG.warn("{} is damaged, and is written again", resolve(name));
-              PendingFile.replaceSecret(resolve(name), bytes);
+              PendingFile.replacePrivate(resolve(name), bytes);
             }
           } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -23,15 +23,19 @@ import java.util.Set;
  * Who may use a new file or folder. That depends on where it is, and not on who made it or with
  * what umask, so a command that root runs never locks a node or a registrar out.
  *
- * <p>It gets the owner and group of the file that it replaces or serves, and otherwise of its
- * folder. In a folder where anyone may write it stays its maker's, since a stranger could have left
- * that file.
+ * <p>It gets the owner and group of the file that it replaces or serves, and otherwise, unless it
+ * is secret, of its folder. In a folder where anyone may write it stays its maker's, since a
+ * stranger could have left that file.
  */
 public enum Ownership {
   /** Whoever may enter its folder may read it. */
   PUBLIC,
   /** Only its owner may use it. */
-  PRIVATE;
+  PRIVATE,
+  /**
+   * The same, for codes and keys. Its folder's owner may be a stranger, and so is never given it.
+   */
+  SECRET;
 
   private static final int ROOT = 0;
   private static final int ALL_READ = 0b100_100_100;
@@ -120,13 +124,13 @@ public enum Ownership {
       return;
     }
     Optional<Status> old = target.equals(path) ? Optional.empty() : Status.ifAny(target);
-    Status model = old.orElse(folder);
+    Status model = old.orElse(this == SECRET ? made : folder);
     if (made.group != model.group) {
       trySet(path, "gid", model.group);
     }
     if (made.user != model.user
         && !trySet(path, "uid", model.user)
-        && this == PRIVATE
+        && this != PUBLIC
         && old.isPresent()
         && model.user != ROOT
         && made.user != folder.user) {

@@ -36,6 +36,10 @@ public final class PendingFile implements AutoCloseable {
   }
 
   public static PendingFile openSecret(Path target) throws IOException {
+    return new PendingFile(target, Ownership.SECRET);
+  }
+
+  public static PendingFile openPrivate(Path target) throws IOException {
     return new PendingFile(target, Ownership.PRIVATE);
   }
 
@@ -54,15 +58,23 @@ public final class PendingFile implements AutoCloseable {
 
   /** Writes a public file, in place of any that has its name. */
   public static void replace(Path target, byte[] content) throws IOException {
-    try (PendingFile file = open(target)) {
-      file.write(0, content);
-      file.commit();
-    }
+    replace(target, content, Ownership.PUBLIC);
   }
 
   /** As {@link #replace}, for a file that only its owner may read. */
   public static void replaceSecret(Path target, byte[] content) throws IOException {
-    try (PendingFile file = openSecret(target)) {
+    replace(target, content, Ownership.SECRET);
+  }
+
+  /**
+   * The same, for a node's or a register's own state, which its folder's owner must be able to use.
+   */
+  public static void replacePrivate(Path target, byte[] content) throws IOException {
+    replace(target, content, Ownership.PRIVATE);
+  }
+
+  private static void replace(Path target, byte[] content, Ownership ownership) throws IOException {
+    try (PendingFile file = new PendingFile(target, ownership)) {
       file.write(0, content);
       file.commit();
     }

@@ -24,12 +24,14 @@ import java.util.Objects;
  */
 public final class SecretDraft implements AutoCloseable {
   private final Path target;
+  private final Path ownedLike;
   private final Path folder;
   private final Path copy;
   private final FileChannel unnamed;
   private boolean abandoned;
 
-  private SecretDraft(Path target) throws IOException {
+  private SecretDraft(Path target, Path ownedLike) throws IOException {
+    this.ownedLike = ownedLike;
     this.target = target;
     folder = PendingFile.createFolder(Objects.requireNonNull(target.toAbsolutePath().getParent()));
     copy = Path.of(target + ".partial");
@@ -39,7 +41,12 @@ public final class SecretDraft implements AutoCloseable {
   }
 
   public static SecretDraft open(Path target) throws IOException {
-    return new SecretDraft(target);
+    return new SecretDraft(target, target);
+  }
+
+  /** For a copy, which belongs to the owner of its original. */
+  public static SecretDraft openCopy(Path target, Path original) throws IOException {
+    return new SecretDraft(target, original.toRealPath());
   }
 
   /** Writes a new file, or fails if a file has that name already. */
@@ -126,7 +133,7 @@ public final class SecretDraft implements AutoCloseable {
     if (abandoned) {
       throw new InterruptedIOException("interrupted before " + target + " was written.");
     }
-    return Ownership.PRIVATE.create(copy, target);
+    return Ownership.SECRET.create(copy, ownedLike);
   }
 
   private synchronized void abandon() {

@@ -39,13 +39,17 @@ class OwnershipTest {
   }
 
   @Test
-  void newFilesBelongToTheOwnerOfTheirFolder() throws IOException {
+  void newFilesBelongToTheOwnerOfTheirFolderUnlessTheyAreSecret() throws IOException {
     give(dir, "rwx------");
     PendingFile.replace(dir.resolve("a/b/public"), new byte[1]);
     SecretDraft.create(dir.resolve("secret"), new byte[1]);
+    PendingFile.replaceSecret(dir.resolve("keys"), new byte[1]);
+    PendingFile.replacePrivate(dir.resolve("state"), new byte[1]);
     InPlace.change(dir.resolve("changed"), _ -> {});
     assertAccess("1234:2345 rw-r--r--", "a/b/public");
-    assertAccess("1234:2345 rw-------", "secret");
+    assertAccess("0:0 rw-------", "secret");
+    assertAccess("0:0 rw-------", "keys");
+    assertAccess("1234:2345 rw-------", "state");
     assertAccess("1234:2345 rw-r--r--", "changed");
   }
 

@@ -2,6 +2,7 @@ package org.quorate.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
@@ -220,5 +221,21 @@ class RestoredRollTest extends RestoreFixture {
     Files.delete(small.election.resolve("restored-1"));
     assertHolds("--era 1", restore(1, "r1", "--registrar-file-lost"));
     assertHolds("era 1", restore(0, "r1", "--registrar-file-lost", "--era=1"));
+  }
+
+  /** B1304: her backup lacks a new code that the copy has, and both lack the next one. */
+  @Test
+  void aNamedMemberLosesHerCodeInTheCopyAndNobodyGetsHerLostOne() throws Exception {
+    open(1, 10, "");
+    Files.copy(secret(1), secret(0));
+    String second = codesIn(roll(0, 1, "replace", "01", SITE)).getFirst();
+    mirror("copy", 2);
+    small.stop("a1", "a2", "a3");
+    String third = codesIn(roll(0, 1, "replace", "01", SITE)).getFirst();
+    loseDisks();
+    export(0, 0, "copy", "list", "--revoked=01");
+    restoreAll(3, list("list"), "--registrar-file-lost");
+    small.vote(5, second);
+    assertNotEquals(third, codesIn(roll(0, 0, "replace", "02", SITE)).getFirst());
   }
 }

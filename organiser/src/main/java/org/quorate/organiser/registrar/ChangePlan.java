@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
@@ -426,11 +427,19 @@ final class ChangePlan {
     return spare;
   }
 
+  /**
+   * An old copy takes the last, since the newer one took the first, and a restore may have lost
+   * that.
+   */
   private int nextOf(BitSet spares, int band) {
-    return spares.stream()
-        .filter(spare -> banding.bandAt(spare) == band)
-        .findFirst()
-        .orElse(Amendment.NONE);
+    IntStream inTurn =
+        register.journal().followed() == 0
+            ? spares.stream()
+            : IntStream.iterate(
+                spares.length() - 1,
+                spare -> spare >= 0,
+                spare -> spares.previousSetBit(spare - 1));
+    return inTurn.filter(spare -> banding.bandAt(spare) == band).findFirst().orElse(Amendment.NONE);
   }
 
   /** The second registrar signs only what her own register shows to be this change for her. */

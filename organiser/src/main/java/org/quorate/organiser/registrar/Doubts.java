@@ -57,7 +57,7 @@ final class Doubts {
   void noteShown() throws IOException {
     Set<String> all = shown();
     all.addAll(found.keySet());
-    PendingFile.replaceSecret(file, (String.join("\n", all) + "\n").getBytes(ISO_8859_1));
+    PendingFile.replacePrivate(file, (String.join("\n", all) + "\n").getBytes(ISO_8859_1));
   }
 
   /** A file of another kind counts as empty, so its doubts are shown again. */

@@ -50,7 +50,7 @@ final class LatestBackup {
   }
 
   static void name(Path register, Path backup) throws IOException {
-    PendingFile.replaceSecret(note(register), (KIND + backup.toRealPath()).getBytes(UTF_8));
+    PendingFile.replacePrivate(note(register), (KIND + backup.toRealPath()).getBytes(UTF_8));
   }
 
   static Optional<Path> of(Path register) throws IOException {

@@ -154,7 +154,7 @@ public final class RegisterBackup {
     }
     try (var _ = RegisterLock.BACKUPS.await(path, RegisterLock.PATIENCE, tell);
         var _ = lockIfUsed(target);
-        SecretDraft draft = SecretDraft.open(target)) {
+        SecretDraft draft = SecretDraft.openCopy(target, path)) {
       try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
         Copy source = Copy.at(path);
         if (replaces && !Copy.at(target).equals(older)) {

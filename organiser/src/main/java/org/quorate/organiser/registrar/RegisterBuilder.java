@@ -50,7 +50,7 @@ final class RegisterBuilder implements AutoCloseable {
   RegisterBuilder(Path target, List<String> head, RegisterKey key) throws IOException {
     Path scratch = Path.of(target + ".building");
     Files.deleteIfExists(scratch);
-    file = Ownership.PRIVATE.open(scratch);
+    file = Ownership.SECRET.open(scratch);
     Database database;
     try {
       database = new Database(scratch);

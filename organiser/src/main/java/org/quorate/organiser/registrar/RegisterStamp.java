@@ -35,14 +35,14 @@ record RegisterStamp(Path register) {
    * and a copy of the stamp has another birth time.
    */
   void announce(long length) throws IOException {
-    try (PendingFile stamp = PendingFile.openSecret(file())) {
+    try (PendingFile stamp = PendingFile.openPrivate(file())) {
       stamp.write(0, (KIND + stamp.born() + " writing from " + length + "\n").getBytes(US_ASCII));
       stamp.commit();
     }
   }
 
   void renew() throws IOException {
-    PendingFile.replaceSecret(file(), text().getBytes(US_ASCII));
+    PendingFile.replacePrivate(file(), text().getBytes(US_ASCII));
   }
 
   void remove() throws IOException {

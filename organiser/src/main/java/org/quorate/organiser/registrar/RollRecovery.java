@@ -23,14 +23,13 @@ import org.quorate.client.orders.LostAmendments;
 import org.quorate.client.orders.LostAmendments.Chain;
 import org.quorate.client.orders.LostAmendments.Fate;
 import org.quorate.client.orders.SignedAmendments;
+import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
-import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
-import org.quorate.protocol.roll.MemberKey;
 import org.quorate.tlog.TreeHead;
 
 /** Gives the registrar's amendments back to a board that has lost its disks. */
@@ -63,7 +62,9 @@ public record RollRecovery(HelpDesk desk) {
    */
   public Exported export(PublicRecord copy, Collection<String> revoked, Path out)
       throws IOException {
-    TreeHead head = new HeadTracker(copy, manifest(), _ -> {}).refresh().head().head();
+    CertifiedLog log = new HeadTracker(copy, manifest(), _ -> {}).refresh();
+    TreeHead head = log.head().head();
+    RecalledRevocations recalled = new RecalledRevocations(manifest(), revoked, copy, log);
     try (Register register = desk.openToAmend()) {
       // This waits for the connections, so that a board is not taken for stopped while they are
       // made.
@@ -73,7 +74,7 @@ public record RollRecovery(HelpDesk desk) {
             "the board can still take amendments, and a list would lack the later ones. Run this once its operators are ready to restore it. If they have restored it already, use `quorate roll repost`.");
       }
       AmendmentList list =
-          register.list(Optional.of(head)).withMarks(marks).and(revocationsOf(revoked, register));
+          register.list(Optional.of(head)).withMarks(marks).and(recalled.signedBy(register));
       write(register, list, out);
       return new Exported(
           list.amendments().size(),
@@ -82,25 +83,6 @@ public record RollRecovery(HelpDesk desk) {
               .map(change -> change.holder().id()),
           List.copyOf(register.journal().pending().keySet()));
     }
-  }
-
-  private List<AmendmentList.Signed> revocationsOf(Collection<String> ids, Register register) {
-    MemberKey signer = MemberKey.derive(manifest(), List.of(register.key())).getFirst();
-    return ids.stream()
-        .distinct()
-        .map(
-            id ->
-                register
-                    .find(Holder.named(id, "", "").id())
-                    .filter(Holder::hasCode)
-                    .orElseThrow(
-                        () ->
-                            new IllegalArgumentException(
-                                "this file has no code of %s to revoke."
-                                    .formatted(DisplayText.quoted(id)))))
-        .map(member -> new Amendment(member.index(), Amendment.NONE))
-        .map(one -> new AmendmentList.Signed(one, true, one.sign(manifest(), signer)))
-        .toList();
   }
 
   /** With too few the list is still worth having, in case her file is lost. */

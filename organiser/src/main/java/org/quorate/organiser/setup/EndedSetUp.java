@@ -18,17 +18,12 @@ public final class EndedSetUp {
 
   private EndedSetUp() {}
 
-  /** Where a party notes the invitation by which it has joined. */
-  static Path note(Path election) {
-    return SetUpFiles.beside(election, ".joined");
-  }
-
   /**
    * Whether the folder has a signed election that lists these keys, and the coordinator is gone.
    */
   public static boolean isIn(Path election, Path keyFile, Invitation invitation)
       throws IOException {
-    if (Files.exists(note(election))
+    if (Files.exists(Participant.joinedNote(election))
         || Files.notExists(keyFile)
         || SetUpFiles.finished(election).isEmpty()) {
       return false;

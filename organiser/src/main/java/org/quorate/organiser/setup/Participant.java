@@ -82,7 +82,7 @@ public final class Participant {
         && SetUpFiles.finished(election).isPresent();
   }
 
-  private static Path joinedNote(Path election) {
+  static Path joinedNote(Path election) {
     return SetUpFiles.beside(election, ".joined");
   }
 

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.CredentialStates;
+import org.quorate.client.reading.Tail;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;

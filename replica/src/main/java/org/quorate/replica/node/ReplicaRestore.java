@@ -21,6 +21,7 @@ import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Entries;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.Tail;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.protocol.definition.Manifest;

@@ -21,6 +21,7 @@ import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.client.reading.SavedRecord;
+import org.quorate.client.reading.Tail;
 import org.quorate.net.Pin;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;

@@ -1,4 +1,4 @@
-package org.quorate.replica.node;
+package org.quorate.client.reading;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -10,28 +10,26 @@ import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.RecordSource;
 import org.quorate.tlog.EntryBundle;
 
 /**
  * Entries that replicas have committed beyond the last head that any of them saved. A replica whose
  * disk is lost may have given receipts for them. Nothing signs their order, so whoever takes them
- * checks each: see {@link ExtendedLog}.
+ * checks each.
  *
  * @param start the position of the first
  */
 public record Tail(long start, List<byte[]> entries) {
   /** The file in a copy of the record. */
-  static final String FILE = "tail";
+  public static final String FILE = "tail";
 
   /** Of entries. A worker saves a head several times a second, so a tail is far shorter. */
-  static final int MAX_BYTES = 32 << 20;
+  public static final int MAX_BYTES = 32 << 20;
 
   private static final byte[] MAGIC = "quorate/tail/1\n".getBytes(US_ASCII);
 
   /** The copy's tail from a position on. It is empty if the copy has none that reaches there. */
-  static List<byte[]> in(PublicRecord copy, long position) throws IOException {
+  public static List<byte[]> in(PublicRecord copy, long position) throws IOException {
     RecordSource source = copy.sources().getFirst();
     Tail tail;
     try {
