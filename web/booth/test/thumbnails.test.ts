@@ -27,7 +27,7 @@ test("Firefox saves no picture of the voting page, though it does of another", a
     existsSync(
       join(userDataDir, "thumbnails", `${createHash("md5").update(url).digest("hex")}.png`),
     );
-  const inFirefox = async (work: (page: Page) => Promise<void>) => {
+  const inFirefox = async (work: (page: Page) => Promise<unknown>) => {
     const browser = await puppeteer.launch({
       browser: "firefox",
       executablePath: findBrowser("FIREFOX"),

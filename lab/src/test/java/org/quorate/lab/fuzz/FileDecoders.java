@@ -91,9 +91,11 @@ final class FileDecoders {
         new Target(
             "check-link",
             utf8(new CheckLink.Mark(Point.BASE, 1).fragment()),
-            input ->
-                CheckLink.read(new String(input, UTF_8), 3)
-                    .orElseThrow(() -> new IllegalArgumentException("not a whole link"))));
+            input -> {
+              if (CheckLink.read(new String(input, UTF_8), 3).isEmpty()) {
+                throw new IllegalArgumentException("not a whole link");
+              }
+            }));
     targets.add(
         new Target(
             "invitation",
