@@ -25,12 +25,12 @@ final class Costs {
   static final int MASK = 115;
 
   /**
-   * What any escrow adds to a commit, and what each slot adds. One slot makes a seal 1.6 times as
-   * dear, and three 1.9.
+   * What any escrow adds to a commit, and what each slot adds. Both are in their measured
+   * proportion to a mask: three slots cost as much as 3.2.
    */
-  static final int ESCROW = 400;
+  static final int ESCROW = 200;
 
-  static final int ESCROW_SLOT = 110;
+  static final int ESCROW_SLOT = 55;
 
   /** Waking a thread, and a batch's fixed arithmetic. */
   static final int ROUND = 100;

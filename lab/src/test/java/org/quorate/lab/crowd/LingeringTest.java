@@ -8,7 +8,6 @@ import static org.quorate.lab.crowd.Runs.assertAtMost;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** In version 3 no slow authority holds anyone up, and escrow is rare. All times are virtual. */
@@ -72,7 +71,6 @@ final class LingeringTest {
   }
 
   @Test
-  @KnownBug(id = "B592", failsWith = "is under")
   void theirEscrowCostsAFullServiceUnderATwentiethOfItsReceipts() {
     assertLatePeersCostLittle(Runs.storm(1.5, 10), 10);
     assertLatePeersCostLittle(Runs.storm(1.5, 30), 30);
