@@ -3,23 +3,31 @@ package org.quorate.authority.issuing;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
+import org.quorate.base.Json;
 import org.quorate.base.Waves;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.Proven;
+import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import org.quorate.tlog.SignedHead;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +51,8 @@ public final class CloseWatch {
    */
   private final List<AtomicLong> choices;
 
+  private final AtomicReference<@Nullable SignedHead> highest = new AtomicReference<>();
+  private volatile boolean followsHead;
   private int turn;
 
   public CloseWatch(Authority self, Network network, VotingHours hours) {
@@ -58,12 +68,7 @@ public final class CloseWatch {
 
   public void addTo(Routes routes) {
     routes.get("/extension", _ -> proof(hours.extension()).now());
-    routes.get(
-        "/close",
-        _ -> {
-          Response closed = hours.closed();
-          return proof(closed == null ? new byte[0] : closed.body()).now();
-        });
+    routes.get("/close", _ -> proof(hours.close()).now());
   }
 
   private static Response proof(byte[] proven) {
@@ -80,6 +85,35 @@ public final class CloseWatch {
       turn = 1 + turn % self.definition().replicas().size();
       ask(turn);
     }
+  }
+
+  /** From now on it asks for the workers' heads too. Returns what gives the highest. */
+  public Supplier<Optional<SignedHead>> followHead() {
+    followsHead = true;
+    return () -> Optional.ofNullable(highest.get());
+  }
+
+  private void takeHead(Response reply) {
+    SignedHead known = highest.get();
+    if (known == null || !Arrays.equals(known.note(), reply.body())) {
+      SignedHead shown = self.manifest().policy().verify(reply.body());
+      highest.updateAndGet(last -> last == null || shown.size() > last.size() ? shown : last);
+    }
+  }
+
+  /** Asks its own counter, which may have counted an extension while this server was down. */
+  public void askCounter() {
+    Endpoint counter = Endpoints.counter(self.definition(), self.number());
+    var _ =
+        network
+            .send(counter, Request.get(CountedDeadline.PATH), TIMEOUT)
+            .thenAccept(
+                reply -> {
+                  CountedDeadline counted = Json.read(reply.body(), CountedDeadline.class);
+                  if (counted.election().equals(self.manifest().idHex())) {
+                    hours.counterFound(counted.deadline());
+                  }
+                });
   }
 
   private void ask(int replica) {
@@ -106,6 +140,9 @@ public final class CloseWatch {
   private CompletableFuture<Long> ask(int replica, long chosen) {
     Endpoint worker = books.get().publicPort(replica, chosen);
     var _ = ask(worker, "/extension", this::takeExtension);
+    if (followsHead) {
+      var _ = ask(worker, "/" + SavedRecord.CHECKPOINT, this::takeHead);
+    }
     return ask(worker, "/close", this::takeClose)
         .thenApply(reply -> reply.status() == 200 || reply.status() == 404 ? chosen : chosen + 1);
   }

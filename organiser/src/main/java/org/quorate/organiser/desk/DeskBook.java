@@ -11,6 +11,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import org.quorate.base.Ownership;
 import org.quorate.base.Require;
 import org.quorate.election.KeyFile;
 import org.quorate.organiser.Database;
@@ -99,11 +100,13 @@ public final class DeskBook implements AutoCloseable {
     this.clock = clock;
     Path file = beside(secret);
     if (!Files.exists(file)) {
-      Database.openPrivate(file).close();
+      Ownership.PRIVATE.open(file, secret).close();
     }
     KeyFile.requirePrivate(file, "the help desk's file");
     database = new Database(file);
-    database.run("PRAGMA journal_mode = WAL");
+    // After a kill, a write-ahead log would keep part of the book in a file of its own.
+    database.run("PRAGMA journal_mode = DELETE");
+    database.run("PRAGMA synchronous = EXTRA");
     database.transaction(
         () -> {
           long version = database.number("PRAGMA user_version");
@@ -118,22 +121,11 @@ public final class DeskBook implements AutoCloseable {
             database.run(statement);
           }
         });
-    database.run("PRAGMA synchronous = NORMAL");
-  }
-
-  /** A power cut may take the last searches from the log, but nothing that was written so. */
-  private void durably(Database.Work work) throws IOException {
-    database.run("PRAGMA synchronous = FULL");
-    try {
-      database.transaction(work);
-    } finally {
-      database.run("PRAGMA synchronous = NORMAL");
-    }
   }
 
   /** It takes the place of anyone with her name. */
   public synchronized void add(String by, Staff staff) throws IOException {
-    durably(
+    database.transaction(
         () -> {
           database.run(
               "INSERT OR REPLACE INTO staff VALUES (?, ?, ?, ?)",
@@ -147,11 +139,26 @@ public final class DeskBook implements AutoCloseable {
 
   public synchronized void remove(String by, String name) throws IOException {
     Require.that(find(name).isPresent(), "nobody is named " + DisplayText.quoted(name) + ".");
-    durably(
+    database.transaction(
         () -> {
           database.run("DELETE FROM staff WHERE name = ?", Staff.plain(name));
           insert(by, Act.REMOVE_STAFF, Staff.plain(name), Ending.DONE, "");
         });
+  }
+
+  /** Whether whoever last asked about this member under this name has stayed on the staff since. */
+  synchronized boolean hasStayed(String name, String member) throws IOException {
+    long asked =
+        database.number(
+            "SELECT coalesce(max(number), 0) FROM log WHERE act IN ('ASK_CORRECTION', 'ASK_ADDITION') AND member = ? AND who = ? AND outcome <> 'FAILED'",
+            member,
+            name);
+    // Format 1 has the removed name under "who".
+    long removed =
+        database.number(
+            "SELECT coalesce(max(number), 0) FROM log WHERE act = 'REMOVE_STAFF' AND iif(member = '', who, member) = ?",
+            Staff.plain(name));
+    return find(name).isPresent() && removed <= asked;
   }
 
   public synchronized List<Staff> staff() throws IOException {
@@ -196,7 +203,7 @@ public final class DeskBook implements AutoCloseable {
   /** Returns the number of the line, which is on disk. */
   synchronized long begin(String who, Act act, String member, Allowance allowance)
       throws IOException {
-    durably(() -> spend(who, act, member, Ending.BEGUN, allowance));
+    database.transaction(() -> spend(who, act, member, Ending.BEGUN, allowance));
     return database.number("SELECT last_insert_rowid()");
   }
 

@@ -54,6 +54,17 @@ record ChangePoster(HelpDesk desk) {
                     Amendment.revocationLimit(definition, section)));
   }
 
+  /** A sentence to add if her section is a part of her postal address, and has not followed it. */
+  private static String mixedAddress(Register register, Change refused) {
+    String heading = register.banding.columns().section();
+    Details now = register.find(refused.holder().id()).orElse(refused.holder()).details();
+    boolean isPostal = !heading.isEmpty() && now.withoutPostal().get(heading).isEmpty();
+    return isPostal && !now.get(heading).equals(refused.holder().details().get(heading))
+        ? " Her %s stays %s, with any new street or town, so check the address on a letter to her."
+            .formatted(DisplayText.quoted(heading), DisplayText.quoted(now.get(heading)))
+        : "";
+  }
+
   /** Why the log can no longer revoke her code, if it cannot. */
   static Optional<String> bar(Holder holder, CredentialStates states) {
     String who = DisplayText.quoted(holder.id());
@@ -78,32 +89,38 @@ record ChangePoster(HelpDesk desk) {
       int revoke = change.holder().index();
       if (change.activate() != Amendment.NONE && states.activated().get(change.activate())) {
         spareTaken.add(change);
-      } else if (change.activate() == Amendment.NONE && states.revoked().get(revoke)) {
-        logged.add(change);
+
       } else if (revoke != Amendment.NONE && states.voted().get(revoke)) {
         refused.add(change);
       }
     }
     Iterator<Change> each = spareTaken.iterator();
     for (Future<Boolean> answer :
-        askAll(spareTaken.stream().map(change -> isOwn(register, change)).toList())) {
-      if (answer.state() != Future.State.SUCCESS) {
-        throw new IOException(
-            "the board did not show an earlier change in time. Run the same command again.",
-            answer.exceptionNow());
-      }
-      (answer.resultNow() ? logged : refused).add(each.next());
+        askAll(register, spareTaken.stream().map(change -> isOwn(register, change)).toList())) {
+      (shown(answer) ? logged : refused).add(each.next());
     }
     register.logged(logged);
     register.refused(refused);
+    new MissedChanges(desk, register, states).follow();
+  }
+
+  static <T> T shown(Future<T> answer) throws IOException {
+    if (answer.state() != Future.State.SUCCESS) {
+      throw new IOException(
+          "the board did not show an earlier change in time. Run the same command again.",
+          answer.exceptionNow());
+    }
+    return answer.resultNow();
   }
 
   private Callable<Boolean> isOwn(Register register, Change change) {
+    byte[] own = register.signature(change);
+    int registrar = register.number();
     return () ->
         Arrays.equals(
-            register.signature(change),
+            own,
             Amendment.signatureIn(
-                desk.board().activation(change.activate(), desk.patience()), register.number()));
+                desk.board().activation(change.activate(), desk.patience()), registrar));
   }
 
   void post(Register register, List<Change> changes, ChangePlan plan, List<String> refusals)
@@ -120,7 +137,7 @@ record ChangePoster(HelpDesk desk) {
     List<Change> cutShort = new ArrayList<>();
 
     Iterator<Change> each = changes.iterator();
-    for (Future<Boolean> answer : askAll(posts)) {
+    for (Future<Boolean> answer : askAll(register, posts)) {
       Change change = each.next();
       if (answer.state() == Future.State.SUCCESS) {
         (answer.resultNow() ? logged : refused).add(change);
@@ -134,10 +151,20 @@ record ChangePoster(HelpDesk desk) {
     register.erase(logged.stream().map(change -> change.holder().index()).toList());
     register.refused(refused);
     register.refused(overLimit);
+    for (Change change : logged) {
+      if (change.activate() != Amendment.NONE && !plan.time.left().isPositive()) {
+        refusals.add(
+            "the board took the change for %s too late: %s"
+                .formatted(DisplayText.quoted(change.holder().id()), plan.time.hasPassed()));
+      }
+    }
     for (Change change : overLimit) {
       refusals.add(
-          "%s keeps her code: %s"
-              .formatted(DisplayText.quoted(change.holder().id()), limitFor(change.holder())));
+          "%s keeps her code: %s%s"
+              .formatted(
+                  DisplayText.quoted(change.holder().id()),
+                  limitFor(change.holder()),
+                  mixedAddress(register, change)));
     }
     register.refused(neverPosted);
     for (Change change : neverPosted) {
@@ -152,7 +179,8 @@ record ChangePoster(HelpDesk desk) {
               + " again: it finishes this one, and makes no second code.");
     }
     if (!refused.isEmpty() || !cutShort.isEmpty()) {
-      CredentialStates now = CredentialStates.ask(desk.board(), desk.patience());
+      CredentialStates now =
+          register.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
       settle(register, now);
       for (Change change : cutShort) {
         if (register.journal().pending(change.holder().id()).isPresent()) {
@@ -192,15 +220,20 @@ record ChangePoster(HelpDesk desk) {
     }
   }
 
+  static <T> List<Future<T>> askAll(Register register, List<Callable<T>> questions)
+      throws IOException {
+    return questions.isEmpty() ? List.of() : register.aside(() -> askAll(questions));
+  }
+
   /** Asks several questions at a time, and no more once one has gone unanswered. */
-  private static List<Future<Boolean>> askAll(List<Callable<Boolean>> questions)
+  private static <T> List<Future<T>> askAll(List<Callable<T>> questions)
       throws InterruptedIOException {
     AtomicBoolean boardIsDown = new AtomicBoolean();
     try (ExecutorService pool =
         Executors.newFixedThreadPool(POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
       return pool.invokeAll(
           questions.stream()
-              .<Callable<Boolean>>map(question -> () -> ask(question, boardIsDown))
+              .<Callable<T>>map(question -> () -> ask(question, boardIsDown))
               .toList());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -208,8 +241,7 @@ record ChangePoster(HelpDesk desk) {
     }
   }
 
-  private static boolean ask(Callable<Boolean> question, AtomicBoolean boardIsDown)
-      throws Exception {
+  private static <T> T ask(Callable<T> question, AtomicBoolean boardIsDown) throws Exception {
     if (boardIsDown.get()) {
       throw new IOException("an earlier question got no answer");
     }

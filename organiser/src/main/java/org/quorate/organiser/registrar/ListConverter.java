@@ -51,6 +51,7 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
       desk.warn().accept("these columns are left out: " + DisplayText.quoted(unread) + ".");
     }
     int[] known = {0};
+    List<String> lines = new ArrayList<>();
     try (Register register = desk.open();
         SecretDraft file = SecretDraft.open(out)) {
       String[] own =
@@ -64,7 +65,7 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
             var asked =
                 new Holder(Amendment.NONE, row.id(), row.cell(name), row.cell(email), "", cells);
             known[0] += register.find(row.id()).isPresent() ? 1 : 0;
-            show.accept("line " + row.line() + ": " + match(asked, register));
+            lines.add("line " + row.line() + ": " + match(asked, register));
             csv.row(
                 Stream.concat(
                         Stream.of(asked.id(), asked.name(), asked.email()), cells.cells().stream())
@@ -73,18 +74,19 @@ public record ListConverter(MemberList list, String nameHeading, Map<String, Str
       csv.flush();
       file.commitNew();
     }
+    lines.forEach(show);
     return known[0];
   }
 
   private static String match(Holder asked, Register register) {
     Holder found = register.find(asked.id()).orElse(null);
     if (found == null) {
-      return asked.over(register.newcomer(asked.id())).describe()
+      return asked.over(register.newcomer(asked.id()), register.banding).describe()
           + " is not on the roll."
           + HelpDesk.didYouMean(register, asked.id());
     }
     return found.describe()
-        + asked.over(found).changesFrom(found).stream()
+        + asked.over(found, register.banding).changesFrom(found).stream()
             .map(change -> "\n  " + change)
             .collect(Collectors.joining());
   }

@@ -18,11 +18,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
+import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
@@ -46,7 +48,9 @@ public final class LiveDesk implements AutoCloseable {
       Set<String> changing,
       Set<String> renamed,
       Map<String, Integer> olderCodes,
-      BitSet sparesLeft) {}
+      BitSet sparesLeft,
+      boolean isOldCopy,
+      boolean lacksMembers) {}
 
   private record Order(Holder seen, CompletableFuture<Amender.NewCode> code) {}
 
@@ -82,6 +86,7 @@ public final class LiveDesk implements AutoCloseable {
   private final Set<Integer> onTheirWay = ConcurrentHashMap.newKeySet();
 
   private final ExecutorService amending = Executors.newSingleThreadExecutor();
+  private final AtomicLong snapshots = new AtomicLong();
   private volatile @Nullable Snapshot snapshot;
   private volatile List<DeskProposal> proposals = List.of();
 
@@ -97,8 +102,14 @@ public final class LiveDesk implements AutoCloseable {
   }
 
   private void turn(Step step) throws IOException {
-    try (Register register = desk.open()) {
-      register.erase(List.copyOf(mailed));
+    turn(false, step);
+  }
+
+  private void turn(boolean amends, Step step) throws IOException {
+    try (Register register = amends ? desk.openToAmend() : desk.open()) {
+      List<Integer> sent = List.copyOf(mailed);
+      register.erase(sent);
+      sent.forEach(mailed::remove);
       step.take(register);
       proposals = List.copyOf(register.journal().proposals().values());
     }
@@ -107,12 +118,19 @@ public final class LiveDesk implements AutoCloseable {
   /** Asks the board afresh, and takes in what commands have done. */
   public void refresh() throws IOException {
     turn(_ -> {});
-    // Outside a turn, so that a board that is down keeps nobody from the register.
-    var _ = desk.board().highestHead(desk.patience());
-    turn(register -> remember(register, desk.catchUp(register)));
+    turn(
+        register -> {
+          long before = snapshots.get();
+          HelpDesk.View view = desk.catchUp(register);
+          // Another turn may have had a later answer meanwhile.
+          if (snapshots.get() == before) {
+            remember(register, view);
+          }
+        });
   }
 
   private void remember(Register register, HelpDesk.View view) {
+    snapshots.incrementAndGet();
     Set<String> changing = new HashSet<>(register.journal().pending().keySet());
     changing.addAll(view.lost().openIds());
     BitSet unsent = register.unsentSpares();
@@ -125,9 +143,10 @@ public final class LiveDesk implements AutoCloseable {
             changing,
             register.journal().givenUp(),
             register.olderCodes(),
-            HelpDesk.sparesLeft(register, view.states()));
+            HelpDesk.sparesLeft(register, view.states()),
+            HelpDesk.missedChanges(register, view.states()) > 0,
+            HelpDesk.unknownCodes(register, view.states()) > 0);
     onTheirWay.removeIf(index -> !register.isUnsent(index));
-    mailed.removeIf(index -> !register.isUnsent(index));
   }
 
   /** What the board last showed. */
@@ -158,6 +177,8 @@ public final class LiveDesk implements AutoCloseable {
       state = CodeState.CHANGING;
     } else if (last.renamed.contains(member.id())) {
       state = CodeState.RENAMED;
+    } else if (state == CodeState.REVOKED && last.lacksMembers) {
+      state = CodeState.UNKNOWN;
     } else if (state == CodeState.NOT_VOTED
         && last.unsent.get(member.index())
         && !onTheirWay.contains(member.index())) {
@@ -186,9 +207,14 @@ public final class LiveDesk implements AutoCloseable {
     }
   }
 
-  /** Call it once a new code has gone out. */
+  /** Erases a new code that has gone out. If it cannot, the next turn does. */
   public void mailed(Amender.NewCode code) {
     mailed.add(code.holder().index());
+    try {
+      turn(_ -> {});
+    } catch (IOException e) {
+      desk.warn().accept("a code that was sent is not erased yet: " + e.getMessage());
+    }
   }
 
   /** Call it if a new code may not have gone out. */
@@ -209,6 +235,7 @@ public final class LiveDesk implements AutoCloseable {
   public Optional<Amender.NewCode> handAgain(String id) throws IOException {
     Collected again = new Collected();
     turn(
+        true,
         register -> {
           register.noteIfCopy();
           Holder now = HelpDesk.require(register, id);
@@ -219,6 +246,11 @@ public final class LiveDesk implements AutoCloseable {
           }
         });
     return Optional.ofNullable(again.codes.get(id));
+  }
+
+  public boolean isOldCopy() {
+    Snapshot last = snapshot;
+    return last != null && last.isOldCopy;
   }
 
   public boolean hasClosed() {
@@ -232,6 +264,7 @@ public final class LiveDesk implements AutoCloseable {
     List<Order> taken = new ArrayList<>();
     try {
       turn(
+          true,
           register -> {
             HelpDesk.View view = desk.catchUp(register);
             takeOrders(taken);
@@ -333,12 +366,12 @@ public final class LiveDesk implements AutoCloseable {
   }
 
   /** The members whom a newcomer resembles, and then the newcomers who wait for approval. */
-  private static List<Holder> othersLike(Holder newcomer, Register register) {
-    Likeness like = register.likeness(Stream.of(newcomer));
+  private static List<Holder> othersLike(Holder newcomer, Register register) throws IOException {
+    Likeness like = register.likenessWithNamesakes(List.of(newcomer));
     register.journal().proposals().values().stream()
         .filter(one -> one.kind() == DeskProposal.Kind.ADDITION)
         .forEach(one -> like.add(one.member()));
-    return like.othersLike(newcomer);
+    return like.othersLikeOrNamed(newcomer);
   }
 
   private static void requireAllShown(DeskProposal addition, List<Holder> others) {
@@ -352,7 +385,13 @@ public final class LiveDesk implements AutoCloseable {
   }
 
   public void decline(DeskProposal proposal) throws IOException {
-    decide(proposal, _ -> {});
+    decide(
+        proposal,
+        register ->
+            Require.that(
+                proposal.kind() != DeskProposal.Kind.MOVE
+                    || !register.isMoving(proposal.member().id()),
+                "this move was approved and then cut short, so the board may yet take it. Approve it again, or send her a new code."));
   }
 
   /** Carries out a correction, unless her record is no longer {@code seen}. */
@@ -390,7 +429,7 @@ public final class LiveDesk implements AutoCloseable {
               !isBegun
                   || proposal
                       .member()
-                      .over(register.correctable(id))
+                      .over(register.correctable(id), banding)
                       .isStoredLike(register.correctable(id)),
               Reason.IS_MEMBER);
           return proposal.member();
@@ -438,6 +477,7 @@ public final class LiveDesk implements AutoCloseable {
   private void decide(DeskProposal proposal, Step carryOut) throws IOException {
     String id = proposal.member().id();
     turn(
+        proposal.kind() != DeskProposal.Kind.CORRECTION,
         register -> {
           DeskRefusal.unless(
               proposal.equals(register.journal().proposals().get(id)), Reason.CHANGED_MEANWHILE);

@@ -1,0 +1,135 @@
+package org.quorate.organiser.registrar;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
+import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.election.Progress;
+import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.SteadyList;
+
+class MemberRowTest {
+  private static final Holder M1 = OpenRoll.id("M1");
+
+  @TempDir Path dir;
+
+  @Test
+  void aCodeIsErasedOnceItIsMailed() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      Amender.NewCode code = desk.replace(roll.member("M1"));
+      desk.mailed(code);
+      try (Register register = roll.desk(1).open()) {
+        assertFalse(register.isUnsent(code.holder().index()), "still in the file");
+      }
+    }
+  }
+
+  @Test
+  void aNamesakeWithOtherDetailsIsQueried() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
+    Holder again =
+        Holder.named("N1", "Member 1", "home@example.net").with(Map.of("Branch", "North"));
+    assertRefused("M1", () -> roll.amend(Amender.Action.ADD, again));
+  }
+
+  @Test
+  void aNewAddressKeepsTheStateThatIsHerSection() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "State");
+    roll.correct(M1.with(Map.of("Street", "2 Oak St", "Town", "Dayton")));
+    assertEquals(List.of("2 Oak St", "Dayton", "North"), roll.member("M1").details().cells());
+  }
+
+  @Test
+  void aCorrectedLastNameIsHerName() {
+    Holder seen =
+        Holder.named("M1", "Ada Dale", "").with(Map.of("First name", "Ada", "Last name", "Dale"));
+    Holder wanted = seen.with(Map.of("First name", "Ada", "Last name", "Hill"));
+    var asked = DeskProposal.change("carl", DeskProposal.Kind.CORRECTION, seen, wanted);
+    assertEquals("Ada Hill", asked.requireAppliedTo(seen).name());
+  }
+
+  @Test
+  void anotherPersonPassesOnlyTheDoubtsThatWereShown() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 3);
+    Amender vouching = roll.amender(1, Amender.Action.ADD, Amender.Permit.ANOTHER_PERSON);
+    Holder daughter = Holder.named("77", "Member 1", "").with(Map.of("Branch", "North"));
+    Holder twice = daughter.withId("N2");
+    assertRefused("M1", () -> vouching.run(List.of(daughter), roll.handed::addAll));
+    assertRefused("M1", () -> roll.amend(Amender.Action.ADD, twice));
+    vouching.run(List.of(daughter), roll.handed::addAll);
+    assertRefused("77", () -> vouching.run(List.of(twice), roll.handed::addAll));
+    assertEquals(1, roll.board.amendments());
+  }
+
+  @Test
+  void aBallotOfAnIdsFormerHolderIsNotTheNewcomers() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
+    int first = roll.member("M1").index();
+    roll.amend(Amender.Action.REVOKE, M1);
+    roll.amend(
+        Amender.Action.ADD, Holder.named("M1", "Nia New", "").with(Map.of("Branch", "North")));
+    roll.board.loseAmendments();
+    roll.board.vote(first);
+    assertHolds("has a code that the board has lost", roll.desk(1).lookUp("M1"));
+  }
+
+  @Test
+  void aRefusedMoveSaysThatHerAddressKeepsItsState() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "State");
+    roll.board.posts = MemoryBoard.Posts.OVER_LIMIT;
+    Holder moved = M1.with(Map.of("Street", "2 Oak St", "Town", "Dayton", "State", "South"));
+    assertHolds(
+        "\"State\" stays \"North\"",
+        roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE)
+            .run(List.of(moved), _ -> {})
+            .refusals());
+  }
+
+  @Test
+  void aGarbledHeadingOfTheRollStopsNothing() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "R\uFFFDgion");
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      assertTrue(roll.board.canVote(desk.replace(roll.member("M1")).holder().index()));
+    }
+  }
+
+  @Test
+  void aMoveThatWasCutShortCannotBeDeclinedAndIsFinishedAloud() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      Holder seen = roll.member("M1");
+      var move =
+          DeskProposal.change(
+              "carl",
+              DeskProposal.Kind.MOVE,
+              seen,
+              M1.with(Map.of("Branch", "South")).over(seen, desk.banding));
+      desk.propose(move);
+      roll.board.posts = MemoryBoard.Posts.LOST;
+      assertRefused("did not answer", () -> desk.move(move));
+      assertRefused("cut short", () -> desk.decline(move));
+    }
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertHolds("finishes an earlier move", roll.notes);
+  }
+
+  @Test
+  void aFileOfCodesThatBecomesUnreadableIsCalledChanged() throws IOException {
+    Path file = Files.writeString(dir.resolve("list.csv"), "member_id,name\n1,\"Al\"\n");
+    SteadyList list = new SteadyList(MemberList.of(file));
+    list.forEach("", Progress.NONE, _ -> {});
+    Files.writeString(file, "member_id,name\n1,\"A");
+    assertRefused("has changed", () -> list.forEach("", Progress.NONE, _ -> {}));
+  }
+}
