@@ -243,7 +243,7 @@ test("a connection that died during her review is not waited out", async () => {
   assert.ok(tickets.length > 1 && new Set(tickets).size === 1, "she shows her first ticket again");
 });
 
-test("notes that a sealer drops, swaps or spoils go into escrow, in the same session", async () => {
+test("three notes that are dropped, swapped or spoiled go into escrow only at a second sealer", async () => {
   let spoiled: number[] = [];
   const tamper = changeDelivery((notes, sealer) => {
     // A note may be late by itself, and she can do without only three.
@@ -257,7 +257,7 @@ test("notes that a sealer drops, swaps or spoils go into escrow, in the same ses
   });
   const member = comes(tamper);
   assert.deepEqual(await absentFor(member), spoiled);
-  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [1, 0]);
+  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [2, 0]);
 });
 
 test("notes that one sealer spoils are held against nobody at the next", async () => {
@@ -352,6 +352,10 @@ test("she asks no helper, and opens once, while three authorities are paused", a
   const paused: NodeName[] = ["authority-5", "authority-6", "authority-7"];
   cluster.signal("SIGSTOP", ...paused);
   t.after(() => cluster.signal("SIGCONT", ...paused));
+  for (const j of [1, 2, 3, 4]) {
+    const named = async () => (await cluster.line(`authority-${j}` as NodeName)).silent;
+    await eventually("they are found silent", async () => String(await named()) === "5,6,7");
+  }
   const silent = paused.map((name) => cluster.addresses.get(name));
   const member = comes(async (call, send) =>
     silent.includes(call.address) ? NO_REPLY : send(call),
