@@ -37,6 +37,7 @@ import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.DiskSpace;
 import org.quorate.client.health.HealthChecks;
+import org.quorate.client.health.KeyFileWatch;
 import org.quorate.client.health.ProbeWatch;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.reading.BoardQuery;
@@ -165,6 +166,7 @@ public final class AuthorityNode implements AutoCloseable {
   private final VotingHours hours;
   private final RelayedHead relayed;
   private final DiskSpace space;
+  private final KeyFileWatch keys;
   private final long startedAt = System.nanoTime();
 
   /** What to close, last opened first. */
@@ -202,6 +204,8 @@ public final class AuthorityNode implements AutoCloseable {
             || config.part() instanceof AuthorityPart.Counter;
     space = new DiskSpace(data.path(), () -> counts ? leaves : 0, onFatal);
     resources.push(space);
+    keys = new KeyFileWatch(config.keyFile(), onFatal);
+    resources.push(keys);
   }
 
   /**
@@ -356,7 +360,8 @@ public final class AuthorityNode implements AutoCloseable {
     Supplier<Health> outside =
         HealthChecks.of(
             () -> network.place(address, self.keys().tls()), config.certificate(), board, metrics);
-    Supplier<Health> around = () -> outside.get().and(files.health()).and(space.health());
+    Supplier<Health> around =
+        () -> outside.get().and(files.health()).and(space.health()).and(keys.health());
     Supplier<Health> counting;
     if (elsewhere == null) {
       Counter counter = own(newCounter(counterFiles, metrics, casting));
