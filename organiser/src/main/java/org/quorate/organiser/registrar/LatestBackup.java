@@ -50,7 +50,7 @@ final class LatestBackup {
   }
 
   static void name(Path register, Path backup) throws IOException {
-    PendingFile.replaceSecret(
+    PendingFile.replacePrivate(
         note(register), (startFor(register) + backup.toRealPath()).getBytes(UTF_8));
   }
 
