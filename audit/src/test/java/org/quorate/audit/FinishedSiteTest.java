@@ -192,6 +192,15 @@ class FinishedSiteTest {
     assertEquals(Verdict.SAME, firstRound(), said::toString);
   }
 
+  /** B1246. */
+  @Test
+  void aMirrorMendsItsManifest() throws Exception {
+    Path manifest = site.resolve("record/manifest");
+    Files.write(manifest, Arrays.copyOf(test.manifest.encode(), 100));
+    mirrorOf(log).update();
+    assertEquals(Verdict.SAME, watch.round(), said::toString);
+  }
+
   /** B1245. */
   @Test
   void aChangedFileIsReportedThoughItsCopyCannotBeKept() throws Exception {
