@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** The browser showed the answer to its second post.
 - **Fix:** Each page gives its forms a random field. `RepeatedPosts` gives a post that is the same as an earlier one that one's answer, and waits for it if need be. A browser that has left no longer makes its change count as failed.
 - **Test:** `DeskDraftTest.aRepeatedSaveGetsTheFirstOnesAnswer`, seen failing, and `RepeatedPostsTest`.
-- **Cost:** Answers stay in memory: 12 hours for staff, 15 seconds for members, and 32 million characters at most.
+- **Cost:** An answer stays in memory for 15 seconds ([B1363](B1363.md)), and a new password for ten minutes.

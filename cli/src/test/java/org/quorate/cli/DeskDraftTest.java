@@ -169,7 +169,8 @@ class DeskDraftTest extends ServedDeskFixture {
     String untouched = tab.page.replaceFirst("(?s).*?<option value=\"(\\w*).*", "$1");
     String page = tab.post("/staff", "name", "olive", "role", untouched);
     assertHolds("olive<td>Officer<td>7", page);
-    assertEquals(page, tab.postAgain());
+    String password = page.replaceFirst("(?s).*Password: <strong>([\\w-]+).*", "$1");
+    assertHolds(password, tab.get(tab.at.toString()));
   }
 
   @Test

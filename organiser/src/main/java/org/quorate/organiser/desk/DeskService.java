@@ -33,9 +33,6 @@ import org.quorate.protocol.definition.Manifest;
 public final class DeskService implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** A member's answer can hold her code, so Back must not get it for the next person. */
-  private static final Duration DOUBLE_CLICK = Duration.ofSeconds(15);
-
   /**
    * Where the desk listens.
    *
@@ -115,7 +112,7 @@ public final class DeskService implements AutoCloseable {
       var lostCodes =
           new LostCodePages(work, settings.members.address, settings.members.portal, clock);
       opened.push(lostCodes::close);
-      var once = new RepeatedPosts(DOUBLE_CLICK, clock).around(lostCodes);
+      var once = new RepeatedPosts(clock).around(lostCodes);
       opened.push(new WebFront(settings.members.listen, settings.certificate, once)::close);
     }
     DeskWatch watch = new DeskWatch(live, book, new StatusProbe(manifest, nodes), settings.sentLog);

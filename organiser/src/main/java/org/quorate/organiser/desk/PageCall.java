@@ -59,7 +59,7 @@ final class PageCall {
   private final HttpExchange exchange;
   private final Map<String, String> fields;
   private Map<String, Path> files = Map.of();
-  private @Nullable PageAnswer answer;
+  private Consumer<PageAnswer> told = _ -> {};
   private boolean isUnsaved;
 
   PageCall(HttpExchange exchange, Map<String, String> fields, Optional<Definition> election) {
@@ -265,13 +265,13 @@ final class PageCall {
   }
 
   void answer(PageAnswer whole) {
-    answer = whole;
+    told.accept(whole);
     whole.send(exchange);
   }
 
-  /** Empty until it has had a page or a redirect. */
-  Optional<PageAnswer> answer() {
-    return Optional.ofNullable(answer);
+  /** Tells of its page or redirect before the browser can have it. */
+  void beforeAnswering(Consumer<PageAnswer> listener) {
+    told = listener;
   }
 
   private String render(String template) {

@@ -229,9 +229,7 @@ final class PreparationPages {
       case "preview" -> {
         Optional<String> fault = folder.faultWithList();
         model.put("fault", fault.orElse(""));
-        model.put(
-            "summary",
-            fault.isPresent() ? "" : DefinitionSummary.of(folder.electionFile, clock.instant()));
+        model.put("summary", fault.isPresent() ? "" : summary());
         model.put(
             "hasPreview",
             work.job(Step.MAKE_PREVIEW)
@@ -256,6 +254,12 @@ final class PreparationPages {
       }
       default -> fillSetUp(call);
     }
+  }
+
+  private String summary() throws IOException {
+    return folder.codesAreOut()
+        ? DefinitionSummary.of(folder.manifest().orElseThrow().definition(), clock.instant())
+        : DefinitionSummary.of(folder.electionFile, clock.instant());
   }
 
   private void fillMembers(PageCall call) throws IOException {

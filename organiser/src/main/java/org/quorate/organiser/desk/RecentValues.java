@@ -27,12 +27,10 @@ final class RecentValues<V> {
     this.clock = clock;
   }
 
-  /** A key keeps its first value. */
   synchronized void put(String key, V value, long length) {
     var entry = new Entry<>(value, length + ENTRY_CHARS, clock.instant().plus(life));
-    if (entries.putIfAbsent(key, entry) == null) {
-      chars += entry.chars;
-    }
+    Entry<V> earlier = entries.putLast(key, entry);
+    chars += entry.chars - (earlier == null ? 0 : earlier.chars);
     dropOld();
   }
 

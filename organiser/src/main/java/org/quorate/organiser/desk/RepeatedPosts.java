@@ -13,25 +13,32 @@ import org.quorate.protocol.definition.Definition;
 
 /**
  * Applies a form once. Each page gives its forms a new random field, so a post that is the same as
- * another is a double click or a reload. It gets the first one's answer.
+ * another is a double click. It gets the first one's answer.
  */
 final class RepeatedPosts {
   static final String FIELD = "once";
   private static final int PATIENCE_MINUTES = 10;
 
-  private final Map<String, CompletableFuture<PageAnswer>> underWay = new ConcurrentHashMap<>();
-  private final RecentValues<PageAnswer> answers;
+  /**
+   * Back brings a page's old field back. So a later press, or one after another post, is meant
+   * anew.
+   */
+  private static final Duration DOUBLE_CLICK = Duration.ofSeconds(15);
 
-  /** {@code life} is how long an answer is kept. */
-  RepeatedPosts(Duration life, InstantSource clock) {
-    answers = new RecentValues<>(life, clock);
+  private record Answered(String post, PageAnswer answer) {}
+
+  private final Map<String, CompletableFuture<PageAnswer>> underWay = new ConcurrentHashMap<>();
+  private final RecentValues<Answered> latest;
+
+  RepeatedPosts(InstantSource clock) {
+    latest = new RecentValues<>(DOUBLE_CLICK, clock);
   }
 
   WebFront.Pages around(WebFront.Pages pages) {
     return new WebFront.Pages() {
       @Override
       public void serve(PageCall call) throws IOException {
-        once(call, () -> pages.serve(call));
+        once(call, call.field(FIELD), () -> pages.serve(call));
       }
 
       @Override
@@ -41,7 +48,7 @@ final class RepeatedPosts {
     };
   }
 
-  void once(PageCall call, Database.Work answering) throws IOException {
+  void once(PageCall call, String sender, Database.Work answering) throws IOException {
     if (!call.isPost() || call.field(FIELD).isEmpty()) {
       answering.run();
       return;
@@ -53,17 +60,22 @@ final class RepeatedPosts {
       call.answer(first.copy().orTimeout(PATIENCE_MINUTES, TimeUnit.MINUTES).join());
       return;
     }
+    Optional<Answered> earlier = latest.get(sender).filter(last -> last.post.equals(post));
+    call.beforeAnswering(
+        answer -> {
+          if (earlier.isEmpty()) {
+            latest.put(
+                sender, new Answered(post, answer), sender.length() + answer.text().length());
+          }
+          own.complete(answer);
+          underWay.remove(post, own);
+        });
     try {
-      answers.get(post).ifPresent(call::answer);
-      if (call.answer().isEmpty()) {
+      if (earlier.isPresent()) {
+        call.answer(earlier.get().answer);
+      } else {
         answering.run();
       }
-      call.answer()
-          .ifPresent(
-              answer -> {
-                answers.put(post, answer, answer.text().length());
-                own.complete(answer);
-              });
     } finally {
       own.completeExceptionally(new IllegalStateException("the first post of this form failed"));
       underWay.remove(post, own);

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import org.quorate.base.Require;
 
 /** The organiser's page of who may sign in. It does what {@code desk add} and {@code remove} do. */
-record StaffListPage(DeskBook book) {
+record StaffListPage(DeskBook book, RecentValues<Map<String, String>> given) {
   void show(PageCall call, Staff self, int status) throws IOException {
     call.model.put(
         "people",
@@ -36,6 +36,9 @@ record StaffListPage(DeskBook book) {
                         "isChosen",
                         status != 200 && role.name().equals(call.field("role"))))
             .toList());
+    given
+        .get(self.name() + " " + call.field("given"))
+        .ifPresent(added -> call.model.put("added", added));
     boolean isRefused = status != 200;
     call.model.put(
         "form",
@@ -63,8 +66,10 @@ record StaffListPage(DeskBook book) {
             limit.isEmpty() ? earlier.limit() : Integer.parseInt(limit),
             password);
     book.add(self.name(), added);
-    call.model.put("added", Map.of("name", added.name(), "password", password));
-    show(call, self, 200);
+    // By way of an address, so that a reload makes no other password.
+    String key = PageCall.randomName();
+    given.put(self.name() + " " + key, Map.of("name", added.name(), "password", password), 0);
+    call.redirect("/staff?given=" + key);
   }
 
   void remove(PageCall call, Staff self) throws IOException {

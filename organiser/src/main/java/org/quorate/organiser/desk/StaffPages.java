@@ -1,6 +1,7 @@
 package org.quorate.organiser.desk;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.Set;
@@ -41,8 +42,8 @@ final class StaffPages implements WebFront.Pages {
 
   StaffPages(DeskBook book, InstantSource clock) {
     signIns = new SignIns(book, clock);
-    staffList = new StaffListPage(book);
-    posts = new RepeatedPosts(SignIns.LONGEST, clock);
+    staffList = new StaffListPage(book, new RecentValues<>(Duration.ofMinutes(10), clock));
+    posts = new RepeatedPosts(clock);
     typing = new KeptTyping(clock);
   }
 
@@ -63,7 +64,7 @@ final class StaffPages implements WebFront.Pages {
       try (PostedFiles _ =
           preparing == null ? null : call.readFiles(preparing.folder.uploads, UPLOAD_MEBIBYTES)) {
         if (call.route().startsWith("GET ") || FormSeal.same(token(call), call.field("token"))) {
-          posts.once(call, () -> serveOrExplain(call, staff, preparing));
+          posts.once(call, call.cookie(COOKIE), () -> serveOrExplain(call, staff, preparing));
         } else {
           askToSignIn(call);
         }

@@ -144,8 +144,11 @@ public final class OfficeFolder implements AutoCloseable {
     PendingFile.rename(next, electionFile);
   }
 
-  /** The first thing that is wrong with the election file. */
+  /** The first thing that is wrong with the election file, while it can be corrected. */
   public Optional<String> fault() throws IOException {
+    if (codesAreOut()) {
+      return Optional.empty();
+    }
     try {
       Require.that(Files.exists(electionFile), "the election's form has not been saved.");
       var _ = ElectionFile.explanations(electionFile, ElectionFile.sketch(electionFile));

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.Require;
 import org.quorate.organiser.DisplayText;
@@ -102,9 +103,18 @@ public record Details(List<String> headings, List<String> cells) {
 
   int indexOf(String heading) {
     int exact = headings.indexOf(heading);
-    return exact >= 0
-        ? exact
-        : headings.stream().map(Headings::key).toList().indexOf(Headings.key(heading));
+    if (exact >= 0) {
+      return exact;
+    }
+    int alike = Headings.named(heading, headings).stream().findFirst().orElse(-1);
+    if (alike < 0 || headings.get(alike).equalsIgnoreCase(heading)) {
+      return alike;
+    }
+    // A heading that is like another was given a number, as "% Shares 2" beside "Shares".
+    return IntStream.range(0, headings.size())
+        .filter(c -> headings.get(c).matches("(?iu)" + Pattern.quote(heading) + " \\d+"))
+        .findFirst()
+        .orElse(alike);
   }
 
   /** The first line of her postal address, or empty. */
@@ -172,12 +182,19 @@ public record Details(List<String> headings, List<String> cells) {
     if (isWholeAddressAfter(earlier)) {
       earlier.postalColumns().forEach(column -> both.cells.set(column, ""));
     }
+    Set<Integer> filled = new HashSet<>();
     for (int i = 0; i < headings.size(); i++) {
       if (cells.get(i).isEmpty()) {
         continue;
       }
       int place = earlier.indexOf(headings.get(i));
       if (place >= 0) {
+        if (!filled.add(place)) {
+          throw new IllegalArgumentException(
+              "two headings mean the roll's column "
+                  + DisplayText.quoted(earlier.headings.get(place))
+                  + ".");
+        }
         both.cells.set(place, cells.get(i));
       } else {
         requireNewKind(i, earlier);

@@ -47,7 +47,9 @@ public final class LaterList {
     for (int column : checked.filledColumns().stream().toArray()) {
       if (column >= keys.size()
           || keys.get(column).isEmpty()
-          || Collections.frequency(keys, keys.get(column)) > 1) {
+          || Collections.frequency(headings, headings.get(column)) > 1
+          || (CodesFile.OWN_KEYS.contains(keys.get(column))
+              && Collections.frequency(keys, keys.get(column)) > 1)) {
         throw new IllegalArgumentException(
             "%s: column %d needs a heading of its own.".formatted(list.file(), column + 1));
       }

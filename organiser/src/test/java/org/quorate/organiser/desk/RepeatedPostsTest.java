@@ -21,7 +21,7 @@ import org.quorate.protocol.definition.Definition;
 
 class RepeatedPostsTest implements WebFront.Pages {
   private volatile Instant now = Instant.EPOCH;
-  private final RepeatedPosts posts = new RepeatedPosts(Duration.ofSeconds(15), () -> now);
+  private final RepeatedPosts posts = new RepeatedPosts(() -> now);
   private final AtomicInteger arrived = new AtomicInteger();
   private final AtomicInteger applied = new AtomicInteger();
   private final CompletableFuture<Boolean> allHaveArrived = new CompletableFuture<>();
@@ -33,6 +33,7 @@ class RepeatedPostsTest implements WebFront.Pages {
     }
     posts.once(
         call,
+        "carl",
         () -> {
           var _ = allHaveArrived.orTimeout(1, TimeUnit.MINUTES).join();
           call.redirect("/" + applied.incrementAndGet());
@@ -65,7 +66,9 @@ class RepeatedPostsTest implements WebFront.Pages {
           List.of("/1", "/1", "/1"), clicks.stream().map(CompletableFuture::join).toList());
       assertEquals("/1", post(browser, desk, "once=a").join());
       assertEquals("/2", post(browser, desk, "once=a&action=other").join());
-      assertEquals("/3", post(browser, desk, "once=b").join());
+      assertEquals("/3", post(browser, desk, "once=a").join());
+      now = Instant.EPOCH.plusSeconds(16);
+      assertEquals("/4", post(browser, desk, "once=a").join());
     }
   }
 

@@ -113,6 +113,14 @@ class CensusTest {
         "line 3", "id,name,Age,Shares,Notes,More\n1,Al,30,5,,\n" + row + ",\n", "", "Shares");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Notes", ""})
+  void norDoesItWhereRowsLeaveOutTheirLastCell(String heading) throws IOException {
+    String list = "id,Shares," + heading + "\n1,5\n2,1,";
+    assertRefused("line 3", list + "200\n", "", "Shares");
+    assertCounted("5 = 1", list + "90210\n", "", "Shares");
+  }
+
   @Test
   void aSeparatorAtTheEndOfEachRowChangesNoWeight() throws IOException {
     assertCounted("5 = 1", "id,Shares,name\n1,5,Al,\n", "", "Shares");

@@ -79,6 +79,13 @@ class DetailsTest {
     List<String> weights = new ArrayList<>();
     list.forEach("", Progress.NONE, row -> weights.add(columns.apply(row).get("shares")));
     assertEquals(List.of("3"), weights);
+
+    Details roll = Details.blank(columns.headings());
+    assertEquals(
+        List.of("1", "5"),
+        new Details(List.of("shares", "% Shares"), List.of("5", "1")).over(roll).cells());
+    Details twice = new Details(List.of("Shares", "Shares:"), List.of("5", "1"));
+    assertThrows(IllegalArgumentException.class, () -> twice.over(roll));
   }
 
   @Test
