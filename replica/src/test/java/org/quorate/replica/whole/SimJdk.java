@@ -207,7 +207,12 @@ public final class SimJdk {
 
   public static FileChannel open(
       Path file, Set<? extends OpenOption> options, FileAttribute<?>... modes) throws IOException {
-    return SimThreads.current().files.openedPending(file, FileChannel.open(file, options, modes));
+    FileChannel channel = FileChannel.open(file, options, modes);
+    SimFiles files = SimThreads.current().files;
+    boolean isPending =
+        StackWalker.getInstance()
+            .walk(calls -> calls.anyMatch(call -> call.getClassName().endsWith(".PendingFile")));
+    return isPending ? files.openedPending(file, channel) : files.opened(file, channel);
   }
 
   private interface Wait {
