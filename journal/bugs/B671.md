@@ -21,4 +21,18 @@ Both runs kept every promise, with 13,094 ballots, and recovered by themselves. 
 | From the restart to a new member's first receipt, s | 70 | 66 |
 | To the last answer for those who were waiting, s | 155 | 136 |
 
-In the second run a cold replica took 38 s to be ready, and then twice lost its quorum for a moment within 15 s. We did not find out why receipts stayed low for 40 s more.
+In the second run a cold replica took 38 s to be ready, and then twice lost its quorum for a moment within 15 s. 
+### Why receipts stay low
+
+We sampled every thread's CPU, and timed every request.
+
+- **The replicas start cold, on cores that the authorities keep full.** With no ballot moving, the authorities still used 55 to 75% of both cores: on the crowd's connections, on probes of each other, and on compiling. A thread that always had work got a thirtieth of a core.
+- **So every request to a replica took seconds.** A greeting took 2 to 3 s, and three in four polls of the log's size timed out. Verifying got under a tenth of the replicas' CPU.
+
+| one run each | new member's first receipt | backlog gone |
+|---|---|---|
+| Before [B1066](B1066.md)'s fix | 82 s | 186 s |
+| With it, and the authorities at `nice 8` from the restart | 30 s | 144 s |
+
+With that fix alone, and other tests on the same cores, receipts came back in earnest after about 100 s, against 115 s before. So the main cause is the shared CPU, and nothing in the product mends that yet.
+A server could pay for fewer handshakes and probes while its board is down. That was not tried.

@@ -157,7 +157,7 @@ class ModuleRulesTest {
         .and()
         .haveNameNotMatching(
             ".*\\.(PendingFile|SecretDraft|ElectionFolder|FolderStamp|TrustStore|PostedFiles"
-                + "|ElectionFiles.*)")
+                + "|DiskReserve|ElectionFiles.*)")
         .should()
         .accessTargetWhere(
             targetOwner(type(Files.class))
