@@ -23,6 +23,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: It is {{ $labels.state }}. Its /health says why."
 
+      - alert: QuorateDiskNearlyFull
+        expr: quorate_fault{kind="disk_nearly_full"} == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: Its disk has less room than the election may need, and it stops if that is full. Its /health says how much."
+
+      - alert: QuorateDiskSlow
+        expr: quorate_fault{kind="disk_slow"} == 1
+        for: 2m
+        labels: { severity: warn }
+        annotations:
+          summary: "{{ $labels.instance }}: Its disk is slow. Its /health says more."
+
       - alert: QuorateBoardStalled
         expr: quorate_receipts_awaited > 0 and changes(quorate_log_size[30s]) == 0
         for: 30s
@@ -93,22 +107,28 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: More members come than it can greet. Add a process."
 
+      # A newcomer's wait during voting hours, as quorate status reckons it. A line that stands still
+      # quotes NaN, and its wait is endless. The longest wait cannot show that, since members who get
+      # no quote soon try another server. Nor can admissions, since a few are let in to try the board.
+      - record: instance:line_wait:seconds
+        expr: (quorate_line_quoted_wait_seconds >= 0 or (quorate_line_longest_wait_seconds >= 5) * Inf) unless ignoring(of) quorate_line_short{of="hours"} == 1
+
       - alert: QuorateLongLine
-        expr: quorate_line_longest_wait_seconds > 30 unless ignoring(of) quorate_line_short{of="hours"} == 1
+        expr: instance:line_wait:seconds > 30 or (quorate_line_longest_wait_seconds > 30 unless ignoring(of) quorate_line_short{of="hours"} == 1)
         for: 1m
         labels: { severity: warn }
         annotations:
           summary: "{{ $labels.instance }}: Members have waited over 30 s. quorate status says what is short."
 
       - alert: QuorateLineNotMoving
-        expr: quorate_line_waiting > 0 and rate(quorate_line_admitted_total[30s]) == 0 unless ignoring(of) quorate_line_short{of="hours"} == 1
+        expr: instance:line_wait:seconds == Inf
         for: 30s
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }}: Members wait, and none is let in. quorate status says what is short."
 
       - alert: QuorateLineOutlastsDeadline
-        expr: quorate_line_quoted_wait_seconds > 0 and quorate_line_quoted_wait_seconds > quorate_deadline_seconds - time() unless ignoring(of) quorate_line_short{of="hours"} == 1
+        expr: instance:line_wait:seconds > 0 and instance:line_wait:seconds > quorate_deadline_seconds - time()
         for: 10s
         labels: { severity: page }
         annotations:

@@ -31,7 +31,8 @@ tests:
           - { labels: '{alertname="QuorateBoardStalled", instance="stuck"}', value: 1 }
           - { labels: '{alertname="QuorateCloseOverdue", instance="unclosed"}', value: 1 }
 
-  # The clock starts at 0, so at 4m a deadline of 400 is 160 s away.
+  # The clock starts at 0, so at 4m a deadline of 400 is 160 s away. One sample lasts for 5m.
+  # "stuck" has the figures of a real server whose board hangs.
   - name: lines
     interval: 10s
     input_series:
@@ -45,7 +46,13 @@ tests:
       - { series: 'quorate_deadline_seconds{instance="late"}', values: 400x30 }
       - { series: 'quorate_line_short{instance="late", of="hours"}', values: 0x30 }
       - { series: 'quorate_line_waiting{instance="stuck"}', values: 500x30 }
-      - { series: 'quorate_line_admitted_total{instance="stuck"}', values: 7x30 }
+      - { series: 'quorate_line_admitted_total{instance="stuck"}', values: 7+5x30 }
+      - { series: 'quorate_line_longest_wait_seconds{instance="stuck"}', values: 12x30 }
+      - { series: 'quorate_line_quoted_wait_seconds{instance="stuck"}', values: NaN }
+      - { series: 'quorate_deadline_seconds{instance="stuck"}', values: 400x30 }
+      - { series: 'quorate_line_longest_wait_seconds{instance="new"}', values: 1x30 }
+      - { series: 'quorate_line_quoted_wait_seconds{instance="new"}', values: NaN }
+      - { series: 'quorate_line_quoted_wait_seconds{instance="early"}', values: NaN }
       - { series: 'quorate_line_waiting{instance="early"}', values: 500x30 }
       - { series: 'quorate_line_admitted_total{instance="early"}', values: 0x30 }
       - { series: 'quorate_line_longest_wait_seconds{instance="early"}', values: 90x30 }
@@ -57,3 +64,19 @@ tests:
           - { labels: '{alertname="QuorateLongLine", instance="late"}', value: 1 }
           - { labels: '{alertname="QuorateLineOutlastsDeadline", instance="late"}', value: 1 }
           - { labels: '{alertname="QuorateLineNotMoving", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="QuorateLongLine", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="QuorateLineOutlastsDeadline", instance="stuck"}', value: 1 }
+
+  - name: faults that leave a node ready
+    interval: 10s
+    input_series:
+      - { series: 'quorate_fault{instance="full", kind="disk_nearly_full"}', values: 1x30 }
+      - { series: 'quorate_fault{instance="full", kind="disk_slow"}', values: 0x30 }
+      - { series: 'quorate_fault{instance="slow", kind="disk_nearly_full"}', values: 0x30 }
+      - { series: 'quorate_fault{instance="slow", kind="disk_slow"}', values: 1x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - { labels: '{alertname="QuorateDiskNearlyFull", instance="full"}', value: 1 }
+          - { labels: '{alertname="QuorateDiskSlow", instance="slow"}', value: 1 }
