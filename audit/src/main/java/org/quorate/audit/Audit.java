@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import org.quorate.client.reading.CountRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -42,6 +43,7 @@ public final class Audit {
   private Optional<String> id = Optional.empty();
   private Progress progress = Progress.NONE;
   private Consumer<Entries> listener = _ -> {};
+  private CountRoom room = CountRoom.AUDIT;
 
   public Audit(PublicRecord record) {
     this.record = record;
@@ -56,6 +58,12 @@ public final class Audit {
   /** It is shown the entries that have passed, in order. */
   public Audit showing(Consumer<Entries> to) {
     listener = to;
+    return this;
+  }
+
+  /** It begins only if the heap will also do for this job, which follows it. */
+  public Audit withRoomFor(CountRoom job) {
+    room = job;
     return this;
   }
 
@@ -80,6 +88,10 @@ public final class Audit {
   public AuditReport merge(List<Path> parts) throws IOException {
     return judge(
         (manifest, log) -> {
+          if (!parts.isEmpty()) {
+            AuditPart.requireRoom(manifest);
+          }
+          room.require(manifest.definition());
           List<CheckedRange> checked = AuditPart.rangesOf(parts, manifest, log);
           return withFiles(manifest, record.localFolder(), files -> walk(files, log, checked));
         },
@@ -99,6 +111,7 @@ public final class Audit {
       throws IOException {
     return judge(
         (manifest, log) -> {
+          AuditPart.requireRoom(manifest);
           long cut = size.orElse(log.size());
           Require.that(
               cut >= 1 && cut <= log.size(),

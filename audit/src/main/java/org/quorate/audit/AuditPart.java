@@ -1,5 +1,7 @@
 package org.quorate.audit;
 
+import org.quorate.client.reading.CountRoom;
+import org.quorate.protocol.escrow.sums.CountSize;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -69,6 +71,15 @@ public final class AuditPart {
     this.range = range;
   }
 
+  /** Throws unless this election's parts fit in their files, and in this heap. */
+  static void requireRoom(Manifest manifest) {
+    CountSize size = CountSize.of(manifest.parameters());
+    Require.that(
+        size.sums() + size.openings() + (long) Integer.BYTES * manifest.parameters().members() < MAX_FILE_BYTES,
+        "this election's sums are too large for a part's file. Audit it whole.");
+    CountRoom.AUDIT_IN_PARTS.require(manifest.definition());
+  }
+
   /** What it covers, for a terminal. */
   public String text() {
     return String.format(
@@ -106,7 +117,7 @@ public final class AuditPart {
   }
 
   /**
-   * The ranges of these files, in the log's order.
+   * The ranges of these files, in the log's order. One of them has the sums of all, since each part's can be as large as the whole log's.
    *
    * @throws IllegalArgumentException unless they are all the parts, each once, of one head that the
    *     log extends. That says nothing about the record
@@ -120,8 +131,9 @@ public final class AuditPart {
         AuditPart part = decode(manifest, SmallFile.read(file, MAX_FILE_BYTES));
         first = first == null ? part : first;
         part.requireOf(log, first);
+        CheckedRange range = byNumber.isEmpty() ? part.range : part.range.leavingSumsTo(first.range, manifest);
         Require.that(
-            byNumber.put(part.which.number, part.range) == null,
+            byNumber.put(part.which.number, range) == null,
             "part " + part.which + " is given twice");
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("cannot merge " + file + ": " + e.getMessage(), e);

@@ -56,24 +56,29 @@ record CheckedRange(
     } catch (IllegalArgumentException e) {
       fault = String.valueOf(e.getMessage());
     }
-    List<VerifiedBallot> valid = new ArrayList<>();
-    for (Result<VerifiedBallot> result : verifier.verify(ballots)) {
-      if (!result.ok()) {
-        fault = "invalid ballot: " + result.cause();
-        others.tailMap(positions.get(valid.size())).clear();
+    int authorities = manifest.parameters().authorities();
+    PublicSums sums = TallyScheme.of(manifest).publicSums();
+    Sealing sealing = Sealing.of(authorities, List.of());
+    IntStream.Builder members = IntStream.builder();
+    for (List<byte[]> batch : BallotVerifier.inBatches(manifest, ballots)) {
+      List<Result<VerifiedBallot>> verdicts = verifier.verify(batch);
+      List<VerifiedBallot> valid = verdicts.stream().takeWhile(Result::ok).map(Result::value).toList();
+      sums.add(valid);
+      sealing = sealing.plus(Sealing.of(authorities, valid));
+      valid.forEach(ballot -> members.add(ballot.member()));
+      if (valid.size() < batch.size()) {
+        fault = "invalid ballot: " + verdicts.get(valid.size()).cause();
+        others.tailMap(positions.get((int) sums.ballots())).clear();
         break;
       }
-      valid.add(result.value());
     }
-    PublicSums sums = TallyScheme.of(manifest).publicSums();
-    sums.add(valid);
-    return new CheckedRange(
-        entries.start(),
-        valid.stream().mapToInt(VerifiedBallot::member).toArray(),
-        others,
-        sums,
-        Sealing.of(manifest.parameters().authorities(), valid),
-        fault);
+    return new CheckedRange(entries.start(), members.build().toArray(), others, sums, sealing, fault);
+  }
+
+  /** Adds its sums to those of another range, and returns itself without them. */
+  CheckedRange leavingSumsTo(CheckedRange other, Manifest manifest) {
+    other.sums.merge(sums);
+    return new CheckedRange(from, members, others, TallyScheme.of(manifest).publicSums(), sealing, fault);
   }
 
   long to() {

@@ -1,5 +1,10 @@
 package org.quorate.authority.counting;
 
+import org.quorate.protocol.ballot.BallotVerifier;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.ByteReader;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -41,10 +46,10 @@ import org.quorate.tlog.TreeHead;
  * holds secret sums. One thread at a time.
  */
 final class Count {
-  /**
-   * Larger batches verify hardly any cheaper, and their decoded points outlive young collections.
-   */
-  private static final int VERIFIED_TOGETHER = 256;
+  // The first byte of each stored piece.
+  private static final int PUBLIC_SUMS = 1;
+  private static final int PRIVATE_SUMS = 2;
+  private static final int OPENING = 3;
 
   /** The close entry, and the tree head that ends with it. */
   record Closing(long size, byte[] root, byte[] entry) {
@@ -146,10 +151,10 @@ final class Count {
         throw new Halt("entry " + position + " is invalid: " + e.getMessage());
       }
     }
-    for (int start = 0; start < ballots.size(); start += VERIFIED_TOGETHER) {
+    int start = 0;
+    for (List<byte[]> batch : BallotVerifier.inBatches(self.manifest(), ballots)) {
       List<VerifiedBallot> verified = new ArrayList<>();
-      int end = Math.min(ballots.size(), start + VERIFIED_TOGETHER);
-      for (Result<VerifiedBallot> result : verifier.apply(ballots.subList(start, end))) {
+      for (Result<VerifiedBallot> result : verifier.apply(batch)) {
         if (!result.ok()) {
           long position = positions.get(start + verified.size());
           throw new Halt("entry " + position + " is an invalid ballot: " + result.cause());
@@ -158,6 +163,7 @@ final class Count {
       }
       count.publicSums.add(verified);
       count.privateSums.add(verified);
+      start += batch.size();
     }
     return new Segment(
         count, ballots.stream().mapToInt(Entry::member).toArray(), Hash.join(leaves));
@@ -296,15 +302,41 @@ final class Count {
     return privateSums.open(publicSums, size, root);
   }
 
+  /** All of it at once, which only a range is small enough for. */
   Stored store() {
+    return storeWithPiecesOf(this);
+  }
+
+  /** All but what {@link #storePieces} gives. */
+  Stored storeWithoutPieces() {
+    return storeWithPiecesOf(empty(self, from));
+  }
+
+  /** Gives the sums and the openings in small pieces, none of which is empty. */
+  void storePieces(Consumer<byte[]> out) {
+    publicSums.encodeInPieces(sums -> out.accept(new ByteWriter().u8(PUBLIC_SUMS).raw(sums).bytes()));
+    privateSums.encodeInPieces(sums -> out.accept(new ByteWriter().u8(PRIVATE_SUMS).raw(sums).bytes()));
+    for (LoggedEntry opening : openings) {
+      out.accept(new ByteWriter().u8(OPENING).u64(opening.position()).raw(opening.entry()).bytes());
+    }
+  }
+
+  private void restorePiece(ByteReader in) {
+    TallyScheme scheme = TallyScheme.of(self.manifest());
+    switch (in.u8()) {
+      case PUBLIC_SUMS -> publicSums.merge(scheme.publicSums(in.raw(in.remaining())));
+      case PRIVATE_SUMS -> privateSums.merge(scheme.privateSums(self.number(), self.secrets(), in.raw(in.remaining())));
+      case OPENING -> openings.add(new LoggedEntry(in.u64(), in.raw(in.remaining())));
+      default -> throw in.malformed("a piece is of no known kind");
+    }
+  }
+
+  private Stored storeWithPiecesOf(Count source) {
     List<GroupCount> found = teller == null ? null : teller.counts();
     return new Stored(
         from,
         to,
-        publicSums.encode(),
-        privateSums.encode(),
-        closing,
-        openings,
+source.publicSums.encode(), source.privateSums.encode(), closing, source.openings,
         extensions,
         amendments.encode(),
         found == null ? savedCounts : found.stream().map(GroupCount::yes).toList());
@@ -312,6 +344,11 @@ final class Count {
 
   /** Throws IllegalArgumentException unless the sums decode and this authority's keys open them. */
   static Count restore(Authority self, Stored stored) {
+    return restore(self, stored, () -> new byte[0]);
+  }
+
+  /** The same, with what {@link #storePieces} gave, up to an empty piece. */
+  static Count restore(Authority self, Stored stored, Supplier<byte[]> pieces) {
     TallyScheme scheme = TallyScheme.of(self.manifest());
     Count count =
         new Count(
@@ -325,6 +362,9 @@ final class Count {
     count.openings.addAll(stored.openings());
     Objects.requireNonNullElse(stored.changes(), List.<LoggedEntry>of()).forEach(count::keepChange);
     count.amendments.addAll(Objects.requireNonNullElse(stored.amendments(), new byte[0]));
+    for (byte[] piece = pieces.get(); piece.length > 0; piece = pieces.get()) {
+      count.restorePiece(new ByteReader(piece));
+    }
     if (!count.privateSums.opens(count.publicSums)) {
       throw new IllegalArgumentException("the secret sums do not open the public ones");
     }

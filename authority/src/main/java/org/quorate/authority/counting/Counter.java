@@ -52,7 +52,7 @@ public final class Counter implements AutoCloseable {
   /** The same, between the close and the result. */
   private static final Duration EAGER_POLL = Duration.ofMillis(100);
 
-  /** The most counting that a crash can cost. */
+  /** The most counting that a crash can cost, unless a checkpoint takes over a second. */
   private static final Duration CHECKPOINT_EVERY = Duration.ofSeconds(5);
 
   private static final Duration SCRUB_EVERY = Duration.ofSeconds(2);
@@ -109,6 +109,7 @@ public final class Counter implements AutoCloseable {
 
   private final Interval checkpoints = new Interval(CHECKPOINT_EVERY);
   private final Interval scrubs = new Interval(SCRUB_EVERY);
+  private final Interval checkpointScrubs = new Interval(SCRUB_EVERY);
   private final Interval comparisons = new Interval(COMPARE_EVERY);
   private final Interval comparisonsWithNoBoard = new Interval(COMPARE_EVERY);
   private final Interval complaints = new Interval(COMPLAIN_EVERY);
@@ -343,6 +344,10 @@ public final class Counter implements AutoCloseable {
     if (scrubs.isDue()) {
       counterFiles.orHalt(memory::scrub);
     }
+    if (checkpointScrubs.isDue()) {
+      scrubCheckpoint();
+      checkpointScrubs.done();
+    }
     CertifiedLog log = countRound();
     addUncountedLeaves(log);
     counterFiles.orHalt(() -> memory.raise(log.head()));
@@ -354,7 +359,8 @@ public final class Counter implements AutoCloseable {
     deadline.advance(ledger, log);
     opener.advance(ledger);
     publishStatus();
-    if (checkpoints.isDue() || isFinal(outcome) || !Objects.equals(closeDue, savedCloseDue)) {
+    checkpointIfDue();
+    if (isFinal(outcome) || !Objects.equals(closeDue, savedCloseDue)) {
       saveCheckpoint();
     }
     headComparer.settle();
@@ -487,7 +493,21 @@ public final class Counter implements AutoCloseable {
     counterFiles.orHalt(() -> memory.addLeaves(segment.count().from(), segment.leaves()));
     ledger.append(segment);
     publish();
+    checkpointIfDue();
+  }
+
+  private void checkpointIfDue() throws IOException {
     if (checkpoints.isDue()) {
+      saveCheckpoint();
+      checkpoints.done();
+    }
+  }
+
+  private void scrubCheckpoint() throws IOException {
+    if (counterFiles.isCheckpointDamaged()) {
+      LOG.warn("{} is damaged, and is written again", counterFiles.checkpointFile());
+      savedSize = 0;
+      unchecked.ifPresent(counterFiles::saveCheckpoint);
       saveCheckpoint();
     }
   }

@@ -31,11 +31,8 @@ import org.quorate.net.Network;
  * is late goes to another, and the first count of it is used. For the counter's thread alone.
  */
 public final class Dispatcher {
-  /** The sums of bands that may wait behind a slow count, at some kilobytes each. */
-  private static final int MAX_WAITING_BANDS = 4096;
-
-  /** However many bands there are, this many counts may wait. */
-  private static final int LEAST_WAITING = 32;
+  /** The counts that may wait behind a slow one, if they fit in the heap. */
+  private static final int MOST_WAITING = 4096;
 
   /** How often it looks for room and for late ranges while nothing finishes. */
   private static final long RECHECK_MILLIS = 50;
@@ -79,6 +76,7 @@ public final class Dispatcher {
   private final Supplier<List<Endpoint>> idleServers;
   private final Map<Endpoint, ShardLink> servers = new HashMap<>();
   private final LongToIntFunction allowance;
+  private final int rangeEntries;
   private final int maxWaiting;
   private final Deque<Range> ranges = new ArrayDeque<>();
   private final List<Assignment> assignments = new ArrayList<>();
@@ -104,8 +102,9 @@ public final class Dispatcher {
     this.shards = shards.stream().map(newLink).toList();
     this.idleServers = idleServers;
     this.allowance = allowance;
-    maxWaiting =
-        Math.max(LEAST_WAITING, MAX_WAITING_BANDS / self.parameters().sections().bands().size());
+    RangeRoom room = RangeRoom.of(self.parameters());
+    rangeEntries = room.entries();
+    maxWaiting = Math.min(MOST_WAITING, room.fitting(1));
   }
 
   /**
@@ -176,7 +175,7 @@ public final class Dispatcher {
     }
     long next = ranges.isEmpty() ? counted : ranges.getLast().to;
     while (next < limit && ranges.size() < maxWaiting) {
-      long aligned = (next / LocalCounting.RANGE + 1) * LocalCounting.RANGE;
+      long aligned = (next / rangeEntries + 1) * rangeEntries;
       Range range = new Range(next, Math.min(aligned, next < goal ? goal : limit));
       if (!place(log, range, limit - next)) {
         return;

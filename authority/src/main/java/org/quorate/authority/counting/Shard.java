@@ -42,7 +42,7 @@ public final class Shard implements Handler {
   private record Order(int version, byte[] head, long from, long to) {
     private Order {
       requireNonNull(head);
-      if (version != VERSION || from < 0 || to <= from || to - from > LocalCounting.RANGE) {
+      if (version != VERSION || from < 0 || to <= from || to - from > RangeRoom.MOST_ENTRIES) {
         throw new IllegalArgumentException("unknown version, or not a range that a counter gives");
       }
     }

@@ -1,5 +1,6 @@
 package org.quorate.client.reading;
 
+import org.quorate.protocol.escrow.sums.CountSize;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Tile;
 
@@ -14,12 +15,17 @@ public record BundleRoom(int bundles) {
   private static final int COPIES = 3;
 
   public static BundleRoom of(Manifest manifest) {
-    return new BundleRoom(fitting(manifest, COPIES));
+    long sums = CountSize.of(manifest.parameters()).ofRange(Tile.WIDTH);
+    return new BundleRoom(Math.min(fitting(manifest, COPIES), fitting(sums)));
   }
 
   /** How many pieces of work, each the size of so many bundles, one job may hold at once. */
   public static int fitting(Manifest manifest, int bundlesEach) {
-    long each = (long) bundlesEach * Tile.WIDTH * manifest.parameters().maxBallotBytes();
+    return fitting((long) bundlesEach * Tile.WIDTH * manifest.parameters().maxBallotBytes());
+  }
+
+  /** The same for pieces of so many bytes. */
+  public static int fitting(long each) {
     long share = Runtime.getRuntime().maxMemory() / SHARES;
     return Math.clamp(share / each, 1, Integer.MAX_VALUE);
   }

@@ -1,5 +1,6 @@
 package org.quorate.organiser.result;
 
+import org.quorate.client.reading.CountRoom;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -92,7 +93,7 @@ public record ElectionResult(
   /** Audits the whole record. It throws unless the record is valid and its result is final. */
   public static ElectionResult audit(PublicRecord record, Optional<String> id, Progress progress)
       throws IOException {
-    Audit audit = new Audit(record).progress(progress);
+    Audit audit = new Audit(record).withRoomFor(CountRoom.RESULT).progress(progress);
     List<byte[]> openings = new ArrayList<>();
     audit.showing(
         bundle ->

@@ -1,5 +1,6 @@
 package org.quorate.protocol.ballot;
 
+import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,6 +27,8 @@ public final class BallotVerifier {
    * the search for bad ones.
    */
   private static final int MAX_BALLOTS_AT_ONCE = 256;
+
+  private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /**
    * A run is first tried as one sum. After one that fails, so many times as many ballots are
@@ -58,6 +61,15 @@ public final class BallotVerifier {
     this.manifest = manifest;
     this.files = files;
     this.checks = checks;
+  }
+
+  /**
+   * Cuts a log's ballots into batches, each to be verified and added up before the next. A decoded
+   * ballot takes many times its bytes, so large ones go in smaller batches.
+   */
+  public static List<List<byte[]>> inBatches(Manifest manifest, List<byte[]> ballots) {
+    int size = Math.min(MAX_BALLOTS_AT_ONCE, MAX_BATCH_BYTES / manifest.parameters().maxBallotBytes());
+    return ballots.stream().gather(Gatherers.windowFixed(size)).toList();
   }
 
   /**

@@ -24,6 +24,41 @@ public final class SumsCipher {
     cipher = new Gcm(hash);
   }
 
+  /** For the pieces of one file, from its first. */
+  public Chain chain() {
+    return new Chain();
+  }
+
+  /**
+   * Encrypts or decrypts pieces in order. Each holds the tag of the one before it, so none can be
+   * left out, moved, or taken from another file.
+   */
+  public final class Chain {
+    private byte[] lastTag = new byte[TAG_BYTES];
+
+    private Chain() {}
+
+    public byte[] encrypt(byte[] piece) {
+      byte[] sealed = SumsCipher.this.encrypt(new ByteWriter().raw(lastTag).raw(piece).bytes());
+      follow(sealed);
+      return sealed;
+    }
+
+    /** Throws IllegalArgumentException unless it is whole, and is the next piece. */
+    public byte[] decrypt(byte[] sealed) {
+      byte[] plain = SumsCipher.this.decrypt(sealed);
+      if (plain.length < TAG_BYTES || !Arrays.equals(plain, 0, TAG_BYTES, lastTag, 0, TAG_BYTES)) {
+        throw new Malformed("its pieces do not belong together");
+      }
+      follow(sealed);
+      return Arrays.copyOfRange(plain, TAG_BYTES, plain.length);
+    }
+
+    private void follow(byte[] sealed) {
+      lastTag = Arrays.copyOfRange(sealed, sealed.length - TAG_BYTES, sealed.length);
+    }
+  }
+
   /** A random nonce, and then AES-256-GCM's output. */
   public byte[] encrypt(byte[] plain) {
     byte[] nonce = new byte[NONCE_BYTES];

@@ -1,5 +1,6 @@
 package org.quorate.protocol.tally;
 
+import java.util.function.Consumer;
 import java.util.List;
 import org.quorate.protocol.ballot.VerifiedBallot;
 
@@ -17,6 +18,11 @@ public interface PrivateSums {
 
   /** Returns the sums in the clear, for a file that only the authority can read. */
   byte[] encode();
+
+  /** Gives the encodings of small sums that merge into these. */
+  default void encodeInPieces(Consumer<byte[]> out) {
+    out.accept(encode());
+  }
 
   /** Whether these are the masks to which the public sums commit. */
   boolean opens(PublicSums sums);

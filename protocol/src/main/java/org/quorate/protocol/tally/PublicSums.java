@@ -1,5 +1,6 @@
 package org.quorate.protocol.tally;
 
+import java.util.function.Consumer;
 import java.util.List;
 import org.quorate.protocol.ballot.VerifiedBallot;
 
@@ -16,6 +17,11 @@ public interface PublicSums {
   long ballots();
 
   byte[] encode();
+
+  /** Gives the encodings of small sums that merge into these. */
+  default void encodeInPieces(Consumer<byte[]> out) {
+    out.accept(encode());
+  }
 
   /** What the openings are judged by. No ballot may be added afterwards. */
   FinalSums finish();

@@ -1,5 +1,7 @@
 package org.quorate.protocol.escrow.sums;
 
+import java.util.stream.Gatherers;
+import java.util.function.Consumer;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.List;
@@ -23,6 +25,8 @@ import org.quorate.protocol.escrow.VerifiedEscrowBallot;
  * @param <T> an immutable sum
  */
 final class ByBand<T> {
+  private static final int BANDS_IN_A_PIECE = 16;
+
   private final Parameters parameters;
   private final BinaryOperator<T> plus;
   private final SortedMap<Integer, T> sums = new TreeMap<>();
@@ -43,6 +47,16 @@ final class ByBand<T> {
 
   void merge(ByBand<T> other) {
     other.sums.forEach((band, sum) -> add(band, other.ballots.getOrDefault(band, 0L), sum));
+  }
+
+  /** Gives them a few bands at a time. */
+  void inPieces(Consumer<ByBand<T>> out) {
+    for (List<Integer> some : sums.keySet().stream().gather(Gatherers.windowFixed(BANDS_IN_A_PIECE)).toList()) {
+      ByBand<T> piece = new ByBand<>(parameters, plus);
+      piece.sums.putAll(sums.subMap(some.getFirst(), some.getLast() + 1));
+      piece.ballots.putAll(ballots.subMap(some.getFirst(), some.getLast() + 1));
+      out.accept(piece);
+    }
   }
 
   Map<Integer, T> sums() {

@@ -16,10 +16,10 @@ import org.quorate.protocol.tally.Opening;
 /**
  * An authority's share of each total of one part, as a point, and the proof that it is right.
  *
- * @param open Open_jl, for each cell of the part
+ * @param packed Open_jl, for each cell of the part
  */
 public record EscrowOpening(
-    int authority, long closeSize, byte[] closeRoot, int part, List<Point> open, Responses proof)
+    int authority, long closeSize, byte[] closeRoot, int part, PackedPoints packed, Responses proof)
     implements Opening {
   /** With a scalar for each of the election's lanes, this many still fit in a log entry. */
   static final int MAX_CELLS = 1024;
@@ -37,7 +37,15 @@ public record EscrowOpening(
 
   public EscrowOpening {
     Sizes.require(closeRoot, Sizes.HASH, "a tree's root");
-    open = List.copyOf(open);
+  }
+
+  public EscrowOpening(int authority, long closeSize, byte[] closeRoot, int part, List<Point> open, Responses proof) {
+    this(authority, closeSize, closeRoot, part, new PackedPoints(open), proof);
+  }
+
+  /** Decodes the points anew at each call. */
+  public List<Point> open() {
+    return packed.unpack();
   }
 
   /** Reads an opening, and checks that the authority it names signed it for this election. */
@@ -61,10 +69,17 @@ public record EscrowOpening(
 
   /** The size of the largest right opening. */
   public static int maxBytes(Parameters parameters) {
+    return bytesBesideCells(parameters) + Math.min(MAX_CELLS, mostCells(parameters)) * Sizes.POINT;
+  }
+
+  /** The most that one authority's right openings take together. */
+  static long maxBytesOfAllParts(Parameters parameters) {
+    return (long) mostParts(parameters) * bytesBesideCells(parameters) + (long) mostCells(parameters) * Sizes.POINT;
+  }
+
+  private static int bytesBesideCells(Parameters parameters) {
     int heading = Sizes.HEADER + 1 + Long.BYTES + Sizes.HASH + 2 * Short.BYTES;
-    int cells = Math.min(MAX_CELLS, mostCells(parameters));
-    int proof = (parameters.lanes() + 3) * Sizes.SCALAR;
-    return heading + cells * Sizes.POINT + proof + Sizes.SIGNATURE;
+    return heading + (parameters.lanes() + 3) * Sizes.SCALAR + Sizes.SIGNATURE;
   }
 
   /** Any two parts in a row have more cells than fit in one. */
@@ -86,13 +101,13 @@ public record EscrowOpening(
 
   @Override
   public boolean opensTheSameAs(Opening other) {
-    return other instanceof EscrowOpening that && part == that.part && open.equals(that.open);
+    return other instanceof EscrowOpening that && part == that.part && packed.equals(that.packed);
   }
 
   @Override
   public byte[] unsigned() {
     ByteWriter out = Format.ESCROW_OPENING.writer().u8(authority).u64(closeSize).raw(closeRoot);
-    Points.write(out.u16(part).u16(open.size()), open).raw(proof.eo.encode());
+    packed.write(out.u16(part).u16(packed.size())).raw(proof.eo.encode());
     return out.raw(FieldCodec.encode(proof.zm))
         .raw(proof.zr.encode())
         .raw(proof.zx.encode())

@@ -1,5 +1,6 @@
 package org.quorate.protocol.escrow.sums;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -64,12 +65,20 @@ public final class EscrowPrivateSums implements PrivateSums {
 
   @Override
   public byte[] encode() {
+    return encode(bands);
+  }
+
+  private byte[] encode(ByBand<Mask> some) {
     ByteWriter start = Format.ESCROW_PRIVATE_SUMS.writer().raw(manifest.id()).u8(authority);
-    return bands
-        .write(
+    return some.write(
             start,
             (sum, out) -> out.raw(FieldCodec.encode(sum.values())).raw(sum.blinding().encode()))
         .bytes();
+  }
+
+  @Override
+  public void encodeInPieces(Consumer<byte[]> out) {
+    bands.inPieces(piece -> out.accept(encode(piece)));
   }
 
   @Override

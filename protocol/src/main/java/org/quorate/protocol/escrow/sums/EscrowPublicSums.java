@@ -1,5 +1,7 @@
 package org.quorate.protocol.escrow.sums;
 
+import java.util.function.Consumer;
+import java.util.function.BinaryOperator;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.Arrays;
@@ -16,13 +18,13 @@ import org.quorate.protocol.tally.PublicSums;
 public final class EscrowPublicSums implements PublicSums {
   private final Manifest manifest;
   private final int authorities;
-  private final ByBand<List<SlotSums>> bands;
+  private final ByBand<List<PackedSlotSums>> bands;
 
   /** The sums of no ballots. */
   public EscrowPublicSums(Manifest manifest) {
     this.manifest = manifest;
     authorities = manifest.parameters().authorities();
-    bands = new ByBand<>(manifest.parameters(), EscrowPublicSums::plus);
+    bands = new ByBand<>(manifest.parameters(), each(PackedSlotSums::plus));
   }
 
   public static EscrowPublicSums decode(Manifest manifest, byte[] bytes) {
@@ -30,18 +32,26 @@ public final class EscrowPublicSums implements PublicSums {
         bytes,
         in -> {
           EscrowPublicSums sums = new EscrowPublicSums(manifest);
-          sums.bands.read(in, lanes -> in.list(sums.authorities, _ -> SlotSums.read(in, lanes)));
+          sums.bands.read(in, lanes -> in.list(sums.authorities, _ -> PackedSlotSums.read(in, lanes)));
           return sums;
         });
   }
 
   @Override
   public byte[] encode() {
-    return bands
-        .write(
+    return encode(bands);
+  }
+
+  private static byte[] encode(ByBand<List<PackedSlotSums>> some) {
+    return some.write(
             Format.ESCROW_PUBLIC_SUMS.writer(),
             (slots, out) -> slots.forEach(slot -> slot.write(out)))
         .bytes();
+  }
+
+  @Override
+  public void encodeInPieces(Consumer<byte[]> out) {
+    bands.inPieces(piece -> out.accept(encode(piece)));
   }
 
   @Override
@@ -54,8 +64,7 @@ public final class EscrowPublicSums implements PublicSums {
                 .values()
                 .stream()
                 .map(alike -> SlotSums.of(lanes, alike))
-                .reduce(EscrowPublicSums::plus)
-                .orElseThrow());
+                .reduce(each(SlotSums::plus)).orElseThrow().stream().map(PackedSlotSums::of).toList());
   }
 
   @Override
@@ -81,11 +90,11 @@ public final class EscrowPublicSums implements PublicSums {
     return new GroupedSums(manifest, bands);
   }
 
-  ByBand<List<SlotSums>> bands() {
+  ByBand<List<PackedSlotSums>> bands() {
     return bands;
   }
 
-  private static List<SlotSums> plus(List<SlotSums> left, List<SlotSums> right) {
-    return IntStream.range(0, left.size()).mapToObj(j -> left.get(j).plus(right.get(j))).toList();
+  private static <T> BinaryOperator<List<T>> each(BinaryOperator<T> plus) {
+    return (left, right) -> IntStream.range(0, left.size()).mapToObj(j -> plus.apply(left.get(j), right.get(j))).toList();
   }
 }

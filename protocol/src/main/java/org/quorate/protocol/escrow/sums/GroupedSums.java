@@ -1,5 +1,6 @@
 package org.quorate.protocol.escrow.sums;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -23,14 +24,17 @@ import org.quorate.protocol.tally.Opening;
 
 /** The public sums at the close, with the sections merged into groups and those put in parts. */
 final class GroupedSums implements FinalSums {
+  /** The cells of one search share a table, and each takes about a kilobyte while it lasts. */
+  private static final int PARTS_IN_A_SEARCH = 16;
+
   private final Manifest manifest;
   private final Parameters parameters;
-  private final Map<Integer, List<SlotSums>> bands;
+  private final Map<Integer, List<PackedSlotSums>> bands;
   private final long ballots;
   private final List<SectionGroup> groups;
   private final List<List<SectionGroup>> parts;
 
-  GroupedSums(Manifest manifest, ByBand<List<SlotSums>> sums) {
+  GroupedSums(Manifest manifest, ByBand<List<PackedSlotSums>> sums) {
     this.manifest = manifest;
     parameters = manifest.parameters();
     bands = Map.copyOf(sums.sums());
@@ -64,7 +68,7 @@ final class GroupedSums implements FinalSums {
         .map(
             group ->
                 GroupSums.of(
-                    parameters, group, band -> requireNonNull(bands.get(band)).get(authority - 1)))
+                    parameters, group, band -> requireNonNull(bands.get(band)).get(authority - 1).unpack()))
         .toList();
   }
 
@@ -72,7 +76,7 @@ final class GroupedSums implements FinalSums {
   public boolean isOpenedBy(Opening any) {
     if (!(any instanceof EscrowOpening opening)
         || opening.part() >= parts.size()
-        || opening.open().size() != cells(opening.part())) {
+        || opening.packed().size() != cells(opening.part())) {
       return false;
     }
     OpeningStatement.Heading heading =
@@ -86,10 +90,32 @@ final class GroupedSums implements FinalSums {
   @Override
   public Optional<List<GroupCount>> count(
       List<List<Opening>> right, CountFinder finder, Hint hint) {
-    Iterator<Point> totals = right.stream().flatMap(part -> totals(part).stream()).iterator();
+    return count(right, finder, hint, PARTS_IN_A_SEARCH);
+  }
+
+  Optional<List<GroupCount>> count(List<List<Opening>> right, CountFinder finder, Hint hint, int atOnce) {
     List<List<Long>> claimed = hint.claimed();
+    List<List<Long>> byCell = new ArrayList<>();
+    for (int from = 0; from < parts.size(); from += atOnce) {
+      var found =
+          finder.find(
+              IntStream.range(from, Math.min(parts.size(), from + atOnce))
+                  .mapToObj(part -> opened(part, right.get(part), claimed))
+                  .flatMap(List::stream)
+                  .toList());
+      if (found.isEmpty()) {
+        return Optional.empty();
+      }
+      byCell.addAll(found.get());
+    }
+    return Optional.of(byGroup(byCell));
+  }
+
+  private List<CountFinder.Cell> opened(int part, List<Opening> right, List<List<Long>> claimed) {
+    Iterator<Point> totals = totals(right).iterator();
     List<CountFinder.Cell> cells = new ArrayList<>();
-    for (int g = 0; g < groups.size(); g++) {
+    int first = parts.subList(0, part).stream().mapToInt(List::size).sum();
+    for (int g = first; g < first + parts.get(part).size(); g++) {
       List<Long> own = g < claimed.size() ? claimed.get(g) : List.of();
       for (Lane lane : groups.get(g).lanes()) {
         int end = lane.firstAnswer() + lane.answers();
@@ -101,7 +127,7 @@ final class GroupedSums implements FinalSums {
                 end <= own.size() ? own.subList(lane.firstAnswer(), end) : List.of()));
       }
     }
-    return finder.find(cells).map(this::byGroup);
+    return cells;
   }
 
   private int cells(int part) {

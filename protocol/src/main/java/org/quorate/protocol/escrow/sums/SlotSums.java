@@ -59,19 +59,6 @@ record SlotSums(Point commitment, List<Scalar> posted, List<Point> eph, List<Poi
         plus(enc, other.enc));
   }
 
-  static SlotSums read(ByteReader in, int lanes) {
-    Point commitment = Points.read(in, 1).getFirst();
-    List<Scalar> posted = FieldCodec.scalars(in, lanes);
-    int escrowLanes = in.flag() ? lanes : 0;
-    return new SlotSums(
-        commitment, posted, Points.read(in, escrowLanes), Points.read(in, escrowLanes));
-  }
-
-  void write(ByteWriter out) {
-    out.raw(commitment.encode()).raw(FieldCodec.encode(posted)).flag(!eph.isEmpty());
-    Points.write(Points.write(out, eph), enc);
-  }
-
   private static List<Point> sumByLane(
       List<VerifiedEscrowBallot> ballots,
       int lanes,

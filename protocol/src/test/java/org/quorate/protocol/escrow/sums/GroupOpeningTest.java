@@ -1,5 +1,6 @@
 package org.quorate.protocol.escrow.sums;
 
+import org.quorate.protocol.tally.CountFinder;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -126,6 +127,14 @@ class GroupOpeningTest {
       assertEquals(societies.expected(group.sections()::contains), group.yes());
     }
     assertEquals(societies.expected(), tally.yes());
+
+    // A search for each part finds the same, and takes a hint that lacks only the last group.
+    CountFinder finder = new CountFinder(societies.manifest.parameters());
+    List<List<Opening>> right = List.of(posted.subList(0, 2), posted.subList(2, 4));
+    var hint = tally.groups().stream().limit(sections - 1).map(GroupCount::yes).toList();
+    GroupedSums closed = ((EscrowPublicSums) societies.sums()).grouped();
+    assertEquals(tally.groups(), closed.count(right, finder, () -> hint, 1).orElseThrow());
+    assertEquals(lanes, finder.searched());
   }
 
   private static List<Long> expected(Set<Integer> sections) {

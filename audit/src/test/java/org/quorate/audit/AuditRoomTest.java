@@ -1,0 +1,57 @@
+package org.quorate.audit;
+
+import org.quorate.lab.fixture.memory.Federation;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.client.reading.PublicRecord;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.LeastHeap;
+
+/** An election whose count may outgrow the heap. */
+@Timeout(300)
+class AuditRoomTest {
+  @TempDir Path dir;
+
+  static final class AuditOrRefusal {
+    private AuditOrRefusal() {}
+
+    public static void main(String[] args) throws IOException {
+      try (PublicRecord record = PublicRecord.folder(Path.of(args[0]))) {
+        System.out.println("valid: " + new Audit(record).run().ok());
+      } catch (IllegalStateException refused) {
+        System.out.println(refused.getMessage());
+      }
+    }
+  }
+
+  @Test
+  void anAuditRefusesAtItsStartAndRunsWithTheHeapThatItNames() throws Exception {
+    int lanes = 200;
+    TestElection test =
+        new TestElection(
+            LocalElection.offline(TestElection.AUTHORITIES, 4)
+                .version(3)
+                .questions(lanes)
+                .sections(Federation.societies(500, 1, lanes))
+                .answersPerLane(1)
+                .create(dir.resolve("secrets")));
+    Path record = test.write(dir.resolve("record"), test.openLog(List.of()));
+    ProcessBuilder java = LeastHeap.java(dir.resolve("output"), AuditOrRefusal.class, record.toString());
+    String refusal = LeastHeap.run(java);
+    Matcher named = Pattern.compile("JAVA_OPTS=(-Xmx\\d+m)").matcher(refusal);
+    assertTrue(named.find(), refusal);
+
+    java.command().removeIf(option -> option.startsWith("-Xm"));
+    java.command().add(1, named.group(1));
+    String said = LeastHeap.run(java);
+    assertTrue(said.contains("valid: true"), said);
+  }
+}
