@@ -1,6 +1,9 @@
 package org.quorate.organiser.registrar;
 
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,6 +13,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
@@ -19,6 +25,7 @@ import org.quorate.net.Network;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Banding;
+import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Problems;
 import org.quorate.protocol.definition.Manifest;
 
@@ -38,7 +45,7 @@ public record HelpDesk(
   static final int SHOWN = 20;
 
   /** What the board shows, and which of the register's changes it lacks. */
-  record View(CredentialStates states, LostChanges lost) {}
+  record View(CredentialStates states, LostChanges lost, TimeToVote time) {}
 
   public static HelpDesk of(
       Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
@@ -49,12 +56,13 @@ public record HelpDesk(
           "this election was defined by release 0.2.0, so its registrar has kept no list of"
               + " members' places, and its roll cannot be amended.");
     }
+    RegisterTurns turns = new RegisterTurns(secret, manifest, patience, warn);
     return new HelpDesk(
         new BoardQuery(manifest, network),
         election,
-        new RegisterTurns(secret, manifest, warn),
+        turns,
         patience,
-        warn,
+        turns.tell,
         InstantSource.system());
   }
 
@@ -64,34 +72,74 @@ public record HelpDesk(
 
   /** Prints the current members who have not voted as CSV, and returns how many they are. */
   public int printWaiting(OutputStream out) throws IOException {
-    return writeWaiting(out, Csv.Reader.PROGRAM);
+    // The reader may pause, so the list is made first. Millions of rows fit in memory if packed.
+    ByteArrayOutputStream packed = new ByteArrayOutputStream();
+    int count;
+    try (Deflater quick = new Deflater(Deflater.BEST_SPEED);
+        OutputStream packing = new DeflaterOutputStream(packed, quick)) {
+      count = writeWaiting(packing, Csv.Reader.PROGRAM, false);
+    }
+    try (InputStream rows =
+        new InflaterInputStream(new ByteArrayInputStream(packed.toByteArray()))) {
+      rows.transferTo(out);
+    }
+    out.flush();
+    return count;
   }
 
   /** The same, in a new private file that a spreadsheet can open. */
   public int saveWaiting(Path out) throws IOException {
     ElectionFolder.requireOutside(election, out);
     try (SecretDraft file = SecretDraft.open(out)) {
-      int count = writeWaiting(file.stream(), Csv.Reader.SPREADSHEET);
+      int count = writeWaiting(file.stream(), Csv.Reader.SPREADSHEET, false);
       file.commitNew();
       return count;
     }
   }
 
-  private int writeWaiting(OutputStream out, Csv.Reader reader) throws IOException {
+  /**
+   * The same for a mailer, with each member's other cells and then her code's place in the roll.
+   */
+  public int saveWaitingToMerge(Path out) throws IOException {
+    try (SecretDraft file = SecretDraft.open(out)) {
+      int count = writeWaiting(file.stream(), Csv.Reader.MAILER, true);
+      file.commit();
+      return count;
+    }
+  }
+
+  private int writeWaiting(OutputStream out, Csv.Reader reader, boolean toMerge)
+      throws IOException {
     try (Register register = open()) {
       View view = catchUp(register);
       CredentialStates states = view.states();
-      Csv csv = new Csv(out, reader, "member_id", "name", "email", "language");
+      List<String> headings = new ArrayList<>(List.of("member_id", "name", "email", "language"));
+      List<String> others =
+          register.columns().others().stream()
+              .filter(one -> !Headings.key(one).equals("language"))
+              .toList();
+      if (toMerge) {
+        headings.addAll(others);
+        headings.add("place of her code");
+      }
+      Csv csv = new Csv(out, reader, headings.toArray(String[]::new));
       int[] count = {0};
       Problems unsent = new Problems();
       register.forEachMember(
           holder -> {
             if (CodeState.of(holder, states) == CodeState.NOT_VOTED) {
-              csv.row(
-                  holder.id(),
-                  holder.name(),
-                  CodesFile.addressCell(holder.email()),
-                  holder.language());
+              List<String> cells =
+                  new ArrayList<>(
+                      List.of(
+                          holder.id(),
+                          holder.name(),
+                          CodesFile.addressCell(holder.email()),
+                          holder.language()));
+              if (toMerge) {
+                others.forEach(heading -> cells.add(holder.details().get(heading)));
+                cells.add(String.valueOf(holder.index()));
+              }
+              csv.row(cells.toArray());
               count[0]++;
               if (register.isUnsent(holder.index())) {
                 unsent.add(standing(holder, register, states, view.lost()));
@@ -146,7 +194,10 @@ public record HelpDesk(
     }
     CodeState state = CodeState.of(holder, states);
     if (state == CodeState.REVOKED) {
-      return who + " has no code: it was revoked.";
+      return who
+          + (unknownCodes(register, states) > 0
+              ? " had her code revoked, but another copy may have added her again."
+              : " has no code: it was revoked.");
     }
     if (state == CodeState.VOTED) {
       return who + " has voted.";
@@ -167,6 +218,10 @@ public record HelpDesk(
 
   Register open() throws IOException {
     return turns.open();
+  }
+
+  Register openToAmend() throws IOException {
+    return turns.openToAmend();
   }
 
   static Holder require(Register register, String id) {
@@ -190,23 +245,39 @@ public record HelpDesk(
 
   /** Asks the board, and records what it shows of any changes that were interrupted. */
   View catchUp(Register register) throws IOException {
-    // The states name no election, and a rehearsal's replicas may have these keys. A head does.
-    var _ = board.highestHead(patience);
-    // A replica gives its states only once it has every entry with a receipt.
-    CredentialStates states = CredentialStates.ask(board, patience);
+    TimeToVote time = new TimeToVote(this);
+    int seen = register.journal().logged().size();
+    CredentialStates states =
+        register.aside(
+            () -> {
+              // The states name no election, and a rehearsal's replicas may have these keys. A head
+              // does.
+              var _ = board.highestHead(patience);
+              if (register.isAmending()) {
+                time.learnDeadline();
+              }
+              // A replica gives its states only once it has every entry with a receipt.
+              return CredentialStates.ask(board, patience);
+            });
+    // What another command saw logged meanwhile is newer than the answer, and was not lost.
+    register.journal().logged().stream().skip(seen).forEach(change -> change.markIn(states));
     register.noteIfCopy();
     new ChangePoster(this).settle(register, states);
     LostChanges lost = LostChanges.in(register, states);
     lost.lines().forEach(warn);
     UnkeyedRegister.twinsIn(register).forEach(warn);
-    long missed = missedCodes(register, states);
+    long missed = unknownCodes(register, states);
     if (missed > 0) {
       warn.accept(
           ("%s is an old copy: it lacks %d new codes, so it does not know who holds them and leaves"
                   + " those members out. Use the newest copy.")
               .formatted(turns.path, missed));
+    } else if (register.journal().followed() > 0) {
+      warn.accept(
+          "%s is an old copy: it has taken %d changes of code from the board, and may lack corrections. Use the newest copy, unless that is lost."
+              .formatted(turns.path, register.journal().followed()));
     }
-    return new View(states, lost);
+    return new View(states, lost, time);
   }
 
   void requireRequestFits(@Nullable Path request) {
@@ -218,11 +289,16 @@ public record HelpDesk(
     }
   }
 
-  /** How many spares the board shows as given out, and this register does not. */
-  static long missedCodes(Register register, CredentialStates states) {
-    BitSet missed = register.freeSpares();
-    missed.and(states.activated());
-    return missed.cardinality();
+  /** How many changes another copy is known to have made. */
+  static long missedChanges(Register register, CredentialStates states) {
+    return register.journal().followed() + unknownCodes(register, states);
+  }
+
+  /** How many spares the board shows as given out, to people whom this register does not know. */
+  static long unknownCodes(Register register, CredentialStates states) {
+    BitSet unknown = (BitSet) states.activated().clone();
+    unknown.andNot(register.journal().promised());
+    return unknown.cardinality();
   }
 
   /** The spares that neither the register nor the board shows as taken. */

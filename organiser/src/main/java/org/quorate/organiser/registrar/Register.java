@@ -6,12 +6,17 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.LockFile;
 import org.quorate.client.orders.AmendmentList;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.RollColumns;
@@ -24,7 +29,7 @@ import org.quorate.tlog.TreeHead;
 /**
  * The registrar's private file once the codes are out: her signing key, the unsent spares, each
  * member's row and place in the roll, and a journal of amendments. No sent code follows from it. It
- * is locked while open, and every change is on disk when its method returns.
+ * is locked while open, except {@link #aside}, and every change is on disk when its method returns.
  *
  * <p>A member's row alone has her details. A pending change gives her no more than a code, its
  * section and weight, and perhaps an id, and only once the log has it.
@@ -43,23 +48,40 @@ final class Register implements AutoCloseable {
     Amendment amendment() {
       return new Amendment(holder.index(), activate);
     }
+
+    void markIn(CredentialStates states) {
+      if (holder.hasCode()) {
+        states.revoked().set(holder.index());
+      }
+      if (activate != Amendment.NONE) {
+        states.activated().set(activate);
+      }
+    }
   }
 
   interface Visitor {
     void visit(Holder holder) throws IOException;
   }
 
+  interface Call<T> {
+    T get() throws IOException;
+  }
+
   private final RegisterTurns turns;
-  private final RegisterLock lock;
-  private final RegisterTables tables;
+  private final @Nullable LockFile amending;
+
+  /** Null while others may use the file. */
+  private @Nullable LockFile lock;
+
+  private RegisterTables tables;
   private final RegisterStamp stamp;
   private final Manifest manifest;
   private final Credential key;
   private final MemberKey signer;
-  private final ChangeJournal journal;
+  private ChangeJournal journal;
 
   /** The spares whose secrets the file still has. */
-  private final BitSet unsent;
+  private BitSet unsent;
 
   final Banding banding;
 
@@ -71,27 +93,77 @@ final class Register implements AutoCloseable {
 
   private boolean writing;
 
+  /** Whether it has written anything that the backup lacks. */
+  private boolean wrote;
+
   /** Whether a transaction failed, so that memory is ahead of the file. */
   private boolean failed;
 
-  Register(
-      RegisterTurns turns,
-      RegisterLock lock,
-      RegisterTables tables,
-      ChangeJournal journal,
-      BitSet unsent)
+  Register(RegisterTurns turns, @Nullable LockFile amending, RegisterTurns.Turn turn)
       throws IOException {
     this.turns = turns;
-    this.lock = lock;
-    this.tables = tables;
-    this.journal = journal;
-    this.unsent = unsent;
+    this.amending = amending;
+    stamp = new RegisterStamp(turns.path);
+    enter(turn);
     manifest = turns.manifest;
     banding = Banding.of(manifest.definition());
     key = RegisterFormat.key(tables.head, manifest);
     signer = MemberKey.derive(manifest, List.of(key)).getFirst();
-    stamp = new RegisterStamp(turns.path);
+  }
+
+  private void enter(RegisterTurns.Turn turn) throws IOException {
+    lock = turn.lock();
+    tables = turn.tables();
+    journal = turn.journal();
+    unsent = turn.unsent();
     mayBeCopy = journal.hasChangeUnderWay() && !stamp.isCurrent(tables.journalLength());
+  }
+
+  /**
+   * Lets others use the file during a wait. They may correct members, and record what became of
+   * pending changes, so anything that was read before must be read again. If the wait fails, this
+   * can only be closed.
+   */
+  <T> T aside(Call<T> wait) throws IOException {
+    letGo();
+    T answer = wait.get();
+    resume();
+    return answer;
+  }
+
+  /** Gives up the file until {@link #resume}. */
+  void letGo() throws IOException {
+    LockFile held = lock;
+    if (held == null) {
+      return;
+    }
+    lock = null;
+    try (held;
+        var _ = tables) {
+      if (!failed) {
+        RegisterFiles.eraseRollbackFile(turns.path);
+        turns.keep(tables, journal, unsent);
+        updateBackup();
+      }
+    }
+  }
+
+  private void updateBackup() throws IOException {
+    if (!writing) {
+      turns.backup.update(tables, unsent, wrote);
+      wrote = false;
+    }
+  }
+
+  void resume() throws IOException {
+    if (lock == null) {
+      enter(turns.take());
+    }
+  }
+
+  /** Whether no other can begin, post or hand out a change of code while this is open. */
+  boolean isAmending() {
+    return amending != null;
   }
 
   /** The credential whose key signs amendments. */
@@ -140,6 +212,9 @@ final class Register implements AutoCloseable {
     for (Change change : journal.pending().values()) {
       all.add(new AmendmentList.Signed(change.amendment(), false, signature(change)));
     }
+    for (ChangeJournal.Withdrawn one : journal.withdrawn()) {
+      all.add(new AmendmentList.Signed(one.change().amendment(), false, signature(one.change())));
+    }
     return new AmendmentList(number(), copy, all);
   }
 
@@ -184,6 +259,10 @@ final class Register implements AutoCloseable {
     return moves(change) ? now.placedAs(promised, banding) : now;
   }
 
+  boolean isMoving(String id) {
+    return journal.pending(id).filter(this::moves).isPresent();
+  }
+
   private boolean moves(Change change) {
     return change.holder().hasCode()
         && change.activate() != Amendment.NONE
@@ -202,6 +281,11 @@ final class Register implements AutoCloseable {
       find(id).ifPresent(member -> members.put(member.index(), member));
     }
     return members;
+  }
+
+  /** Keyed, if the file has a passphrase. */
+  String hashOf(String text) {
+    return HexFormat.of().formatHex(tables.key.ofId(text));
   }
 
   /** Empty if nobody has this id. */
@@ -240,15 +324,33 @@ final class Register implements AutoCloseable {
 
   /** All who resemble any of these and hold a code, and all who are about to hold one. */
   Likeness likeness(Stream<Holder> people) {
-    return new Likeness(
-        Stream.concat(
-            people
-                .flatMap(one -> Likeness.termsOf(one).stream())
-                .distinct()
-                .flatMap(this::with)
-                .filter(Holder::hasCode),
-            journal.pending().values().stream()
-                .map(change -> after(change).withId(journal.idToBe(change.holder().id())))));
+    return new Likeness(resembling(people));
+  }
+
+  private Stream<Holder> resembling(Stream<Holder> people) {
+    return Stream.concat(
+        people
+            .flatMap(one -> Likeness.termsOf(one).stream())
+            .distinct()
+            .flatMap(this::with)
+            .filter(Holder::hasCode),
+        journal.pending().values().stream()
+            .map(change -> after(change).withId(journal.idToBe(change.holder().id()))));
+  }
+
+  /** The same, with those who have only the name of one of these newcomers. */
+  Likeness likenessWithNamesakes(List<Holder> newcomers) throws IOException {
+    List<Holder> named = new ArrayList<>();
+    Set<String> searched = new HashSet<>();
+    for (Holder newcomer : newcomers) {
+      String name = Likeness.nameOf(newcomer);
+      if (searched.add(name)) {
+        search(newcomer.name(), Integer.MAX_VALUE).members().stream()
+            .filter(one -> one.hasCode() && Likeness.nameOf(one).equals(name))
+            .forEach(named::add);
+      }
+    }
+    return new Likeness(Stream.concat(named.stream(), resembling(newcomers.stream())));
   }
 
   /** A member with a code whose id is like this one. */
@@ -324,7 +426,7 @@ final class Register implements AutoCloseable {
       addition(member.id()).ifPresent(begun -> changes.add(new Change(member, begun.activate())));
       Holder earlier = row(member.id()).orElse(null);
       if (earlier != null) {
-        boolean isMoving = journal.pending(member.id()).filter(this::moves).isPresent();
+        boolean isMoving = isMoving(member.id());
         changes.add(
             Change.none(
                 (isMoving ? member.placedAs(earlier, banding) : member).at(earlier.index())));
@@ -342,7 +444,7 @@ final class Register implements AutoCloseable {
   /** These members have been given an address, so theirs are in doubt no more. */
   void settle(List<Holder> members) throws IOException {
     for (Holder member : members) {
-      if (journal.doubted().containsKey(member.id())) {
+      if (journal.doubted().containsKey(member.id()) || journal.wasChangedElsewhere(member.id())) {
         atOnce(() -> appendLine(ChangeJournal.SETTLED, List.of(member.id())));
       }
     }
@@ -358,7 +460,20 @@ final class Register implements AutoCloseable {
     atOnce(() -> appendLine(ChangeJournal.DECIDED, List.of(id)));
   }
 
-  void logged(List<Change> changes) throws IOException {
+  /** Those of these whose fate is still not recorded, each as it stands now. */
+  private List<Change> stillPending(List<Change> changes) {
+    return changes.stream()
+        .flatMap(
+            one ->
+                journal
+                    .pending(one.holder().id())
+                    .filter(now -> now.amendment().equals(one.amendment()))
+                    .stream())
+        .toList();
+  }
+
+  void logged(List<Change> posted) throws IOException {
+    List<Change> changes = stillPending(posted);
     if (!changes.isEmpty()) {
       atOnce(
           () -> {
@@ -377,6 +492,7 @@ final class Register implements AutoCloseable {
   /** Call it before these members' new codes leave. From then on someone may know them. */
   void handing(List<Holder> members) throws IOException {
     append("handing", members.stream().map(Change::none).toList());
+    updateBackup();
   }
 
   /** Undoes {@link #handing}, for a code that is certain not to have left after all. */
@@ -398,7 +514,42 @@ final class Register implements AutoCloseable {
   }
 
   void refused(List<Change> changes) throws IOException {
-    append("refused", changes);
+    append("refused", stillPending(changes));
+  }
+
+  /** Gives up pending changes that the log could still take. */
+  void withdraw(List<Change> changes) throws IOException {
+    append("withdrawn", changes);
+  }
+
+  /** Records that the log took a withdrawn change after all, in place of any later one. */
+  void loggedAfterAll(ChangeJournal.Withdrawn one) throws IOException {
+    String id = one.change().holder().id();
+    String next = one.idToBe();
+    atOnce(
+        () -> {
+          refused(journal.pending(id).stream().toList());
+          append("resumed", List.of(one.change()));
+          if (find(next).filter(Holder::hasCode).isEmpty()
+              && journal.pending(next).isEmpty()
+              && journal.movingTo(next).isEmpty()) {
+            rename(id, next);
+          }
+          logged(List.of(one.change()));
+        });
+  }
+
+  /** Records another copy's change of her code, and returns her as she then stands. */
+  Holder follow(Holder member, int activate) throws IOException {
+    Holder placed =
+        moves(new Change(member, activate)) ? member.placedAt(activate, banding) : member;
+    atOnce(
+        () -> {
+          refused(journal.pending(member.id()).stream().toList());
+          append("followed", List.of(new Change(placed, activate)));
+          erase(List.of(member.index(), activate));
+        });
+    return placed.at(activate);
   }
 
   private void append(String kind, List<Change> changes) throws IOException {
@@ -413,12 +564,7 @@ final class Register implements AutoCloseable {
   }
 
   private void appendLine(String kind, List<String> fields) throws IOException {
-    List<Holder> changed = new ArrayList<>();
-    tables.append(kind, fields);
-    var _ = journal.apply(kind, fields, changed::add);
-    for (Holder member : changed) {
-      tables.put(member);
-    }
+    tables.apply(journal, kind, fields);
   }
 
   /** Overwrites the secrets of whichever of these are unsent spares. */
@@ -448,6 +594,7 @@ final class Register implements AutoCloseable {
       stamp.announce(tables.journalLength());
     }
     writing = true;
+    wrote = true;
     try {
       tables.database.transaction(changes);
     } catch (IOException | RuntimeException e) {
@@ -470,12 +617,10 @@ final class Register implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (lock;
-        tables) {
-      if (!failed) {
-        RegisterFiles.eraseRollbackFile(turns.path);
-        turns.keep(tables, journal, unsent);
-      }
+    try (amending) {
+      letGo();
+    } finally {
+      turns.tell.release();
     }
   }
 }

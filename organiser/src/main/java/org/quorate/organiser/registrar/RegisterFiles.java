@@ -7,11 +7,13 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.HexFields;
+import org.quorate.election.KeyFile;
 import org.quorate.election.Passphrase;
 import org.quorate.protocol.definition.Manifest;
 
@@ -67,10 +69,14 @@ public final class RegisterFiles {
     tell.accept(path + MIGRATED);
   }
 
-  /** Stores the file under another passphrase, or under none, with new keys. */
+  /**
+   * Stores the file under another passphrase, or under none, with new keys. Its latest backup
+   * follows.
+   */
   public static void relock(Path path, Supplier<@Nullable String> passphrase, Consumer<String> tell)
       throws IOException {
-    try (var _ = RegisterLock.await(path)) {
+    Optional<RegisterBackup.Copy> backup = Optional.empty();
+    try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
       if (isText(path)) {
         replace(
             path,
@@ -78,9 +84,44 @@ public final class RegisterFiles {
             draft -> TextRegister.convert(path, null, draft, passphrase, tell));
         return;
       }
+      try {
+        backup = RegisterBackup.replaceable(path);
+      } catch (IOException unreadable) {
+        tell.accept("the backup keeps its passphrase: " + unreadable.getMessage());
+      }
       try (RegisterTables old = RegisterTables.open(path, RegisterKey.NONE)) {
         rebuild(path, old, RegisterKey.generate(passphrase.get()), tell);
       }
+    }
+    if (backup.isPresent()) {
+      Path copy = backup.get().path();
+      try {
+        RegisterBackup.make(path, copy, backup.get(), tell);
+        tell.accept("the backup " + copy + " is now stored the same way.");
+      } catch (IOException e) {
+        tell.accept("the backup " + copy + " keeps its passphrase: " + e.getMessage());
+      }
+    }
+  }
+
+  /** Gives a new seed the passphrase, if any, of the seed or register whose place it is to take. */
+  public static void lockLike(Path earlier, Path seed) throws IOException {
+    String passphrase = passphraseOf(earlier);
+    if (passphrase != null && KeyFile.passphraseOf(seed) == null) {
+      KeyFile.relock(seed, () -> passphrase);
+    }
+  }
+
+  private static @Nullable String passphraseOf(Path secret) throws IOException {
+    if (!isRegister(secret)) {
+      return KeyFile.passphraseOf(secret);
+    }
+    if (isText(secret)) {
+      var _ = TextRegister.identity(secret);
+      return startsWith(secret, TextRegister.LOCKED_ANY) ? Passphrase.of(secret) : null;
+    }
+    try (RegisterTables tables = RegisterTables.open(secret, RegisterKey.NONE)) {
+      return tables.key.isLocked() ? Passphrase.of(secret) : null;
     }
   }
 
@@ -130,7 +171,8 @@ public final class RegisterFiles {
    * a turn, after a read that succeeded: SQLite has then no more need of the file.
    */
   static void eraseRollbackFile(Path register) throws IOException {
-    Path rollback = Path.of(register.toRealPath() + "-journal");
+    Path rollback =
+        Path.of((Files.exists(register) ? register.toRealPath() : register) + "-journal");
     if (Files.exists(rollback)) {
       HexFields.scrub(rollback, () -> Files.delete(rollback));
     }
