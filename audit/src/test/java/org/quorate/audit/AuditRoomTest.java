@@ -45,13 +45,7 @@ class AuditRoomTest {
                 .create(dir.resolve("secrets")));
     Path record = test.write(dir.resolve("record"), test.openLog(List.of()));
     ProcessBuilder java = LeastHeap.java(dir.resolve("output"), AuditOrRefusal.class, record.toString());
-    String refusal = LeastHeap.run(java);
-    Matcher named = Pattern.compile("JAVA_OPTS=(-Xmx\\d+m)").matcher(refusal);
-    assertTrue(named.find(), refusal);
-
-    java.command().removeIf(option -> option.startsWith("-Xm"));
-    java.command().add(1, named.group(1));
-    String said = LeastHeap.run(java);
+    String said = LeastHeap.runWithTheHeapItNames(java);
     assertTrue(said.contains("valid: true"), said);
   }
 }

@@ -42,33 +42,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class CounterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(CounterFiles.class);
-  private static final byte[] MAGIC = "quorate-sums/4\n".getBytes(US_ASCII);
-
-  /** Release 0.5.0 wrote this, with no counts and no sums of version 3. */
-  private static final byte[] THIRD_MAGIC = "quorate-sums/3\n".getBytes(US_ASCII);
-
-  /** Release 0.4.0 wrote this, and kept each amendment whole. */
-  private static final byte[] SECOND_MAGIC = "quorate-sums/2\n".getBytes(US_ASCII);
-
-  /** Releases up to 0.3.0 wrote this, a checksum, and the sums in the clear. */
-  private static final byte[] PLAIN_MAGIC = "quorate-sums/1\n".getBytes(US_ASCII);
-
   private static final byte[] CONFIRMED = "quorate/confirmed/1\n".getBytes(US_ASCII);
 
-  /** Far above the checkpoint of the largest roll; a larger file is not one of ours. */
+  /** Far above any file that is read whole; a larger file is not one of ours. */
   private static final long MAX_FILE_BYTES = 1 << 29;
 
   /** A ledger, the log's root at its size, and a certified head that covers it. */
   record Checkpoint(CountedPrefix ledger, Hash root, SignedHead head) {}
-
-  private record Stored(int authority, byte[] head, byte[] root, Count.Stored count, byte[] voted) {
-    private Stored {
-      requireNonNull(head);
-      requireNonNull(root);
-      requireNonNull(count);
-      requireNonNull(voted);
-    }
-  }
 
   interface Write {
     void run() throws IOException;
@@ -79,6 +59,7 @@ public final class CounterFiles {
   private final @Nullable Path besideKeys;
   private final Consumer<Throwable> onFatal;
   private final Optional<RevocationsHead> revocations;
+  private final CheckpointFile sums;
   private final DiskWatch disk = new DiskWatch();
 
   /** {@code besideKeys} is a folder that does not share the data folder's fate. */
@@ -88,6 +69,7 @@ public final class CounterFiles {
     this.folder = folder;
     this.besideKeys = besideKeys;
     this.onFatal = onFatal;
+    sums = new CheckpointFile(self, checkpointFile());
     revocations =
         Optional.ofNullable(besideKeys).map(keys -> new RevocationsHead(self.manifest(), keys));
   }
@@ -134,21 +116,13 @@ public final class CounterFiles {
   }
 
   void saveCheckpoint(Checkpoint checkpoint) {
-    byte[] json =
-        Json.MAPPER.writeValueAsBytes(
-            new Stored(
-                self.number(),
-                checkpoint.head().note(),
-                checkpoint.root().bytes(),
-                checkpoint.ledger().count().store(),
-                checkpoint.ledger().rule().voted().toByteArray()));
-    write(checkpointFile(), new ByteWriter().raw(MAGIC).raw(cipher().encrypt(json)).bytes());
+    orHalt(() -> sums.write(checkpoint));
     revocations.ifPresent(
         kept -> kept.note(checkpoint.ledger().rule().revoked().cardinality(), checkpoint.head()));
   }
 
-  private SumsCipher cipher() {
-    return new SumsCipher(self.manifest(), self.secrets());
+  boolean isCheckpointDamaged() {
+    return sums.isDamaged();
   }
 
   /**
@@ -156,51 +130,23 @@ public final class CounterFiles {
    * caller checks it against the log.
    */
   Optional<Checkpoint> loadCheckpoint() {
-    record Found(Checkpoint checkpoint, boolean plain) {}
-    Optional<Found> found =
-        read(
-            checkpointFile(),
-            file -> new Found(decodeCheckpoint(json(file)), begins(file, PLAIN_MAGIC)));
-    found.filter(Found::plain).ifPresent(plain -> saveCheckpoint(plain.checkpoint()));
-    return found.map(Found::checkpoint);
+    try {
+      CheckpointFile.Found found = sums.read();
+      if (found.plain()) {
+        saveCheckpoint(found.checkpoint());
+      }
+      return Optional.of(found.checkpoint());
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("cannot use {}: {}", checkpointFile(), e.getMessage());
+      return Optional.empty();
+    }
   }
 
   private static boolean begins(byte[] file, byte[] magic) {
     return file.length >= magic.length
         && Arrays.equals(file, 0, magic.length, magic, 0, magic.length);
-  }
-
-  private byte[] json(byte[] file) {
-    if (begins(file, MAGIC) || begins(file, THIRD_MAGIC) || begins(file, SECOND_MAGIC)) {
-      return cipher().decrypt(Arrays.copyOfRange(file, MAGIC.length, file.length));
-    }
-    int start = PLAIN_MAGIC.length + Hash.SIZE;
-    if (file.length < start || !begins(file, PLAIN_MAGIC)) {
-      throw new IllegalArgumentException("it is not a checkpoint of this version");
-    }
-    byte[] json = Arrays.copyOfRange(file, start, file.length);
-    if (!Merkle.leaf(json).equals(Hash.read(file, PLAIN_MAGIC.length))) {
-      throw new IllegalArgumentException("its checksum is wrong");
-    }
-    return json;
-  }
-
-  private Checkpoint decodeCheckpoint(byte[] json) {
-    Stored stored = Json.read(json, Stored.class);
-    SignedHead head = self.manifest().policy().verify(stored.head());
-    if (stored.authority() != self.number()) {
-      throw new IllegalArgumentException("it belongs to authority " + stored.authority());
-    }
-    CountedPrefix ledger =
-        CountedPrefix.restore(
-            self, Count.restore(self, stored.count()), BitSet.valueOf(stored.voted()));
-    if (ledger.count().from() != 0
-        || ledger.size() < 1
-        || ledger.size() > head.size()
-        || ledger.rule().ballots() != ledger.count().ballots()) {
-      throw new IllegalArgumentException("its parts disagree");
-    }
-    return new Checkpoint(ledger, Hash.of(stored.root()), head);
   }
 
   /** Removes the secret sums, and any half-written copy. */

@@ -140,9 +140,9 @@ class ManySectionsTest {
   @Test
   void aCounterWithTooSmallAHeapDoesNotStartAndNamesOneThatIsEnough() throws Exception {
     try (PortBlock ports = PortBlock.reserve()) {
-      create(ports, SECTIONS, 200);
-      String said = LeastHeap.run(savingAndLoading());
-      assertTrue(said.contains("JAVA_OPTS=-Xmx1920m"), said);
+      create(ports, SECTIONS, 64);
+      String said = LeastHeap.runWithTheHeapItNames(savingAndLoading());
+      assertTrue(said.contains("loaded " + SECTIONS * AWAY.size()), said);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.quorate.base.testing;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,18 @@ public final class LeastHeap {
     } finally {
       process.destroyForcibly().waitFor();
     }
+  }
+
+  /** Runs one that must refuse and name a heap, and returns what it prints with that heap. */
+  public static String runWithTheHeapItNames(ProcessBuilder java) throws IOException, InterruptedException {
+    String refusal = run(java);
+    Matcher named = Pattern.compile("JAVA_OPTS=(-Xmx\\d+m)").matcher(refusal);
+    if (!named.find()) {
+      throw new AssertionError("it names no heap: " + refusal);
+    }
+    java.command().removeIf(option -> option.startsWith("-Xm"));
+    java.command().add(1, named.group(1));
+    return run(java);
   }
 
   /** All that it prints goes to {@code output}. */

@@ -28,7 +28,7 @@ public enum CountRoom {
   private static final int BYTES_OF_A_LETTER = 4;
 
   /** A row's markup and figures, or its section's name. */
-  private static final long LETTERS_OF_A_ROW = 50;
+  private static final long LETTERS_OF_A_ROW = 250;
 
   /** The count may take a third of the heap. The rest is for ballots, members and the collector. */
   private static final int SHARES = 3;
