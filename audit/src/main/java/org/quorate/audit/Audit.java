@@ -1,6 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.client.reading.CountRoom;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.BadRecordException;
 import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.CountRoom;
 import org.quorate.client.reading.Entries;
 import org.quorate.client.reading.ForkException;
 import org.quorate.client.reading.HeadTracker;

@@ -1,7 +1,5 @@
 package org.quorate.audit;
 
-import org.quorate.client.reading.CountRoom;
-import org.quorate.protocol.escrow.sums.CountSize;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
@@ -15,8 +13,10 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.CountRoom;
 import org.quorate.election.SmallFile;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.escrow.sums.CountSize;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Sha256;
 import org.quorate.tlog.Tile;
@@ -75,7 +75,8 @@ public final class AuditPart {
   static void requireRoom(Manifest manifest) {
     CountSize size = CountSize.of(manifest.parameters());
     Require.that(
-        size.sums() + size.openings() + (long) Integer.BYTES * manifest.parameters().members() < MAX_FILE_BYTES,
+        size.sums() + size.openings() + (long) Integer.BYTES * manifest.parameters().members()
+            < MAX_FILE_BYTES,
         "this election's sums are too large for a part's file. Audit it whole.");
     CountRoom.AUDIT_IN_PARTS.require(manifest.definition());
   }
@@ -117,7 +118,8 @@ public final class AuditPart {
   }
 
   /**
-   * The ranges of these files, in the log's order. One of them has the sums of all, since each part's can be as large as the whole log's.
+   * The ranges of these files, in the log's order. One of them has the sums of all, since each
+   * part's can be as large as the whole log's.
    *
    * @throws IllegalArgumentException unless they are all the parts, each once, of one head that the
    *     log extends. That says nothing about the record
@@ -131,7 +133,8 @@ public final class AuditPart {
         AuditPart part = decode(manifest, SmallFile.read(file, MAX_FILE_BYTES));
         first = first == null ? part : first;
         part.requireOf(log, first);
-        CheckedRange range = byNumber.isEmpty() ? part.range : part.range.leavingSumsTo(first.range, manifest);
+        CheckedRange range =
+            byNumber.isEmpty() ? part.range : part.range.leavingSumsTo(first.range, manifest);
         Require.that(
             byNumber.put(part.which.number, range) == null,
             "part " + part.which + " is given twice");

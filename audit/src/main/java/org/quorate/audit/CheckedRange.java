@@ -62,7 +62,8 @@ record CheckedRange(
     IntStream.Builder members = IntStream.builder();
     for (List<byte[]> batch : BallotVerifier.inBatches(manifest, ballots)) {
       List<Result<VerifiedBallot>> verdicts = verifier.verify(batch);
-      List<VerifiedBallot> valid = verdicts.stream().takeWhile(Result::ok).map(Result::value).toList();
+      List<VerifiedBallot> valid =
+          verdicts.stream().takeWhile(Result::ok).map(Result::value).toList();
       sums.add(valid);
       sealing = sealing.plus(Sealing.of(authorities, valid));
       valid.forEach(ballot -> members.add(ballot.member()));
@@ -72,13 +73,15 @@ record CheckedRange(
         break;
       }
     }
-    return new CheckedRange(entries.start(), members.build().toArray(), others, sums, sealing, fault);
+    return new CheckedRange(
+        entries.start(), members.build().toArray(), others, sums, sealing, fault);
   }
 
   /** Adds its sums to those of another range, and returns itself without them. */
   CheckedRange leavingSumsTo(CheckedRange other, Manifest manifest) {
     other.sums.merge(sums);
-    return new CheckedRange(from, members, others, TallyScheme.of(manifest).publicSums(), sealing, fault);
+    return new CheckedRange(
+        from, members, others, TallyScheme.of(manifest).publicSums(), sealing, fault);
   }
 
   long to() {

@@ -1,19 +1,17 @@
 package org.quorate.audit;
 
-import org.quorate.lab.fixture.memory.Federation;
-import org.quorate.lab.fixture.LocalElection;
-import org.quorate.client.reading.PublicRecord;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.LeastHeap;
+import org.quorate.client.reading.PublicRecord;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.memory.Federation;
 
 /** An election whose count may outgrow the heap. */
 @Timeout(300)
@@ -44,7 +42,8 @@ class AuditRoomTest {
                 .answersPerLane(1)
                 .create(dir.resolve("secrets")));
     Path record = test.write(dir.resolve("record"), test.openLog(List.of()));
-    ProcessBuilder java = LeastHeap.java(dir.resolve("output"), AuditOrRefusal.class, record.toString());
+    ProcessBuilder java =
+        LeastHeap.java(dir.resolve("output"), AuditOrRefusal.class, record.toString());
     String said = LeastHeap.runWithTheHeapItNames(java);
     assertTrue(said.contains("valid: true"), said);
   }

@@ -1,11 +1,5 @@
 package org.quorate.authority;
 
-import org.quorate.base.ByteReader;
-import org.quorate.base.Json;
-import tools.jackson.databind.JsonNode;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -14,13 +8,19 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.Json;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.tlog.Merkle;
+import tools.jackson.databind.JsonNode;
 
 /** A copy of a counter's folder gives nothing away without the key file. */
 class SavedSumsTest extends CounterHarness {
@@ -94,7 +94,12 @@ class SavedSumsTest extends CounterHarness {
   @ValueSource(strings = {"quorate-sums/2\n", "quorate-sums/3\n", "quorate-sums/4\n"})
   void sumsUnderAnEarlierReleasesTitleAreResumedFrom(String title) throws IOException {
     countAndStop(5);
-    Files.write(file(1, "sums"), new ByteWriter().raw(title.getBytes(ISO_8859_1)).raw(cipher(1).encrypt(decrypted(1))).bytes());
+    Files.write(
+        file(1, "sums"),
+        new ByteWriter()
+            .raw(title.getBytes(ISO_8859_1))
+            .raw(cipher(1).encrypt(decrypted(1)))
+            .bytes());
     countAndStop(7);
     assertEquals(6, board.lowestEntryServed.get());
   }

@@ -1,10 +1,5 @@
 package org.quorate.authority.counting;
 
-import org.quorate.protocol.ballot.BallotVerifier;
-import org.quorate.base.ByteWriter;
-import org.quorate.base.ByteReader;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -16,12 +11,17 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Outcome;
+import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.encoding.Entry;
@@ -314,8 +314,10 @@ final class Count {
 
   /** Gives the sums and the openings in small pieces, none of which is empty. */
   void storePieces(Consumer<byte[]> out) {
-    publicSums.encodeInPieces(sums -> out.accept(new ByteWriter().u8(PUBLIC_SUMS).raw(sums).bytes()));
-    privateSums.encodeInPieces(sums -> out.accept(new ByteWriter().u8(PRIVATE_SUMS).raw(sums).bytes()));
+    publicSums.encodeInPieces(
+        sums -> out.accept(new ByteWriter().u8(PUBLIC_SUMS).raw(sums).bytes()));
+    privateSums.encodeInPieces(
+        sums -> out.accept(new ByteWriter().u8(PRIVATE_SUMS).raw(sums).bytes()));
     for (LoggedEntry opening : openings) {
       out.accept(new ByteWriter().u8(OPENING).u64(opening.position()).raw(opening.entry()).bytes());
     }
@@ -325,7 +327,9 @@ final class Count {
     TallyScheme scheme = TallyScheme.of(self.manifest());
     switch (in.u8()) {
       case PUBLIC_SUMS -> publicSums.merge(scheme.publicSums(in.raw(in.remaining())));
-      case PRIVATE_SUMS -> privateSums.merge(scheme.privateSums(self.number(), self.secrets(), in.raw(in.remaining())));
+      case PRIVATE_SUMS ->
+          privateSums.merge(
+              scheme.privateSums(self.number(), self.secrets(), in.raw(in.remaining())));
       case OPENING -> openings.add(new LoggedEntry(in.u64(), in.raw(in.remaining())));
       default -> throw in.malformed("a piece is of no known kind");
     }
@@ -336,7 +340,10 @@ final class Count {
     return new Stored(
         from,
         to,
-source.publicSums.encode(), source.privateSums.encode(), closing, source.openings,
+        source.publicSums.encode(),
+        source.privateSums.encode(),
+        closing,
+        source.openings,
         extensions,
         amendments.encode(),
         found == null ? savedCounts : found.stream().map(GroupCount::yes).toList());

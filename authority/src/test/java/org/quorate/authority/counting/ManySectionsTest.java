@@ -1,12 +1,5 @@
 package org.quorate.authority.counting;
 
-import org.quorate.lab.fixture.memory.Federation;
-import org.quorate.protocol.encoding.Sizes;
-import org.quorate.protocol.roll.MemberKey;
-import org.quorate.lab.fixture.memory.LocalCaster;
-import org.quorate.lab.fixture.LocalElection;
-import org.quorate.lab.fixture.PortBlock;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -15,8 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,11 +17,17 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Json;
 import org.quorate.base.testing.LeastHeap;
+import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.PortBlock;
+import org.quorate.lab.fixture.memory.Federation;
+import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Sizes;
+import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.tlog.Hash;
@@ -42,7 +39,8 @@ import org.quorate.tlog.TreeHead;
 @Timeout(600)
 class ManySectionsTest {
   private static final int SECTIONS = 1500;
-  private static final List<Set<Integer>> AWAY = List.of(Set.of(1, 2, 3), Set.of(4, 5, 6), Set.of(7));
+  private static final List<Set<Integer>> AWAY =
+      List.of(Set.of(1, 2, 3), Set.of(4, 5, 6), Set.of(7));
 
   @TempDir Path dir;
 
@@ -57,7 +55,8 @@ class ManySectionsTest {
       for (Set<Integer> absent : away) {
         entries.addAll(
             caster.cast(
-                MemberKey.derive(manifest, List.of(election.credentials().credential(entries.size()))),
+                MemberKey.derive(
+                    manifest, List.of(election.credentials().credential(entries.size()))),
                 List.of(new boolean[manifest.parameters().answers()]),
                 new LocalCaster.Outage(absent, _ -> null)));
       }
@@ -74,9 +73,12 @@ class ManySectionsTest {
       CountedPrefix ledger = CountedPrefix.empty(self);
       for (int band = 0; band < sections; band++) {
         ByteBuffer.wrap(publicSums).putShort(Sizes.HEADER + Short.BYTES, (short) band);
-        ByteBuffer.wrap(privateSums).putShort(Sizes.HEADER + Sizes.HASH + 1 + Short.BYTES, (short) band);
+        ByteBuffer.wrap(privateSums)
+            .putShort(Sizes.HEADER + Sizes.HASH + 1 + Short.BYTES, (short) band);
         long to = 1 + (band + 1L) * ballots;
-        var stored = new Count.Stored(ledger.size(), to, publicSums, privateSums, null, List.of(), null, null, null);
+        var stored =
+            new Count.Stored(
+                ledger.size(), to, publicSums, privateSums, null, List.of(), null, null, null);
         int[] members = IntStream.range(AWAY.size() * band, AWAY.size() * band + ballots).toArray();
         ledger.append(new Count.Segment(Count.restore(self, stored), members, new byte[0]));
       }
@@ -101,17 +103,21 @@ class ManySectionsTest {
       FirstSection first = FirstSection.of(election, AWAY);
       try (DataFolder folder = DataFolder.open(data)) {
         CounterFiles files = new CounterFiles(first.self, folder, null, _ -> {});
-        files.saveCheckpoint(checkpoint(election, first.repeated(first.self.parameters().shapes().size())));
-        System.out.println("loaded " + files.loadCheckpoint().orElseThrow().ledger().count().ballots());
+        files.saveCheckpoint(
+            checkpoint(election, first.repeated(first.self.parameters().shapes().size())));
+        System.out.println(
+            "loaded " + files.loadCheckpoint().orElseThrow().ledger().count().ballots());
       }
     }
 
-    private static CounterFiles.Checkpoint checkpoint(LocalElection election, CountedPrefix ledger) {
+    private static CounterFiles.Checkpoint checkpoint(
+        LocalElection election, CountedPrefix ledger) {
       Policy policy = election.folder().manifest().policy();
       var keys = election.replicaKeys(1);
       TreeHead head = new TreeHead(ledger.size(), Hash.of(new byte[Hash.SIZE]));
       var signature = new HeadSigner(policy, 1, keys.log(), keys.cosigner()).sign(head, 1);
-      return new CounterFiles.Checkpoint(ledger, head.root(), policy.assemble(head, List.of(signature)));
+      return new CounterFiles.Checkpoint(
+          ledger, head.root(), policy.assemble(head, List.of(signature)));
     }
   }
 
@@ -151,7 +157,8 @@ class ManySectionsTest {
     try (PortBlock ports = PortBlock.reserve()) {
       FirstSection first = FirstSection.of(create(ports, SECTIONS, 40), AWAY.subList(0, 1));
       RangeRoom room = RangeRoom.of(first.self.parameters());
-      int bytes = Json.MAPPER.writeValueAsBytes(first.repeated(room.entries()).count().store()).length;
+      int bytes =
+          Json.MAPPER.writeValueAsBytes(first.repeated(room.entries()).count().store()).length;
       assertTrue(bytes < Request.LONGEST_ANSWER && bytes < room.bytes() * 4 / 3, bytes + " bytes");
     }
   }

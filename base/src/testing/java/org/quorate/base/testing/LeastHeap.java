@@ -1,11 +1,11 @@
 package org.quorate.base.testing;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Runs a class of the tests' class path in a process with the launcher's least heap. */
 public final class LeastHeap {
@@ -27,7 +27,8 @@ public final class LeastHeap {
   }
 
   /** Runs one that must refuse and name a heap, and returns what it prints with that heap. */
-  public static String runWithTheHeapItNames(ProcessBuilder java) throws IOException, InterruptedException {
+  public static String runWithTheHeapItNames(ProcessBuilder java)
+      throws IOException, InterruptedException {
     String refusal = run(java);
     Matcher named = Pattern.compile("JAVA_OPTS=(-Xmx\\d+m)").matcher(refusal);
     if (!named.find()) {

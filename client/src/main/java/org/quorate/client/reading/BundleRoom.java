@@ -1,7 +1,7 @@
 package org.quorate.client.reading;
 
-import org.quorate.protocol.escrow.sums.CountSize;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.escrow.sums.CountSize;
 import org.quorate.tlog.Tile;
 
 /**

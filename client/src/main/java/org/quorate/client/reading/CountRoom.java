@@ -1,10 +1,10 @@
 package org.quorate.client.reading;
 
-import org.quorate.protocol.definition.QuestionRule;
-import org.quorate.protocol.definition.Definition;
-import java.util.function.ToLongFunction;
 import java.util.Locale;
+import java.util.function.ToLongFunction;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Parameters;
+import org.quorate.protocol.definition.QuestionRule;
 import org.quorate.protocol.escrow.sums.CountSize;
 
 /**
@@ -38,10 +38,15 @@ public enum CountRoom {
   private final int copiesOfSums;
   private final int copiesOfOpenings;
   private final int bytesOfACount;
+
   @SuppressWarnings("ImmutableEnumChecker") // It is a pure function.
   private final ToLongFunction<Definition> lettersOfAGroup;
 
-  CountRoom(int copiesOfSums, int copiesOfOpenings, int bytesOfACount, ToLongFunction<Definition> lettersOfAGroup) {
+  CountRoom(
+      int copiesOfSums,
+      int copiesOfOpenings,
+      int bytesOfACount,
+      ToLongFunction<Definition> lettersOfAGroup) {
     this.lettersOfAGroup = lettersOfAGroup;
     this.copiesOfSums = copiesOfSums;
     this.copiesOfOpenings = copiesOfOpenings;
@@ -56,7 +61,10 @@ public enum CountRoom {
         SHARES
             * (copiesOfSums * size.sums()
                 + copiesOfOpenings * size.openings()
-                + bytesOfACount * size.counts() + BYTES_OF_A_LETTER * lettersOfAGroup.applyAsLong(definition) * parameters.shapes().size());
+                + bytesOfACount * size.counts()
+                + BYTES_OF_A_LETTER
+                    * lettersOfAGroup.applyAsLong(definition)
+                    * parameters.shapes().size());
     long heap = Runtime.getRuntime().maxMemory();
     if (heap < needed) {
       // A collector keeps up to a ninth of -Xmx to itself.

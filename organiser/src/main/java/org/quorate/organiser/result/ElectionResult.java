@@ -1,6 +1,5 @@
 package org.quorate.organiser.result;
 
-import org.quorate.client.reading.CountRoom;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -18,6 +17,7 @@ import org.quorate.audit.AuditReport;
 import org.quorate.audit.Breakdown;
 import org.quorate.audit.PaperAudit;
 import org.quorate.audit.PaperResult;
+import org.quorate.client.reading.CountRoom;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.client.reading.PublicRecord;

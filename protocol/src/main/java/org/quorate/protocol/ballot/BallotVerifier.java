@@ -1,10 +1,10 @@
 package org.quorate.protocol.ballot;
 
-import java.util.stream.Gatherers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Schnorr;
@@ -68,7 +68,8 @@ public final class BallotVerifier {
    * ballot takes many times its bytes, so large ones go in smaller batches.
    */
   public static List<List<byte[]>> inBatches(Manifest manifest, List<byte[]> ballots) {
-    int size = Math.min(MAX_BALLOTS_AT_ONCE, MAX_BATCH_BYTES / manifest.parameters().maxBallotBytes());
+    int size =
+        Math.min(MAX_BALLOTS_AT_ONCE, MAX_BATCH_BYTES / manifest.parameters().maxBallotBytes());
     return ballots.stream().gather(Gatherers.windowFixed(size)).toList();
   }
 

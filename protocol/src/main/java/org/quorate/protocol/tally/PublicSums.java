@@ -1,7 +1,7 @@
 package org.quorate.protocol.tally;
 
-import java.util.function.Consumer;
 import java.util.List;
+import java.util.function.Consumer;
 import org.quorate.protocol.ballot.VerifiedBallot;
 
 /**

@@ -1,7 +1,5 @@
 package org.quorate.protocol.escrow.sums;
 
-import java.util.stream.Gatherers;
-import java.util.function.Consumer;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.List;
@@ -11,7 +9,9 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.stream.Gatherers;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.protocol.ballot.VerifiedBallot;
@@ -51,7 +51,8 @@ final class ByBand<T> {
 
   /** Gives them a few bands at a time. */
   void inPieces(Consumer<ByBand<T>> out) {
-    for (List<Integer> some : sums.keySet().stream().gather(Gatherers.windowFixed(BANDS_IN_A_PIECE)).toList()) {
+    for (List<Integer> some :
+        sums.keySet().stream().gather(Gatherers.windowFixed(BANDS_IN_A_PIECE)).toList()) {
       ByBand<T> piece = new ByBand<>(parameters, plus);
       piece.sums.putAll(sums.subMap(some.getFirst(), some.getLast() + 1));
       piece.ballots.putAll(ballots.subMap(some.getFirst(), some.getLast() + 1));

@@ -39,7 +39,13 @@ public record EscrowOpening(
     Sizes.require(closeRoot, Sizes.HASH, "a tree's root");
   }
 
-  public EscrowOpening(int authority, long closeSize, byte[] closeRoot, int part, List<Point> open, Responses proof) {
+  public EscrowOpening(
+      int authority,
+      long closeSize,
+      byte[] closeRoot,
+      int part,
+      List<Point> open,
+      Responses proof) {
     this(authority, closeSize, closeRoot, part, new PackedPoints(open), proof);
   }
 
@@ -74,7 +80,8 @@ public record EscrowOpening(
 
   /** The most that one authority's right openings take together. */
   static long maxBytesOfAllParts(Parameters parameters) {
-    return (long) mostParts(parameters) * bytesBesideCells(parameters) + (long) mostCells(parameters) * Sizes.POINT;
+    return (long) mostParts(parameters) * bytesBesideCells(parameters)
+        + (long) mostCells(parameters) * Sizes.POINT;
   }
 
   private static int bytesBesideCells(Parameters parameters) {

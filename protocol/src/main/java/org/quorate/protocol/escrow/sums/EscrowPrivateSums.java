@@ -1,12 +1,12 @@
 package org.quorate.protocol.escrow.sums;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Malformed;

@@ -1,11 +1,11 @@
 package org.quorate.protocol.escrow.sums;
 
-import java.util.function.Consumer;
-import java.util.function.BinaryOperator;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.quorate.base.Malformed;
 import org.quorate.protocol.ballot.VerifiedBallot;
@@ -32,7 +32,8 @@ public final class EscrowPublicSums implements PublicSums {
         bytes,
         in -> {
           EscrowPublicSums sums = new EscrowPublicSums(manifest);
-          sums.bands.read(in, lanes -> in.list(sums.authorities, _ -> PackedSlotSums.read(in, lanes)));
+          sums.bands.read(
+              in, lanes -> in.list(sums.authorities, _ -> PackedSlotSums.read(in, lanes)));
           return sums;
         });
   }
@@ -64,7 +65,11 @@ public final class EscrowPublicSums implements PublicSums {
                 .values()
                 .stream()
                 .map(alike -> SlotSums.of(lanes, alike))
-                .reduce(each(SlotSums::plus)).orElseThrow().stream().map(PackedSlotSums::of).toList());
+                .reduce(each(SlotSums::plus))
+                .orElseThrow()
+                .stream()
+                .map(PackedSlotSums::of)
+                .toList());
   }
 
   @Override
@@ -95,6 +100,9 @@ public final class EscrowPublicSums implements PublicSums {
   }
 
   private static <T> BinaryOperator<List<T>> each(BinaryOperator<T> plus) {
-    return (left, right) -> IntStream.range(0, left.size()).mapToObj(j -> plus.apply(left.get(j), right.get(j))).toList();
+    return (left, right) ->
+        IntStream.range(0, left.size())
+            .mapToObj(j -> plus.apply(left.get(j), right.get(j)))
+            .toList();
   }
 }

@@ -1,6 +1,5 @@
 package org.quorate.protocol.escrow.sums;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
@@ -68,7 +68,9 @@ final class GroupedSums implements FinalSums {
         .map(
             group ->
                 GroupSums.of(
-                    parameters, group, band -> requireNonNull(bands.get(band)).get(authority - 1).unpack()))
+                    parameters,
+                    group,
+                    band -> requireNonNull(bands.get(band)).get(authority - 1).unpack()))
         .toList();
   }
 
@@ -93,7 +95,8 @@ final class GroupedSums implements FinalSums {
     return count(right, finder, hint, PARTS_IN_A_SEARCH);
   }
 
-  Optional<List<GroupCount>> count(List<List<Opening>> right, CountFinder finder, Hint hint, int atOnce) {
+  Optional<List<GroupCount>> count(
+      List<List<Opening>> right, CountFinder finder, Hint hint, int atOnce) {
     List<List<Long>> claimed = hint.claimed();
     List<List<Long>> byCell = new ArrayList<>();
     for (int from = 0; from < parts.size(); from += atOnce) {

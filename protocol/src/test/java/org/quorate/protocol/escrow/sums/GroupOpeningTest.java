@@ -1,6 +1,5 @@
 package org.quorate.protocol.escrow.sums;
 
-import org.quorate.protocol.tally.CountFinder;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -24,6 +23,7 @@ import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Turnout;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.masking.Mask;
+import org.quorate.protocol.tally.CountFinder;
 import org.quorate.protocol.tally.GroupCount;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.protocol.tally.Tally;
