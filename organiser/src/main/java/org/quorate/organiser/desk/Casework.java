@@ -63,6 +63,10 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return live.find(id).orElseThrow(() -> new DeskRefusal(Reason.NO_MEMBER));
   }
 
+  boolean hasClosed() {
+    return live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get());
+  }
+
   /** Why she can get no new code here, as far as is known without asking the board. */
   Optional<Reason> obstacle(Holder member) {
     if (live.stateOf(member).equals(Optional.of(CodeState.VOTED))) {
@@ -71,7 +75,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     if (!member.hasCode()) {
       return Optional.of(Reason.NO_CODE);
     }
-    if (live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get())) {
+    if (hasClosed()) {
       return Optional.of(Reason.CLOSED);
     }
     if (live.definition().registrars() == 2) {
@@ -80,14 +84,51 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return SingleMails.canReach(member.email()) ? Optional.empty() : Optional.of(Reason.NO_EMAIL);
   }
 
-  void sendNewCode(Staff staff, Holder seen) throws IOException {
-    change(staff, Act.NEW_CODE, seen, () -> replaceAndMail(seen));
+  void sendNewCode(Staff staff, Holder seen, boolean cancels) throws IOException {
+    change(
+        staff,
+        cancels ? Act.CANCEL_LETTERS : Act.NEW_CODE,
+        seen,
+        () -> replaceAndMail(seen, cancels));
   }
 
   void replaceAndMail(Holder seen) throws IOException {
+    replaceAndMail(seen, false);
+  }
+
+  private void replaceAndMail(Holder seen, boolean cancels) throws IOException {
     DeskRefusal.unless(SingleMails.canReach(seen.email()), Reason.NO_EMAIL);
     mails.requireRecipient(seen);
-    mail(live.replace(seen));
+    mail(live.replace(seen, cancels));
+  }
+
+  /** A new code for her own screen. She needs no mailbox, but one that she has must be in reach. */
+  Amender.NewCode replaceToShow(Holder seen) throws IOException {
+    try {
+      if (SingleMails.canReach(seen.email())) {
+        mails.requireRecipient(seen);
+      }
+    } catch (DeskRefusal refusal) {
+      if (refusal.reason != Reason.NO_EMAIL) {
+        throw refusal;
+      }
+    }
+    return live.replace(seen);
+  }
+
+  /** Mails such a code. Until that succeeds, her page says that it may not have gone out. */
+  void mailShown(Amender.NewCode code) throws IOException {
+    try {
+      if (SingleMails.canReach(code.holder().email())) {
+        DeskRefusal.unless(
+            member(code.holder().id()).equals(code.holder()), Reason.CHANGED_MEANWHILE);
+        mails.sendCode(code, deadline.get());
+      }
+    } catch (IOException | RuntimeException e) {
+      live.notMailed(code);
+      throw e;
+    }
+    live.mailed(code);
   }
 
   /** Sends a code that the mail server did not take, unless it has gone another way since. */
@@ -151,6 +192,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
   }
 
   void askAddition(Staff staff, Holder newcomer, List<String> unlike) throws IOException {
+    DeskRefusal.unless(!hasClosed(), Reason.CLOSED);
     DeskRefusal.unless(isBare(newcomer.email()), Reason.BAD_EMAIL);
 
     change(

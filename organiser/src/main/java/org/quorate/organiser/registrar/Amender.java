@@ -60,18 +60,23 @@ public final class Amender {
    * What the registrar allows that would otherwise be refused as a likely mistake.
    *
    * @param unlike the ids of members whom a newcomer resembles, and is known not to be
+   * @param cancel whether a replacement also cancels the envelopes of her earlier letters
    */
-  public record Permit(boolean anotherPerson, boolean move, List<String> unlike) {
-    public static final Permit NONE = new Permit(false, false, List.of());
+  public record Permit(boolean anotherPerson, boolean move, List<String> unlike, boolean cancel) {
+    public static final Permit NONE = new Permit(false, false, List.of(), false);
 
     /** Add a member despite the {@link Doubts} that an earlier run has shown. */
-    public static final Permit ANOTHER_PERSON = new Permit(true, false, List.of());
+    public static final Permit ANOTHER_PERSON = new Permit(true, false, List.of(), false);
 
     /** Give her a code of the section and weight that her cells name, if hers is of others. */
-    public static final Permit MOVE = new Permit(false, true, List.of());
+    public static final Permit MOVE = new Permit(false, true, List.of(), false);
 
     static Permit otherThan(List<String> ids) {
-      return new Permit(false, false, ids);
+      return new Permit(false, false, ids, false);
+    }
+
+    public Permit cancellingIf(boolean letters) {
+      return new Permit(anotherPerson, move, unlike, letters);
     }
   }
 
@@ -109,13 +114,13 @@ public final class Amender {
   /**
    * What became of the members.
    *
-   * @param done a line for each one who has a new code, or has none any more
+   * @param done each one who has a new code, or has none any more
    * @param requested a line for each one who waits for the second registrar; then no code was
    *     handed out
    * @param refusals a sentence for each one whom the board would not amend
    */
   public record Report(
-      List<String> done, List<String> requested, List<String> refusals, long sparesLeft) {}
+      List<Holder> done, List<String> requested, List<String> refusals, long sparesLeft) {}
 
   private final HelpDesk desk;
   private final Manifest manifest;
@@ -133,6 +138,10 @@ public final class Amender {
     this.manifest = desk.board().manifest();
     this.action = action;
     this.permit = permit;
+  }
+
+  public Action action() {
+    return action;
   }
 
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
@@ -239,7 +248,7 @@ public final class Amender {
                 plan.withNewCodes(
                     toMake == null || toMake.isDoneIn(register) ? members : List.of()),
                 delivery);
-    return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
+    return new Report(done, List.of(), refusals, sparesLeft(register, states));
   }
 
   /** What the first registrar asks, if this is the second. */
@@ -393,7 +402,7 @@ public final class Amender {
         .accept(
             "this only finishes the command that wrote %s, and the codes in it stay good. To revoke them, run it with another file."
                 .formatted(earlier.file()));
-    return new Report(described(done), List.of(), refusals, sparesLeft(register, states));
+    return new Report(done, List.of(), refusals, sparesLeft(register, states));
   }
 
   private static long sparesLeft(Register register, CredentialStates states) {
