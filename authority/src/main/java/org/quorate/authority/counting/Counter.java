@@ -23,6 +23,7 @@ import org.quorate.client.health.ClosingState;
 import org.quorate.client.health.CountedDeadline;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.CountRoom;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.SavedRecord;
@@ -130,7 +131,7 @@ public final class Counter implements AutoCloseable {
   private volatile byte @Nullable [] evidence;
 
   /**
-   * Reads the data folder.
+   * Reads the data folder. It refuses a heap that the count could outgrow.
    *
    * @param patience how long it waits for silent {@link CounterWitnesses}
    */
@@ -143,6 +144,7 @@ public final class Counter implements AutoCloseable {
       Arrears arrears,
       CounterFiles counterFiles,
       Duration patience) {
+    CountRoom.COUNTER.require(self.definition());
     this.self = self;
     this.clock = clock;
     this.heads = heads;
