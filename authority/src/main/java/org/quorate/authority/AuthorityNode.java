@@ -60,6 +60,7 @@ import org.quorate.net.Routes;
 import org.quorate.net.Sockets;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.entries.Notice;
+import org.quorate.protocol.escrow.sums.CountSize;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.tlog.Hash;
@@ -199,10 +200,12 @@ public final class AuthorityNode implements AutoCloseable {
     resources.push(data);
     resources.push(relayed);
     long leaves = (long) Hash.SIZE * self.definition().members();
+    CountSize size = CountSize.of(self.parameters());
+    long checkpoints = 2 * (size.sums() + size.openings());
     boolean counts =
         config.part() instanceof AuthorityPart.All
             || config.part() instanceof AuthorityPart.Counter;
-    space = new DiskSpace(data.path(), () -> counts ? leaves : 0, onFatal);
+    space = new DiskSpace(data.path(), () -> counts ? leaves + checkpoints : 0, onFatal);
     resources.push(space);
     keys = new KeyFileWatch(config.keyFile(), onFatal);
     resources.push(keys);

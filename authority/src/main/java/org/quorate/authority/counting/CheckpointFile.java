@@ -74,7 +74,7 @@ final class CheckpointFile {
             checkpoint.root().bytes(),
             count.storeWithoutPieces(),
             checkpoint.ledger().rule().voted().toByteArray());
-    try (PendingFile file = PendingFile.openSecret(path)) {
+    try (PendingFile file = PendingFile.openPrivate(path)) {
       PieceWriter out = new PieceWriter(file, chain());
       out.append(TITLE.getBytes(US_ASCII));
       out.add(Json.MAPPER.writeValueAsBytes(first));
