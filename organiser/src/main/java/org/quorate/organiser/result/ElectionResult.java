@@ -17,6 +17,7 @@ import org.quorate.audit.AuditReport;
 import org.quorate.audit.Breakdown;
 import org.quorate.audit.PaperAudit;
 import org.quorate.audit.PaperResult;
+import org.quorate.client.reading.CountRoom;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
 import org.quorate.client.reading.PublicRecord;
@@ -92,7 +93,7 @@ public record ElectionResult(
   /** Audits the whole record. It throws unless the record is valid and its result is final. */
   public static ElectionResult audit(PublicRecord record, Optional<String> id, Progress progress)
       throws IOException {
-    Audit audit = new Audit(record).progress(progress);
+    Audit audit = new Audit(record).withRoomFor(CountRoom.RESULT).progress(progress);
     List<byte[]> openings = new ArrayList<>();
     audit.showing(
         bundle ->

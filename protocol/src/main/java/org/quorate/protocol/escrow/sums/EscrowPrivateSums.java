@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Malformed;
@@ -64,12 +65,20 @@ public final class EscrowPrivateSums implements PrivateSums {
 
   @Override
   public byte[] encode() {
+    return encode(bands);
+  }
+
+  private byte[] encode(ByBand<Mask> some) {
     ByteWriter start = Format.ESCROW_PRIVATE_SUMS.writer().raw(manifest.id()).u8(authority);
-    return bands
-        .write(
+    return some.write(
             start,
             (sum, out) -> out.raw(FieldCodec.encode(sum.values())).raw(sum.blinding().encode()))
         .bytes();
+  }
+
+  @Override
+  public void encodeInPieces(Consumer<byte[]> out) {
+    bands.inPieces(piece -> out.accept(encode(piece)));
   }
 
   @Override

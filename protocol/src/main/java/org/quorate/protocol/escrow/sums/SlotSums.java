@@ -4,12 +4,9 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.quorate.base.ByteReader;
-import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.definition.Sharing;
-import org.quorate.protocol.encoding.FieldCodec;
 import org.quorate.protocol.escrow.Shares;
 import org.quorate.protocol.escrow.SlotRoles;
 import org.quorate.protocol.escrow.VerifiedEscrowBallot;
@@ -57,19 +54,6 @@ record SlotSums(Point commitment, List<Scalar> posted, List<Point> eph, List<Poi
         Sharing.plus(posted, other.posted),
         plus(eph, other.eph),
         plus(enc, other.enc));
-  }
-
-  static SlotSums read(ByteReader in, int lanes) {
-    Point commitment = Points.read(in, 1).getFirst();
-    List<Scalar> posted = FieldCodec.scalars(in, lanes);
-    int escrowLanes = in.flag() ? lanes : 0;
-    return new SlotSums(
-        commitment, posted, Points.read(in, escrowLanes), Points.read(in, escrowLanes));
-  }
-
-  void write(ByteWriter out) {
-    out.raw(commitment.encode()).raw(FieldCodec.encode(posted)).flag(!eph.isEmpty());
-    Points.write(Points.write(out, eph), enc);
   }
 
   private static List<Point> sumByLane(

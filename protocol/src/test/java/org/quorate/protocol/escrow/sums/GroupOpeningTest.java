@@ -23,6 +23,7 @@ import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Turnout;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.masking.Mask;
+import org.quorate.protocol.tally.CountFinder;
 import org.quorate.protocol.tally.GroupCount;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.protocol.tally.Tally;
@@ -126,6 +127,14 @@ class GroupOpeningTest {
       assertEquals(societies.expected(group.sections()::contains), group.yes());
     }
     assertEquals(societies.expected(), tally.yes());
+
+    // A search for each part finds the same, and takes a hint that lacks only the last group.
+    CountFinder finder = new CountFinder(societies.manifest.parameters());
+    List<List<Opening>> right = List.of(posted.subList(0, 2), posted.subList(2, 4));
+    var hint = tally.groups().stream().limit(sections - 1).map(GroupCount::yes).toList();
+    GroupedSums closed = ((EscrowPublicSums) societies.sums()).grouped();
+    assertEquals(tally.groups(), closed.count(right, finder, () -> hint, 1).orElseThrow());
+    assertEquals(lanes, finder.searched());
   }
 
   private static List<Long> expected(Set<Integer> sections) {
