@@ -1,9 +1,12 @@
 package org.quorate.authority.issuing;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.quorate.authority.line.Attendance;
+import org.quorate.base.Futures;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -37,10 +40,11 @@ public final class OwnPortCheck implements Runnable {
 
   static boolean connects(Endpoint server) {
     try (Network stranger = HttpNetwork.client(1)) {
-      return stranger
-          .send(server, Request.get("/health"), PATIENCE)
-          .handle((reply, _) -> reply != null)
-          .join();
+      var reply = stranger.send(server, Request.get("/health"), PATIENCE);
+      Futures.awaitAll(List.of(reply), PATIENCE);
+      return Futures.answer(reply).isPresent();
+    } catch (IOException interrupted) {
+      return false;
     }
   }
 

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import org.quorate.base.Futures;
 import org.quorate.organiser.Database;
 import org.quorate.protocol.definition.Definition;
 
@@ -17,7 +17,7 @@ import org.quorate.protocol.definition.Definition;
  */
 final class RepeatedPosts {
   static final String FIELD = "once";
-  private static final int PATIENCE_MINUTES = 10;
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   /**
    * Back brings a page's old field back. So a later press, or one after another post, is meant
@@ -57,7 +57,7 @@ final class RepeatedPosts {
     var own = new CompletableFuture<PageAnswer>();
     var first = underWay.putIfAbsent(post, own);
     if (first != null) {
-      call.answer(first.copy().orTimeout(PATIENCE_MINUTES, TimeUnit.MINUTES).join());
+      call.answer(Futures.awaitIo(first.copy(), PATIENCE));
       return;
     }
     Optional<Answered> earlier = latest.get(sender).filter(last -> last.post.equals(post));
