@@ -2,15 +2,17 @@
 
 The brief wants no member to be able to prove her vote. In version 3 her sealer can prove it to a coercer ([B132](bugs/B132.md)).
 This page asks how much of that any protocol could prevent. It is a model's argument, on paper. Nothing was built.
+It was model-reviewed. Claims 1 and 2 hold, once assumption 6 is added. Claim 3 shows only that nothing protects a code that she hands over.
 
 | the coercer has | he catches her lie today | the least that any protocol allows |
 |---|---|---|
 | `c` of the 7 authorities, who only keep records, and she picks her sealer | `c` times in 7 | `c` times in 7 (claim 1) |
-| one such, and his program picks it as her sealer | always | 1 time in 7. [A new format](#a-format-that-would-help) would give 1 in 4 |
+| one such, and his program picks it as her sealer | always | at least 1 time in 7. [A new format](#a-format-that-would-help) would give 1 in 4 |
 | a recording of all her packets, and her program's keys | always | always (claim 2) |
-| one authority that talks with his program | always | always (claim 3) |
+| one authority that talks with his program | always | always, if that program can send out her code (claim 3) |
 
-So no protocol closes the bug, and only its second row can be improved.
+So under the assumptions below no protocol closes the bug, but version 3 is not the best possible.
+A coercer who has an accomplice and chooses her program can also choose her sealer, so the second row is the one to expect.
 
 ## What is assumed
 
@@ -19,12 +21,13 @@ So no protocol closes the bug, and only its second row can be improved.
 3. **The count is right.** If a client follows the protocol with the answers `v`, the nodes follow it too, and it gets a receipt, then `v` is counted.
 4. **The first ballot of a code stands.** That is promise 3.
 5. **An accomplice can keep what it sends and receives**, and she cannot tell that it does.
+6. **A node can tell which messages bear on her ballot**, and he sees whatever she sends to others than those `n`. Anonymous messages among decoys are not covered.
 
 Nothing is assumed of the masks, the proofs or the encryption. It may be encryption that can be denied.
 
 ## Claim 1: `c` unknown accomplices catch a lie at least `c` times in `n`
 
-He picks `c` accomplices at random, who follow the protocol. He tells her to run the ordinary client with his answers `w` and his random seed `r`.
+He picks `c` accomplices at random, who follow the protocol. He tells her to run the ordinary client with his answers `w` and a seed `r` that he draws apart from that choice.
 Afterwards she must hand over a transcript: every message on each channel, in order, with the client's clock readings.
 He accepts it if the client, run again on `w`, `r` and those inputs, sends just those messages and ends with a receipt, and if each accomplice's record of her equals the transcript's part for that channel.
 
@@ -48,6 +51,7 @@ With her packets and his own seed he has the true messages of every channel. Tha
 The protocol must serve a member who can reach the accomplice. He tells her to run a program that sends it her code, and he sees whether she has. The accomplice then runs the ordinary client with `w`.
 No node can tell that from her own voting. Either it gets the receipt, and by 3 and 4 `w` counts, or it is shown an earlier ballot, and he knows that she disobeyed.
 This is the handing over of her code by another route. Closing the orders and notes to hidden messages would not stop it, since his program can open a connection of its own.
+Where it cannot, closing them might help, and nothing here shows that to be impossible.
 
 ## What would escape the assumptions
 

@@ -91,3 +91,39 @@ These verdicts are model-reviewed too, by another model that made none of the ch
 | `BatchCertifierTest` | As strict. The older case ends at 1.5 s, before the first of the new time-outs. |
 | `CloseAssemblyTest` | Stands. The operator now withdraws first, and the assertions are the same. |
 | `OpenPostsTest`, `ScriptedRelay`, `Certified` | As strict. The seed, the delays and the answers are the same. |
+
+## From `357b0ed0` on
+
+These verdicts are model-reviewed, by a model that made none of the changes. They are by reading, except where a row gives a planted fault. It ran what it put back.
+
+| test | change | verdict |
+|---|---|---|
+| `device-check.test.ts`, lying devices | They fail only once she answers "No, I did not" | **Looser, as the rule is** ([B1100](bugs/B1100.md)). A second mark used to fail by itself. The checker still stops, and only her own press goes on, but a member who is talked into a yes lets a liar escape a test. |
+| The same, another's index | The accomplice's link bears her index | Stricter. The checker compares a link's index and never uses it. **Added:** a disclosure before she chose to test fails. |
+| `EscrowRuleTest` | Five notes for four | Right for [B1063](bugs/B1063.md). But two cases of leaving a sealer kept four notes, for which she may now leave anyway, and none noticed a commit. It passed with the check for a liar's note taken out. **Mended:** both fail with their checks out. |
+| `BatchCertifierTest` | B1066's case went | Its time-outs no longer happen. **Weaker:** its successors tested the beats apart from the worker. **Put back** in `AckBeatsTest`, on a real board. No test counts verifications behind a queue of 5 s. |
+| `RegistrarModelTest` | Two more acts | Its seeds then played other stories. **Put back:** each seed plays with 12 acts and with 14. |
+| `HelpDeskTest` | An old copy refuses by itself | **Weaker:** it no longer read the words for a revocation that the board refuses. **Put back** in `WithdrawnRequestTest`. `RevocationTest` has the real board's refusal. |
+| `OpenRegistrarBugsTest` | Became four classes | The revocation after a refused move was lost. **Put back** in that same case. The other eight have successors. |
+| `sections.test.ts` | Possible groups | **Weaker:** the group of negative weight now had a wrong total too. **Mended.** |
+| `paper.test.ts` | B1042's case raises each byte by 100 | Wider, but coarser. **Put back:** ten votes from two papers. |
+| The crowd's `Costs` | Escrow costs half as much | Stands, though it eases every run with escrow. Three slots cost 365 µs there and a mask 115. [Measured](arithmetic-near-its-floor.md), they are 300 and 114 on the Xeon, and 591 and 195 on the EPYC. See [B592](bugs/B592.md). |
+| `SessionTest` | B690's mark went | Stricter: the answer must come after the peers', and be 404 for an old copy. |
+| `SocketsTest` | Either of two copies may win | Stands. Just one is served, and no connection is trusted without the peers. |
+| `EscrowTest`, `relay.test.ts` | Wait until the three are named; a second sealer | Stands, since one sealer's word was the bug. A new case bounds the time before that at two opens, for paused authorities and in Java only. |
+| `WithheldMasksTest`, `SlowUplinkTest` | More cases | Stricter. An upload of 5 s has 15 s, and had 60. |
+| `DeadWorkerTest` | A start frees its reserve, not batches | Stands, and asks for an amount. Neither form fills a disk. |
+| `SimJdk` | A pending file is known by its caller | Stricter. More files can be torn. |
+| `ModuleRulesTest` | Exempts `DiskReserve` | Stands. Nothing reads that file. |
+| `WalkThroughTest` | Another member's check stops at the mark | Stands. `TwoDevices` still gets "another ballot". |
+| The traces | Made again | Stands. They show only that the page and Java agree. |
+| `WaitForMembersTest` | 108 s became 48; 30 servers became 100 | Stands. `LongestSearchTest` holds her real search to the shorter time, and the case of 30 is kept. |
+| `ClosingTest`, `LostChangesTest`, `ExtendingTest` | Also lose the new files | As strict. The loss is still of everything. |
+| `LaterDeadlinesTest`, `SavedSumsTest`, `RestoredRollTest`, `WitnessTest`, `alerts-test.yml` | More cases | Stricter. |
+| `OneOwnerTest`, `RegisterBackupTest` | Backups are detached; a request is withdrawn, not a bar | Stands. The copies stay as old as they were, and the bar was B918. B1012's very case still fails, as [B1200](bugs/B1200.md). |
+| `LateCodesTest`, `NewIdTest`, `OneCodeEachTest`, `WhileVotingTest`, `FrozenRegistrarTest` | More refusals; a note is read later | As strict, or stricter. |
+| `DeskPagesTest` | Four links for three | Stands as [B1013](bugs/B1013.md)'s cost. |
+| `DeskDraftTest`, `DeskPrepareTest`, `NodeCommandTest`, `CensusTest`, `StatusProbeTest` | Marks went | Stricter. |
+| `locks.test.ts`, `profiles.test.ts` | One more press | As strict. The new screen must lock too. |
+| The four mends of `f724a927` | | Each does what the second review asked. |
+| `PaperCountTest`, `EnvelopeOwnersTest`, `PaperAuditTest` (`ec61f719`) | B1048 to B1050 | Stands. The frozen codes are unchanged, B937's case runs on the new ones, and the envelope that no longer counts was B1049's leak. |

@@ -1,11 +1,13 @@
 # What elections of versions 1 and 2 keep
 
 Five bugs remain in elections that began on release 0.5.0 or earlier. Their signed manifests fix the ballot and the tables, and their records must pass the verifiers of that time.
-So only what nodes and clients *do* can change. These are a model's arguments that no such change removes the bugs, for 4 of 7 authorities.
+So only what nodes and clients *do* can change. These are a model's arguments for why the bugs stay, for 4 of 7 authorities.
+They were model-reviewed. B69's holds, those of B133, B99 and B15 need the condition in A, and B1109's overlooked a design that would work.
 
 Each uses two facts of [the format](../docs/spec/versions-1-and-2.md):
 
 - **A.** A fresh slot needs its authority's signature on that session. So while an authority is down, each valid ballot has a standby slot for it, or a clear one, which is worse.
+  That holds unless it has signed beforehand, or shared out its key for any four to sign with. Neither was built, and neither helps if it has been down since before the upgrade.
 - **B.** A standby mask is fixed by the table in the manifest and by the ballot's public fields. Her code gives the table's pads.
 
 Members must be able to cast, and the count must finish, while three authorities are down.
@@ -33,7 +35,8 @@ By B, one member's standby masks for an authority lie on a curve of degree 2, or
 Let three authorities be down. She casts, a dishonest carrier keeps the ballot, and her device is lost before it tries another. Her next device has only her code.
 It may learn that a ballot was sealed, but nothing tells it whether that ballot left the first device, short of a record made beforehand. A device can also be lost between making such a record and posting.
 So either it casts anew, which can be repeated until the leak, or a member whose device died loses her vote with no ballot anywhere.
-Lodging the ballot with a quorum first does not help: lodging is posting, and the first node to get it may be the dishonest one.
+Lodging the plain ballot with a quorum first does not help, since the first node to get it may be the dishonest one.
+Lodging it encrypted under her code would: the nodes agree on one for her, and each of her devices posts only that. It needs an agreed store beside the log, and was not built.
 
 What a client can avoid is posting while the board already shows her ballot. Version 1's clients did so, and version 2's [now do too](bugs/B1109.md).
 

@@ -7,3 +7,4 @@ State: open
 - **Cause:** The board holds nothing about a person, and does not learn whether a code was printed. So a snapshot and a kill leave the very same disk and board, and no program can tell them apart.
 - **Test:** `OneOwnerTest.aRegisterFromASnapshotPrintsNoCodeTwiceEvenWithNoBackup` is expected to fail.
 - **Meanwhile:** Make a backup on another disk, and leave it attached.
+- **Model-reviewed:** The two are alike, but a second printing does not follow. A command that finds its change already logged could replace that code, at the cost of a spare and of a code that she may hold. Changes could also be refused with no backup in reach. Neither was built, so this is no limit.

@@ -15,6 +15,7 @@ State: fixed as far as any rule can; the rest is a limit
 - **What remains:** A quorum goes back, every node that remembers is silent until something new is logged, and none of the four authorities that answer remembers. One of those four was up for the last ballot, so one of these holds for it:
   it lies; its disk was lost or put back too; it crashed within a second of the lost receipts; or its counter, and whichever servers answer, were down or cut off from the board while those receipts were given. With t of half or less, which new elections refuse, the t that answer
   may all have been away. And openings that follow the t-th can still be given other positions.
+  The third fix and this list were model-reviewed, and fit the code. "A second" is the usual lag and no bound: a slow disk, or workers that are behind or lie, make it longer.
 - **Kept:** The 3 s for every other witness, the asking until something new is logged, and the file `witnessed`. They look like patches for the old rule, but each still narrows what remains: a worker has saved every receipt's head, and a server only those of a second ago.
 - **Test:** `WitnessTest.aBoardOnSnapshotsWaitsForFourAuthoritiesHoweverLongTheyAreSilent` failed with `a position was given again`. `RelayedHeadTest` covers the servers. `WitnessTest.aBoardOnSnapshotsDoesNotGoOn` failed with `replica 1 went on`. `aWitnessThatComesUpAfterTheBoardIsHeardWhileNothingNewIsLogged` failed, first as that witness was never asked, and then as a member with a receipt got 404. The whole-replica simulator puts back a quorum, and finds the old rule when it is planted. `AfterRestoreTest.aLogOfTheSameSizeIsNotTheOneThatAWitnessSaved` covers the roots. `WitnessTest.aBoardOnSnapshotsGivesNoPositionAgainThoughFourAuthoritiesRememberNothing` is expected to fail: to its replicas that case is the same as a power cut. The first reproduction, `fork` on ext4 images, no longer gets its second log: it gave up after 60 s of waiting for the first of those replicas to be healthy.
 - **Cost:** A board that starts as a whole serves nothing, not even receipts of earlier ballots, until four authorities are up. By design, a start takes 3 s longer while a counter or worker neither answers nor refuses. One that is down is asked twice a second for as long as the board is idle. Otherwise not measured.

@@ -177,6 +177,13 @@ test("a mark that is cast under another's index, or opened to other answers, fai
   await typeKey(second, key);
   await second.getByText("does not fit the first").waitFor();
 
+  const undecided = await secondDevice(2);
+  await follow(undecided, mark);
+  await heading(undecided, "Test it, or cast it?");
+  await follow(undecided, link);
+  await heading(undecided, "The check has failed");
+  await undecided.getByText("a test that you had not chosen").waitFor();
+
   const again = await secondDevice(2);
   await press(hers, "Continue");
   await follow(again, checker.address + markLink(pointOf(await square(accomplice, "mark")), 2));

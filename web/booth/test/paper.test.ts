@@ -149,6 +149,10 @@ test("signed paper counts must fit their envelopes (B1042)", () => {
     groups.map(({ spoilt }) => spoilt[0]),
     [1, 0],
   );
+  // The South's two papers have ten votes, which is too many if each weighs 1.
+  const bands = manifest.sections.bands.map((band) => ({ ...band, weight: 1 }));
+  const unweighted = { ...manifest, sections: { ...manifest.sections, bands } };
+  assert.throws(() => readPaper(unweighted, online, sample("paper_counts")), Invalid);
   for (let index = FIGURES; index < sample("paper_counts").length - 64; index++) {
     assert.throws(
       () => readPaper(manifest, online, signedWith(index, 100)),

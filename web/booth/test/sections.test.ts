@@ -132,7 +132,7 @@ test("with sections, figures that lack the weights cast are no result", async ()
     [],
     [north, null],
     [north, group(30, 30, 0)],
-    [group(-1, 1, 1, 1)],
+    [north, group(-1, 30, 0, 30)],
   ]) {
     assert.equal(await resultWith(groups), undefined);
   }

@@ -122,7 +122,7 @@ class SocketsTest extends OnSockets {
             .anyMatch(mark -> mark.contains(" ") && sent.contains(mark.split(" ", 2)[1])));
   }
 
-  /** Her own connection needs no peer. Any other might be a coercer's, after a snapshot. */
+  /** After a snapshot, a copy of her step might be a coercer's. */
   @Test
   void aStepIsServedOnceAndItsAnswerWaitsForThePeers() throws IOException {
     serveBoard();

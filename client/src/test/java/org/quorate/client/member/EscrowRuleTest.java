@@ -1,6 +1,7 @@
 package org.quorate.client.member;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -46,7 +47,7 @@ final class EscrowRuleTest {
 
   @Test
   void sheLeavesASealerWhoseOwnNoteIsMissing() {
-    deliver(Set.of(), Set.of(), other(1), other(2), other(3), other(4));
+    deliver(Set.of(), Set.of(), other(1), other(2), other(3), other(4), other(5));
     assertEquals(Set.of(), openAtNextSealer().without());
   }
 
@@ -56,11 +57,12 @@ final class EscrowRuleTest {
     deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3), other(4));
     world.answer(maker, new Answer.WrongMasks(Set.of(other(1))));
     assertEquals(2, assertInstanceOf(Ask.Open.class, latest()).session());
-    deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3));
+    deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3), other(4));
     assertEquals(Set.of(other(1)), openAtNextSealer().without());
   }
 
   private Ask.Open openAtNextSealer() {
+    assertFalse(latest() instanceof Ask.Commit, "she has committed");
     world.pass(CastingLimits.LEAST_PATIENCE, maker);
     assertInstanceOf(Ask.Hello.class, latest());
     assertNotEquals(sealer, world.asks.getLast().to.number());

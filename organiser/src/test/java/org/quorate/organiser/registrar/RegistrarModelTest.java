@@ -29,6 +29,7 @@ import org.quorate.protocol.entries.Amendment;
  */
 class RegistrarModelTest {
   private static final int STEPS = 60;
+  private static final int VOTE = 13;
 
   /** All that was confirmed about her. Only {@code name} tells her from the others. */
   private static final class Person {
@@ -73,14 +74,16 @@ class RegistrarModelTest {
   private int registrars;
   private int unique = 100;
 
+  /** With 14 acts, a story also has lost disks and old copies. */
   static Stream<Arguments> seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 8))
-        .mapToObj(seed -> Arguments.of(seed, 1 + seed % 2));
+        .boxed()
+        .flatMap(seed -> Stream.of(12, 14).map(acts -> Arguments.of(seed, 1 + seed % 2, acts)));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void eachHasOneCodeAtHerLatestAddress(int seed, int registrarCount) throws IOException {
+  void eachHasOneCodeAtHerLatestAddress(int seed, int registrarCount, int acts) throws IOException {
     random = new Random(seed);
     registrars = registrarCount;
     roll = new OpenRoll(dir, registrars, 6, STEPS);
@@ -92,7 +95,8 @@ class RegistrarModelTest {
     backUp();
     for (int step = 0; step < STEPS; step++) {
       Person her = people.get(random.nextInt(people.size()));
-      int act = random.nextInt(14);
+      int drawn = random.nextInt(acts);
+      int act = drawn == acts - 1 ? VOTE : drawn;
       story.add("act " + act + " for " + her.name);
       try {
         play(act, her);

@@ -55,7 +55,17 @@ class WithdrawnRequestTest {
   }
 
   @Test
-  void soDoesARevocationWhosePostWasLost() throws IOException {
+  void aRefusedMoveGivesWayToARevocationWhoseRefusalNamesTheLimit() throws IOException {
+    roll.board.posts = MemoryBoard.Posts.OVER_LIMIT;
+    run(Action.REPLACE, MOVED, 1, 2);
+    assertEquals(1, roll.amend(Action.REVOKE, M1).requested().size());
+    assertHolds(
+        "the board lets the registrar take at most",
+        roll.amender(2, Action.REVOKE, Permit.NONE).run(List.of(M1), _ -> {}).refusals());
+  }
+
+  @Test
+  void aRevocationWhosePostWasLostGivesWayToANewCode() throws IOException {
     roll.board.posts = MemoryBoard.Posts.LOST;
     assertRefused("did not answer", () -> run(Action.REVOKE, M1, 1, 2));
     roll.board.posts = MemoryBoard.Posts.TAKEN;
