@@ -165,19 +165,16 @@ final class LatestBackup {
   private static boolean bringUp(
       RegisterTables behind, BitSet itsSpares, RegisterTables ahead, BitSet left)
       throws IOException {
-    List<List<String>> lines = ahead.lines(behind.journalLength(), ahead.journalLength());
+
     BitSet sent = (BitSet) itsSpares.clone();
     sent.andNot(left);
-    if (lines.isEmpty() && sent.isEmpty()) {
+    if (ahead.journalLength() <= behind.journalLength() && sent.isEmpty()) {
       return false;
     }
-    // What a line does to a row follows from that line alone.
-    ChangeJournal reader = new ChangeJournal();
+
     behind.database.transaction(
         () -> {
-          for (List<String> line : lines) {
-            behind.apply(reader, line.getFirst(), line.subList(1, line.size()));
-          }
+          behind.takeLinesOf(ahead);
           for (int spare : sent.stream().toArray()) {
             behind.eraseSpare(spare);
           }

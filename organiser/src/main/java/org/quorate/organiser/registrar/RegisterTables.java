@@ -296,14 +296,40 @@ final class RegisterTables implements AutoCloseable {
   }
 
   void append(String kind, List<String> fields) throws IOException {
-    byte[] line = key.seal(kind, fields);
+    append(key.seal(kind, fields));
+  }
+
+  private void append(byte[] line) throws IOException {
     database.run("INSERT INTO journal (line, crc) VALUES (?, ?)", line, crc(line));
   }
 
   /** Appends a line, tells the journal, and stores the rows that it changes. */
   void apply(ChangeJournal journal, String kind, List<String> fields) throws IOException {
-    List<Holder> changed = new ArrayList<>();
     append(kind, fields);
+    changeRows(journal, kind, fields);
+  }
+
+  /**
+   * Applies the further lines of a copy under the same key. Their bytes stay, so that copies can be
+   * compared with no passphrase.
+   */
+  void takeLinesOf(RegisterTables ahead) throws IOException {
+    // What a line does to a row follows from that line alone.
+    ChangeJournal reader = new ChangeJournal();
+    for (byte[] sealed :
+        ahead.database.list(
+            "SELECT line FROM journal WHERE number > ? ORDER BY number",
+            row -> row.getBytes(1),
+            journalLength())) {
+      List<String> line = ahead.opened(sealed);
+      append(sealed);
+      changeRows(reader, line.getFirst(), line.subList(1, line.size()));
+    }
+  }
+
+  private void changeRows(ChangeJournal journal, String kind, List<String> fields)
+      throws IOException {
+    List<Holder> changed = new ArrayList<>();
     var _ = journal.apply(kind, fields, changed::add);
     for (Holder member : changed) {
       put(member);

@@ -114,6 +114,27 @@ class LatestBackupTest {
   }
 
   @Test
+  void aLockedOneThatHasFollowedCanBeReplaced() throws IOException {
+    roll.correct(CORRECTED);
+    RegisterFiles.relock(roll.secret(1), () -> "for tests only", _ -> {});
+    byte[] keys;
+    try (Database file = new Database(roll.secret(1))) {
+      keys = file.list("SELECT keys FROM head", row -> row.getBytes(1)).getFirst();
+    }
+    try (RegisterTables own =
+        RegisterTables.open(
+            roll.secret(1), RegisterKey.NONE.orUnlocked(keys, () -> "for tests only"))) {
+      List<String> line = own.lines(0, 1).getFirst();
+      own.append(line.getFirst(), line.subList(1, line.size()));
+      new LatestBackup(roll.secret(1), roll.notes::add).update(own, own.spares(), true);
+    }
+    assertEquals(2, RegisterBackup.Copy.at(backup).lines());
+
+    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+    assertEquals(-1, Files.mismatch(roll.secret(1), backup));
+  }
+
+  @Test
   void rootLeavesEveryFileToTheRegistrar(@TempDir Path hers) throws IOException {
     assumeTrue(Files.getAttribute(hers, "unix:uid").equals(0), "only root can give files away");
     Path secret = Files.copy(roll.secret(1), hers.resolve("roll.secret"));
