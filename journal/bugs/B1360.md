@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** A row with more cells than the header was refused only if those cells held something.
 - **Fix:** Such a row is refused whenever a stray separator could explain it with another weight: that is, when a number follows her weight within as many cells as the row has to spare. Where other rows are shorter, a weight that reads as thousands with its next cell is refused too. That case was found by a tester of the fix.
 - **Test:** `CensusTest.aStraySeparatorGivesNobodyAnotherWeight`, seen failing.
-- **Cost:** A list whose rows end in a separator, and whose header does not, is refused if a column of numbers follows the weights. The message says what to do.
+- **Cost:** A list whose rows end in a separator, and whose header does not, is refused if a column of numbers follows the weights. So is a sound list with shorter rows, if numbers of three digits follow the weights. The message says what to do.

@@ -39,7 +39,7 @@ final class RecoveryCommands {
         names = "--revoked",
         paramLabel = "ID",
         description =
-            "If this file is a backup: a member whose code you have revoked or replaced since. The list revokes the code that the backup knows.")
+            "If this file is a backup: a member whom you have taken off the roll since. The list revokes the code that she has in the copy.")
     private List<String> revoked = new ArrayList<>();
 
     @Override
@@ -49,7 +49,7 @@ final class RecoveryCommands {
         System.out.printf(
             "Amendments: %d. Give %s to every replica's operator.%n", list.amendments(), out);
         System.out.printf(
-            "%s If you have made one since, this file is a backup, and a restore would lose that change: export again from the newest, or name each member in --revoked.%n",
+            "%s If you have made one since, this file is a backup, and a restore would lose that change: export again from the newest, or name in --revoked each member who was taken off the roll.%n",
             list.latest()
                 .map(
                     id ->

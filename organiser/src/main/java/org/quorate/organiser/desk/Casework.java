@@ -104,22 +104,28 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
 
   /** A new code for her own screen. She needs no mailbox, but one that she has must be in reach. */
   Amender.NewCode replaceToShow(Holder seen) throws IOException {
+    var _ = hasMailbox(seen);
+    return live.replace(seen);
+  }
+
+  /** Fails while the mail server cannot tell. */
+  private boolean hasMailbox(Holder member) {
     try {
-      if (SingleMails.canReach(seen.email())) {
-        mails.requireRecipient(seen);
-      }
+      DeskRefusal.unless(SingleMails.canReach(member.email()), Reason.NO_EMAIL);
+      mails.requireRecipient(member);
+      return true;
     } catch (DeskRefusal refusal) {
       if (refusal.reason != Reason.NO_EMAIL) {
         throw refusal;
       }
+      return false;
     }
-    return live.replace(seen);
   }
 
   /** Mails such a code. Until that succeeds, her page says that it may not have gone out. */
   void mailShown(Amender.NewCode code) throws IOException {
     try {
-      if (SingleMails.canReach(code.holder().email())) {
+      if (hasMailbox(code.holder())) {
         DeskRefusal.unless(
             member(code.holder().id()).equals(code.holder()), Reason.CHANGED_MEANWHILE);
         mails.sendCode(code, deadline.get());

@@ -173,7 +173,7 @@ final class ChangePlan {
   /** Refuses to mail a member whose address may have been corrected outside this file. */
   private Holder withSureAddress(Holder member, Holder asked, boolean forMail) {
     if (register.journal().wasChangedElsewhere(member.id())) {
-      if (asked.givesAnAddress()) {
+      if (asked.givesTheAddressOf(member)) {
         addressed.add(member);
       } else if (forMail) {
         throw new IllegalArgumentException(

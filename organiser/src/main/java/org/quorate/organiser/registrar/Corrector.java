@@ -78,6 +78,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
 
   private List<Holder> run(Register register, List<Holder> asked) throws IOException {
     List<Holder> corrected = new ArrayList<>();
+    List<Holder> addressed = new ArrayList<>();
     List<String> notes = new ArrayList<>();
 
     for (Holder one : asked) {
@@ -85,6 +86,11 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       Holder earlier = register.correctable(one.id());
       corrected.add(one.over(earlier, register.banding));
       register.requireSameBand(corrected.getLast());
+      if (register.journal().wasChangedElsewhere(one.id())
+          ? one.givesTheAddressOf(earlier)
+          : one.givesAnAddress()) {
+        addressed.add(one);
+      }
       notes.addAll(corrected.getLast().changesFrom(earlier));
     }
     try (SecretDraft draft = codes == null ? null : SecretDraft.open(codes.toRealPath())) {
@@ -94,7 +100,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       register.atOnce(
           () -> {
             register.correct(corrected);
-            register.settle(asked.stream().filter(Holder::givesAnAddress).toList());
+            register.settle(addressed);
           });
       if (codes != null && draft != null) {
         HexFields.scrub(codes.toRealPath(), draft::commit);

@@ -37,6 +37,7 @@ public record Details(List<String> headings, List<String> cells) {
 
   private static final Map<List<String>, List<Integer>> POSTAL = new ConcurrentHashMap<>();
 
+  private static final Pattern WORDS_ALONE = Pattern.compile("[\\p{L}\\p{N} ]*");
   private static final Pattern LEADING_ZEROS = Pattern.compile("^0+(?=.)");
 
   /**
@@ -107,10 +108,12 @@ public record Details(List<String> headings, List<String> cells) {
       return exact;
     }
     int alike = Headings.named(heading, headings).stream().findFirst().orElse(-1);
-    if (alike < 0 || headings.get(alike).equalsIgnoreCase(heading)) {
+    if (alike < 0
+        || headings.get(alike).equalsIgnoreCase(heading)
+        || WORDS_ALONE.matcher(heading).matches()) {
       return alike;
     }
-    // A heading that is like another was given a number, as "% Shares 2" beside "Shares".
+    // One that only punctuation sets apart was given a number, as "% Shares 2" beside "Shares".
     return IntStream.range(0, headings.size())
         .filter(c -> headings.get(c).matches("(?iu)" + Pattern.quote(heading) + " \\d+"))
         .findFirst()

@@ -221,6 +221,11 @@ public record Holder(
     return !email.isEmpty() || !details.street().isEmpty();
   }
 
+  /** Whether this gives the address to which that member's next code would go. */
+  boolean givesTheAddressOf(Holder known) {
+    return known.email.isEmpty() ? givesAnAddress() : !email.isEmpty();
+  }
+
   public boolean hasCode() {
     return index != Amendment.NONE;
   }

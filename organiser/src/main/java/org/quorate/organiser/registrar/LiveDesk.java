@@ -416,7 +416,11 @@ public final class LiveDesk implements AutoCloseable {
           Holder wanted = proposal.requireAppliedTo(now);
           register.requireSameBand(wanted);
           register.correct(List.of(wanted));
-          if (!wanted.hasAddressesOf(now)) {
+          boolean keepsDoubtedMailbox =
+              register.journal().wasChangedElsewhere(now.id())
+                  && !now.email().isEmpty()
+                  && now.email().equals(wanted.email());
+          if (!wanted.hasAddressesOf(now) && !keepsDoubtedMailbox) {
             register.settle(List.of(wanted));
           }
         });

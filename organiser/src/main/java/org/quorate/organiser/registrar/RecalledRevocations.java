@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.quorate.base.Require;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.Entries;
@@ -50,7 +51,7 @@ final class RecalledRevocations {
         .forEach(one -> successors.putIfAbsent(one.revoke(), one.activate()));
   }
 
-  /** Call it once. It leaves out a member whom the copy shows as revoked already. */
+  /** Call it once. It refuses a member whom the copy shows as revoked already. */
   List<AmendmentList.Signed> signedBy(Register register) {
     MemberKey signer = MemberKey.derive(manifest, List.of(register.key())).getFirst();
     List<AmendmentList.Signed> all = new ArrayList<>();
@@ -68,10 +69,13 @@ final class RecalledRevocations {
       for (Integer next; (next = successors.remove(code)) != null; ) {
         code = next;
       }
-      if (code != Amendment.NONE) {
-        Amendment one = new Amendment(code, Amendment.NONE);
-        all.add(new AmendmentList.Signed(one, true, one.sign(manifest, signer)));
-      }
+      Require.that(
+          code != Amendment.NONE,
+          "the copy shows "
+              + DisplayText.quoted(id)
+              + " as taken off the roll already, so leave her out. If she was added again, this file cannot tell which code she got.");
+      Amendment one = new Amendment(code, Amendment.NONE);
+      all.add(new AmendmentList.Signed(one, true, one.sign(manifest, signer)));
     }
     return all;
   }

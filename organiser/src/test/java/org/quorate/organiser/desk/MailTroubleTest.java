@@ -279,6 +279,14 @@ class MailTroubleTest {
   }
 
   @Test
+  void aCodeThatThePortalHasShownIsErasedThoughHerMailboxIsGone() throws Exception {
+    relay.onRecipient = _ -> "550 5.1.1 no such user";
+    lost.mailToo(work.replaceToShow(roll.member("M1")));
+    work.live().refresh();
+    assertEquals(Optional.of(CodeState.NOT_VOTED), work.live().stateOf(roll.member("M1")));
+  }
+
+  @Test
   void thePortalRevokesNoCodeWhileMailIsDownAndMailsADeferredOneLater() throws Exception {
     relay.onRecipient = _ -> "451 4.7.1 later";
     assertRefused("MAIL_DOWN", () -> work.replaceToShow(roll.member("M1")));

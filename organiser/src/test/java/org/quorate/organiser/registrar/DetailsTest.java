@@ -84,6 +84,7 @@ class DetailsTest {
     assertEquals(
         List.of("1", "5"),
         new Details(List.of("shares", "% Shares"), List.of("5", "1")).over(roll).cells());
+    assertEquals(0, Details.blank(List.of("Address*", "Address 2")).indexOf("Address"));
     Details twice = new Details(List.of("Shares", "Shares:"), List.of("5", "1"));
     assertThrows(IllegalArgumentException.class, () -> twice.over(roll));
   }

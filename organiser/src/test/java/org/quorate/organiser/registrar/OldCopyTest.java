@@ -50,6 +50,8 @@ class OldCopyTest {
     try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
       desk.refresh();
       assertRefused("may have corrected her address", () -> desk.replace(roll.member("M1")));
+      roll.correct(M1.with(Map.of("Street", "9 Plum Road")));
+      assertRefused("may have corrected her address", () -> desk.replace(roll.member("M1")));
       roll.correct(Holder.named("M1", "", "m1@example.org"));
       assertTrue(roll.board.canVote(desk.replace(roll.member("M1")).holder().index()));
       assertFalse(roll.board.canVote(roll.handed.getFirst().holder().index()));
