@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** An encoding and the lines to keep belong to one upload. A role or a limit that she leaves empty stays as it was. `desk add` still sets the role by its options, and now prints it.
 - **Test:** `DeskDraftTest.oneListsEncodingIsNotTheNextOnes` and `aNewPasswordChangesNothingElseAndIsMadeOnce`, seen failing.
 - **Cost:** She types the encoding again for a corrected file.
+- **See also:** [B1423](B1423.md), for a list that is copied in.

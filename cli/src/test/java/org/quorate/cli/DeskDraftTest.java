@@ -228,6 +228,17 @@ class DeskDraftTest extends ServedDeskFixture {
   }
 
   @Test
+  void aListThatIsCopiedInHasNotTheLastUploadsEncoding() throws Exception {
+    DeskVisitor tab = atMembers();
+    check(tab, LIST, HEADINGS);
+    check(tab, LIST, "encoding", "windows-1252");
+    Files.writeString(dir.resolve("members.list"), LIST.replace("South", "Süd"));
+    tab.post(MEMBERS, "action", "check_list");
+    assertHolds("Check the list: Done", checked(tab));
+    assertHolds("Süd", saved());
+  }
+
+  @Test
   void theLimitOfBitsIsEachBallots() throws Exception {
     StringBuilder text =
         new StringBuilder(

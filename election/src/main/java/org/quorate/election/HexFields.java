@@ -49,6 +49,10 @@ public final class HexFields {
     return this;
   }
 
+  public boolean has(String name) {
+    return values.containsKey(name);
+  }
+
   public byte[] get(String name) {
     byte[] value = values.get(name);
     if (value == null) {

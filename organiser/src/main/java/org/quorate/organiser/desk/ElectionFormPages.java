@@ -194,7 +194,6 @@ record ElectionFormPages(OrganiserSteps work) {
     // Page 1 says which sections and weights the election has now, or why they could not be
     // counted.
     boolean hasColumns = !work.folder.draft().columns().equals(ListColumns.NONE);
-    return (hasColumns && work.folder.members().isPresent() ? "/prepare/members" : FORM)
-        + "?news=saved";
+    return (hasColumns && work.folder.hasList() ? "/prepare/members" : FORM) + "?news=saved";
   }
 }

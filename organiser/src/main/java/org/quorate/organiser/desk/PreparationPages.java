@@ -287,7 +287,7 @@ final class PreparationPages {
             "hasChoices",
             !choices.equals(ListChoices.NONE),
             "exists",
-            folder.members().isPresent()));
+            folder.hasList()));
   }
 
   private void fillSetUp(PageCall call) throws IOException {

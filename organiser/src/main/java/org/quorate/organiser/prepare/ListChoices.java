@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.charset.Charset;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -13,6 +15,7 @@ import org.quorate.base.Require;
 import org.quorate.election.HexFields;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.tlog.Sha256;
 
 /**
  * How to read the member list, as it was typed: {@code roll check}'s options. Each may be empty.
@@ -20,6 +23,7 @@ import org.quorate.organiser.members.MemberList;
 public record ListChoices(
     String encoding, String idColumn, String emailColumn, String sheet, String keepLine) {
   private static final String KIND = "list-choices";
+  private static final String LIST = "list";
   public static final ListChoices NONE = new ListChoices("", "", "", "", "");
 
   /** An encoding and the lines to keep hold for as long as their file does. */
@@ -49,12 +53,21 @@ public record ListChoices(
     return new MemberList(file, charset, idColumn, emailColumn, sheet, kept);
   }
 
-  byte[] encode() {
-    return new HexFields(KIND).put("json", Json.MAPPER.writeValueAsBytes(this)).encode();
+  /** Choices that hold for one file alone are saved with its hash. */
+  byte[] encodeFor(Path list) throws IOException {
+    HexFields fields = new HexFields(KIND).put("json", Json.MAPPER.writeValueAsBytes(this));
+    boolean isForOneFile = !encoding.isEmpty() || !keepLine.isEmpty();
+    return (isForOneFile && Files.exists(list) ? fields.put(LIST, Sha256.ofFile(list)) : fields)
+        .encode();
   }
 
-  static ListChoices read(Path file) throws IOException {
-    return HexFields.read(
-        file, fields -> Json.read(fields.expect(KIND).get("json"), ListChoices.class));
+  /** Those of the saved choices that hold for the list as it is now. */
+  static ListChoices read(Path file, Path list) throws IOException {
+    HexFields fields = HexFields.read(file, all -> all.expect(KIND));
+    ListChoices saved = Json.read(fields.get("json"), ListChoices.class);
+    return !fields.has(LIST)
+            || (Files.exists(list) && Arrays.equals(fields.get(LIST), Sha256.ofFile(list)))
+        ? saved
+        : new ListChoices("", saved.idColumn, saved.emailColumn, saved.sheet, "");
   }
 }

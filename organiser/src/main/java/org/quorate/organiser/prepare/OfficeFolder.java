@@ -174,11 +174,15 @@ public final class OfficeFolder implements AutoCloseable {
   }
 
   public ListChoices choices() throws IOException {
-    return Files.exists(choices) ? ListChoices.read(choices) : ListChoices.NONE;
+    return Files.exists(choices) ? ListChoices.read(choices, list) : ListChoices.NONE;
+  }
+
+  public boolean hasList() {
+    return Files.exists(list);
   }
 
   public Optional<MemberList> members() throws IOException {
-    return Files.exists(list) ? Optional.of(choices().of(list)) : Optional.empty();
+    return hasList() ? Optional.of(choices().of(list)) : Optional.empty();
   }
 
   MemberList requireMembers() throws IOException {
@@ -189,7 +193,7 @@ public final class OfficeFolder implements AutoCloseable {
     var _ = given.of(list);
     noteSigned(false);
     noteCounted(false);
-    PendingFile.replace(choices, given.encode());
+    PendingFile.replace(choices, given.encodeFor(upload == null ? list : upload));
     if (upload != null) {
       PendingFile.rename(upload, list);
     }

@@ -141,7 +141,7 @@ public final class OrganiserSteps implements AutoCloseable {
   public synchronized void beginFrom(Path upload) throws IOException {
     ElectionDraft draft = ElectionDraft.parse(folder.electionFile, ElectionFile.text(upload));
     draft.forgetCards();
-    boolean hasList = folder.members().isPresent();
+    boolean hasList = folder.hasList();
     if (hasList) {
       draft.setColumns(
           new ColumnsEdit(ListColumns.NONE, folder.draft().columns()).over(draft.columns()));

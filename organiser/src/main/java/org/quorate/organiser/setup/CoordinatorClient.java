@@ -21,6 +21,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.organiser.setup.SetUpApi.Status;
+import org.quorate.tlog.Sha256;
 
 /** A party's requests. Each is tried until the coordinator answers, so it may restart meanwhile. */
 final class CoordinatorClient {
@@ -108,7 +109,7 @@ final class CoordinatorClient {
     if (!status().files().contains(name)) {
       sendPieces(hash, file, name);
     }
-    ask(Request.post(path(SetUpApi.COMMIT, hash, size, name), SetUpFiles.hash(file)));
+    ask(Request.post(path(SetUpApi.COMMIT, hash, size, name), Sha256.ofFile(file)));
   }
 
   /** A piece has a limited time to arrive, so its size follows the uplink's speed. */

@@ -15,6 +15,7 @@ import java.util.Objects;
 import org.quorate.base.PendingFile;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.tlog.Sha256;
 
 /** The coordinator's files for one definition. Each is written once, whole or not at all. */
 record CoordinatorFiles(Path dir, Definition definition, String hash) {
@@ -54,7 +55,7 @@ record CoordinatorFiles(Path dir, Definition definition, String hash) {
   boolean commit(String name, long size, byte[] sha256) throws IOException {
     Path file = dir.resolve(name);
     if (Files.exists(file)) {
-      if (!Arrays.equals(SetUpFiles.hash(file), sha256)) {
+      if (!Arrays.equals(Sha256.ofFile(file), sha256)) {
         throw new IllegalArgumentException(
             "it has another " + name + " already. Ask the organiser to --reset your seat.");
       }
@@ -63,7 +64,7 @@ record CoordinatorFiles(Path dir, Definition definition, String hash) {
     try (FileChannel part = openPart(name)) {
       part.truncate(size);
     }
-    if (!Arrays.equals(SetUpFiles.hash(part(name)), sha256)) {
+    if (!Arrays.equals(Sha256.ofFile(part(name)), sha256)) {
       return false;
     }
     PendingFile.rename(part(name), file);

@@ -1,18 +1,13 @@
 package org.quorate.organiser.setup;
 
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.quorate.base.PendingFile;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.tlog.Sha256;
 
 /** File handling that the coordinator and the parties share. */
 final class SetUpFiles {
@@ -53,13 +48,5 @@ final class SetUpFiles {
       say.accept("The earlier " + target + " is now " + aside + ".");
     }
     PendingFile.rename(fresh, target);
-  }
-
-  static byte[] hash(Path file) throws IOException {
-    MessageDigest digest = Sha256.digest();
-    try (InputStream in = new DigestInputStream(Files.newInputStream(file), digest)) {
-      in.transferTo(OutputStream.nullOutputStream());
-    }
-    return digest.digest();
   }
 }
