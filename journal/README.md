@@ -37,6 +37,9 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [scalar-against-vector](scalar-against-vector.md) | What the Vector API gains, and its traps |
 | [withheld-paper-figures](withheld-paper-figures.md) | How stand-ins are found without the real papers |
 | [envelopes-and-new-codes](envelopes-and-new-codes.md) | Why an envelope follows her code |
+| [signed-envelopes](signed-envelopes.md) | Version 2 of paper voting: signed envelopes, a deputy, and cancelled letters |
+| [an-accomplice-among-the-authorities](an-accomplice-among-the-authorities.md) | What any protocol can do against an authority that helps a coercer |
+| [what-old-formats-keep](what-old-formats-keep.md) | Why five bugs of old elections cannot be mended |
 
 ## Casting and counting
 
@@ -122,6 +125,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [address-notices](address-notices.md) | Adding and moving machines by a signed notice |
 | [jvm-options](jvm-options.md) | Why the launcher chooses the JVM's options |
 | [package-and-proxies](package-and-proxies.md) | The Debian package, proxies and private metrics |
+| [operators-leads](operators-leads.md) | How testers' leads on the close and the operators' commands ended |
 
 ## The voting page
 
@@ -149,6 +153,8 @@ The line replaced these three designs. They show what it had to avoid.
 | [mail-and-letter-words](mail-and-letter-words.md) | What mails and letters say, in which language, and how the postal address is found |
 | [new-user-trial](new-user-trial.md) | What went wrong when the docs were followed from the start |
 | [who-owns-a-members-details](who-owns-a-members-details.md) | Why only her row holds a member's details |
+| [turns-at-the-register](turns-at-the-register.md) | How commands and the desk share the register |
+| [a-second-copy-of-the-register](a-second-copy-of-the-register.md) | A backup that gets every change, and an old copy that follows the board |
 
 ## Load and speed
 

@@ -9,8 +9,8 @@ Models, as testers, left these leads after release 0.6.0. Each was seen once, or
 | `extend` writes the hold on the old machine of a moved counter | Read. A time that she signs now reaches that counter as [a stance](bugs/B121.md). A withdrawal does so only if the counter has no hold of its own, and the command says which file it wrote. |
 | After `notice move`, "the same options" fail with `--listen OLD=...` | Read. The node rightly refuses an address that it does not serve. The command and the manual now say to change it. |
 | 0.5.0's `extend` against an upgraded counter, and 0.5.0 on a migrated folder | Not changed: old programs need not work with new nodes or files. |
-| `roll backup --out` makes missing folders | Not changed here. |
-| With only the board off, `status` says that the count has no authorities | Read: a counter that waits for the board is left out of that number. Not changed here. |
+| `roll backup --out` makes missing folders | A bug: [B1210](bugs/B1210.md). |
+| With only the board off, `status` says that the count has no authorities | Fixed. `StatusProbeTest.countersThatLackOnlyTheBoardAreNotBlamedWhileItIsOff` covers it. |
 | One replaced code in a section of one makes counters wait for `authority confirm` | Read. It is meant: all of that section's first codes are then withdrawn, and the wait loses nothing. |
 | The board dies between a confirmed change and the authorities' saving of its head | Read. `restore` goes by [the replicas' marks](bugs/B968.md), which need no authority. |
 | An outage begins after `close` has heard enough authorities | Fixed with [B965](bugs/B965.md). `WaitForMembersTest.afterAnOutageMembersGetTheirNextTries` covers it. |

@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** It checks each different receipt, and fails at the first that is damaged or does not hold. The command and the page skip such a link.
 - **Test:** `PastedTest.noReceiptOfSeveralIsPassedOver` and `aReceiptIsFoundHoweverAMailProgramSetItOut`.
 - **Cost:** A text with a whole receipt and a cut copy of it now fails, and says which is cut.
+- **See also:** [B1421](B1421.md), for the receipt page.

@@ -8,7 +8,7 @@ State: fixed, but for one limit of any design
 - **Fix:** A peer's answer names its own run, and a new run is no witness until an older one has confirmed a later mark (`MarkWitnesses`). With no witness, the server drops its sessions.
   The answer to a step waits until peers have answered a new mark ([B690](B690.md)).
 - **Test:** `SnapshotGuardTest.aRestoredSealerForgetsThoughEveryPeerHasRestarted` failed with `its sessions are kept`. Its neighbours cover silent witnesses, a long cut and the open session.
-  `SocketsTest.aStepIsServedOnceAndItsAnswerWaitsForThePeers` covers the step.
+  `SocketsTest.aStepIsServedOnceAndItsAnswerWaitsForThePeers` covers the step. `SnapshotGuardTest.aRestoredSealerForgetsThoughItsPeerWasPutBackWithIt` is expected to fail.
 - **Cost:**  A server drops what it prepared before its first peer answered.
 - **Not built:** Dropping sessions whenever one peer, or three, do not remember. Three liars could then end every session all day. Holding their notes harms only them.
 

@@ -1,6 +1,6 @@
 # B69: With a threshold of half or less, the others close over a signed extension
 
-State: fixed for new elections
+State: fixed for new elections; open in those that were signed with such a threshold
 
 - **Found by:** a model, as the tester of the count
 - **How it showed:** Two of four signed a later time during an outage. The other two came back 10 s before them, and closed the
@@ -19,6 +19,7 @@ State: fixed for new elections
 - **Test:** `LaterDeadlinesTest.afterARestartItHearsTheOtherCountersBeforeItSignsTheClose`, which failed before, and
   `ExtendingTest.withALowThresholdItSaysThatTheOthersCanClose`. `ElectionFileTest.aThresholdOfHalfOrLessIsRefusedWithTheReason` failed before, as nothing was refused.
   `ExtendingTest.withALowThresholdTheOthersCloseIfItsSignersStayDown` shows that an old election still ends. The first reproduction exited with 0 after the first fix.
+  `withALowThresholdASignedExtensionHoldsThoughItsSignersStayDown` is the same run, and is expected to fail.
 - **Cost:** As for [B142](B142.md).
 - **Tried and failed:** Built, and taken out: a counter signs only once n - t + 1 authorities are willing, which needs no change to
   the log's format. The old deadline's close then no longer came. But with 2 of 7 up and no extension at all, the election had not

@@ -7,3 +7,4 @@ State: fixed
 - **Cause:** Nothing in an answer named the release.
 - **Fix:** `/status` and `/health` name it in a header. A node that names another, or none, is `other_release`.
 - **Test:** `StatusProbeTest.aHealthyNodeOfAnOlderReleaseIsNotCalledDown`, and the case after it.
+- **See also:** [B1422](B1422.md), for the exit status.

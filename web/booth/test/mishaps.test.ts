@@ -20,6 +20,7 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
+import { knownBug } from "./support/known-bug.ts";
 import { askIfNeedBe } from "./support/look-up.ts";
 import { manifestOf, nodeNetwork } from "./support/member.ts";
 import { eventually, freeAddresses, quorate } from "./support/programs.ts";
@@ -136,6 +137,14 @@ test("a verdict goes when the receipt is changed, and a second receipt is not pa
   assert.equal(await findings(page), "");
   await check(page, voter.receipt + voter.receipt);
   assert.match(await findings(page), /Only the first was checked/);
+});
+
+knownBug("B1421", /Only the first was checked/, "a damaged second receipt is found", async () => {
+  const page = await newDevice(browser);
+  await page.goto(`${cluster.site}receipt.html`);
+  await check(page, voter.receipt + voter.receipt.replace(/^index \d+$/m, ""));
+  const found = await findings(page);
+  assert.match(found, /not a valid receipt/, found);
 });
 
 test("a receipt is confirmed on a link too thin for a whole bundle", async () => {

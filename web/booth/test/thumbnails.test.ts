@@ -8,19 +8,21 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import puppeteer, { type Page } from "puppeteer-core";
 import { findBrowser, PATIENCE } from "./support/browser.ts";
+import { knownBug } from "./support/known-bug.ts";
 import { eventually, ROOT } from "./support/programs.ts";
 import { serve } from "./support/static-site.ts";
 
 /** Firefox takes its picture a second after a page has loaded. */
 const STAY = 5000;
 
-test("Firefox saves no picture of the voting page, though it does of another", async (t) => {
+/** A new profile, and a host of the voting page that sends no `Cache-Control`. */
+async function siteAndProfile({ isPinned = false } = {}) {
   const folder = mkdtempSync(join(tmpdir(), "quorate-thumbnails-"));
   const userDataDir = join(folder, "profile");
   writeFileSync(join(folder, "index.html"), readFileSync(`${ROOT}web/booth/static/page.html`));
   writeFileSync(join(folder, "control.html"), "<title>Control</title>Control");
   const { address, close } = await serve(folder);
-  t.after(() => [close(), rmSync(folder, { recursive: true })]);
+  const tidy = () => [close(), rmSync(folder, { recursive: true })];
   // A host has only one top site.
   const control = `${address.replace("127.0.0.1", "localhost")}control.html`;
   const hasPicture = (url: string) =>
@@ -31,13 +33,21 @@ test("Firefox saves no picture of the voting page, though it does of another", a
     const browser = await puppeteer.launch({
       browser: "firefox",
       executablePath: findBrowser("FIREFOX"),
-      extraPrefsFirefox: { "browser.pagethumbnails.capturing_disabled": false },
+      extraPrefsFirefox: {
+        "browser.pagethumbnails.capturing_disabled": false,
+        ...(isPinned && { "browser.newtabpage.pinned": JSON.stringify([{ url: address }]) }),
+      },
       userDataDir,
       timeout: PATIENCE,
     });
     await work(await browser.newPage()).finally(() => browser.close());
   };
+  return { address, control, userDataDir, hasPicture, inFirefox, tidy };
+}
 
+test("Firefox saves no picture of the voting page, though it does of another", async (t) => {
+  const { address, control, userDataDir, hasPicture, inFirefox, tidy } = await siteAndProfile();
+  t.after(tidy);
   await inFirefox(async (page) => {
     for (const url of [control, address]) await page.goto(url);
     await eventually("the icon on the disk", async () =>
@@ -57,4 +67,16 @@ test("Firefox saves no picture of the voting page, though it does of another", a
     }),
   );
   assert.equal(hasPicture(address), false);
+});
+
+knownBug("B1420", /a picture was saved/, "nor does it if the site is pinned", async () => {
+  const { address, hasPicture, inFirefox, tidy } = await siteAndProfile({ isPinned: true });
+  await inFirefox(async (page) => {
+    const end = Date.now() + PATIENCE;
+    while (Date.now() < end) {
+      await page.goto(address);
+      await sleep(STAY);
+      assert.equal(hasPicture(address), false, "a picture was saved");
+    }
+  }).finally(tidy);
 });

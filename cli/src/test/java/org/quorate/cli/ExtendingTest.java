@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Json;
 import org.quorate.base.testing.Eventually;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.health.ClosingState;
 import org.quorate.net.HttpNetwork;
@@ -210,13 +211,25 @@ class ExtendingTest extends AroundADeadline {
   /** No new election has such a threshold. One that was signed with it must still end. */
   @Test
   void withALowThresholdTheOthersCloseIfItsSignersStayDown() throws Exception {
+    Instant deadline = deadlineWithItsSignersDown();
+    assertEquals(times.getFirst(), deadline);
+  }
+
+  @Test
+  @KnownBug(id = "B69", failsWith = "closed over a signed extension")
+  void withALowThresholdASignedExtensionHoldsThoughItsSignersStayDown() throws Exception {
+    Instant deadline = deadlineWithItsSignersDown();
+    assertEquals(times.get(1), deadline, "closed over a signed extension");
+  }
+
+  private Instant deadlineWithItsSignersDown() throws Exception {
     signWithALowThreshold();
     passTheGrace();
     toggleBoard();
     toggleCounter(3);
     toggleCounter(4);
     ahead = Duration.ofHours(10);
-    assertEquals(times.getFirst(), finalDeadline());
+    return finalDeadline();
   }
 
   @ParameterizedTest

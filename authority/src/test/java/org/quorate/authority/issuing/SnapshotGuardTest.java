@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.MemoryNetwork;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.net.Caller;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -125,6 +126,17 @@ class SnapshotGuardTest {
       restored.guard.tick();
     }
     forgottenAtNotes.forEach(forgotten -> assertEquals(1, forgotten.getNow(-1)));
+  }
+
+  @Test
+  @KnownBug(id = "B661", failsWith = "its sessions are kept")
+  void aRestoredSealerForgetsThoughItsPeerWasPutBackWithIt() {
+    Handler peerInThePast = peerWith(peerKey);
+    Memory restored = new Memory(key).knownTo(peerInThePast);
+    new Memory(key).knownTo(peer).openRounds(3, peer);
+    restored.nanos += 1000;
+    restored.openRounds(3, peerInThePast);
+    assertEquals(1, restored.forgotten, "its sessions are kept");
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.line.Detector.PeerLink;
 import org.quorate.authority.line.escrow.LingerRule;
+import org.quorate.base.testing.KnownBug;
 
 /** Server 4/2 is the third of authority 4. The detector is authority 1's. */
 @ParameterizedClass
@@ -57,6 +58,18 @@ final class DetectorTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aServerThatFailsEveryFrameIsNamedAtOnceOnlyIfItIsDown(boolean down) {
+    assertEquals(down ? 0 : silent, (double) timeToNameAFailingServer(down), 200.0);
+  }
+
+  /** A proxy takes each connection and closes it, so the dead server behind it is never "down". */
+  @Test
+  @KnownBug(id = "B518", failsWith = "members wait")
+  void version2NamesADeadServerBehindAProxyAsSoonAsVersion3() {
+    long wait = new DetectorTest(2).timeToNameAFailingServer(false);
+    assertFalse(wait > LingerRule.LONG + 200, "members wait " + wait + " ms");
+  }
+
+  private long timeToNameAFailingServer(boolean down) {
     list(1);
     for (; detector.reported().isEmpty(); now += 50) {
       for (PeerLink<String> link : detector.toProbe(now)) {
@@ -69,7 +82,7 @@ final class DetectorTest {
       }
       detector.judge(false, now);
     }
-    assertEquals(down ? 0 : silent, (double) now, 200.0);
+    return now;
   }
 
   @Test

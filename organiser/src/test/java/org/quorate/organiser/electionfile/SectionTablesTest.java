@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.MailPreview;
 import org.quorate.organiser.mail.Messages;
@@ -273,5 +274,12 @@ class SectionTablesTest {
       }
     }
     assertTrue(refused > 100, refused + " were refused");
+  }
+
+  @Test
+  @KnownBug(id = "B1425", failsWith = "is another section's too")
+  void aFileThatAnEarlierReleaseSignedIsStillRead() throws IOException {
+    Definition read = read(SECTIONS.replace("North", "Gießen").replace("South", "GIESSEN"));
+    assertEquals(2, read.sections().sections().size());
   }
 }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.ClosingState;
@@ -169,6 +170,14 @@ class StatusProbeTest {
     assertEquals(List.of("By their own word, replica 2: other_release."), ask().claims());
     network.older.add(address(3));
     assertTrue(ask().problems().contains("Processes of another release than this program: 2."));
+  }
+
+  @Test
+  @KnownBug(id = "B1422", failsWith = "status exits with 0")
+  void oneReplicaOnAnOlderReleaseIsAProblem() {
+    askAll();
+    network.older.add(address(2));
+    assertFalse(ask().problems().isEmpty(), "status exits with 0");
   }
 
   @Test

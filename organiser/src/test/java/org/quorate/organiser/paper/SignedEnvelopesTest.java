@@ -19,10 +19,14 @@ import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
 import org.quorate.audit.PaperAudit;
 import org.quorate.base.ByteWriter;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.HexFields;
 import org.quorate.group.SigningKey;
+import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.definition.PaperVoting;
+import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.paper.Appointment;
 import org.quorate.protocol.paper.Envelopes;
@@ -137,6 +141,24 @@ class SignedEnvelopesTest {
     Appointment copied = new Appointment(3, deputy.verifyingKey(), two.getLast().signature());
     assertRefused(
         "authority 3 has not signed", () -> audit(listed, deputy, List.of(two.getFirst(), copied)));
+  }
+
+  @Test
+  @KnownBug(id = "B1244", failsWith = "allows no deputy")
+  void anEarlierElectionCanHaveADeputyToo() throws IOException {
+    LocalElection earlier =
+        LocalElection.offline(2, 4)
+            .term(Term.PAPER_VOTING, new PaperVoting(officer.verifyingKey(), 2, 1))
+            .create(dir);
+    Manifest its = earlier.folder().manifest();
+    List<Appointment> both =
+        IntStream.of(1, 2)
+            .mapToObj(
+                j ->
+                    Appointment.sign(
+                        its, j, earlier.authorityKeys(j).secrets(), deputy.verifyingKey()))
+            .toList();
+    assertEquals(deputy.verifyingKey(), Appointment.signerUnder(its, both));
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.SigningKey;
@@ -88,5 +89,13 @@ class CancelledLettersTest {
     OpenRoll roll = withPaper(1);
     assertRefused("roll revoke", () -> replace(roll, "M1", true));
     assertLogCancels(roll);
+  }
+
+  @Test
+  @KnownBug(id = "B1244", failsWith = "cannot cancel a letter")
+  void aNewCodeCancelsLettersInAnEarlierElectionToo() throws IOException {
+    OpenRoll roll = withPaper(1);
+    replace(roll, "M1", true);
+    assertLogCancels(roll, true);
   }
 }
