@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** Lock files, logs and the desk's file are made through `Ownership`, as replaced files are ([B971](B971.md)).
 - **Test:** `LatestBackupTest.rootLeavesEveryFileToTheRegistrar`, which runs only as root.
 - **Cost:** None.
+- **See also:** [B1428](B1428.md), for a backup in root's own folder.

@@ -13,15 +13,15 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B4](B4.md) | An ack outlives its disk | fixed |
 | [B5](B5.md) | A second restore from one copy uses the same rounds again | partly fixed, and the rest is a limit |
 | [B6](B6.md) | A decided ballot gets a "verified" ack unverified | fixed |
-| [B7](B7.md) | A quorum on disk snapshots forks the log | a limit remains |
+| [B7](B7.md) | A quorum on disk snapshots forks the log | fixed as far as any rule can; the rest is a limit |
 | [B8](B8.md) | With the sequencers' disks lost, intact workers cannot be restored from | fixed |
 | [B9](B9.md) | A mirror, a site or a receipt is reported before it is on the disk | fixed |
 | [B10](B10.md) | `--request FILE` overwrites any file | fixed |
 | [B11](B11.md) | `keys passphrase` zeroes a hard-linked backup | fixed |
 | [B12](B12.md) | Two copies of the registrar's file give two members one code | fixed |
 | [B13](B13.md) | After a failed write of `--out`, members are left with no code | fixed |
-| [B14](B14.md) | A counter takes a second of silence for "no other log" | a limit remains |
-| [B15](B15.md) | Load, or a pause of a second, puts honest authorities on standby | fixed in version 3 |
+| [B14](B14.md) | A counter takes a second of silence for "no other log" | fixed as far as any rule can; the rest is a limit |
+| [B15](B15.md) | Load, or a pause of a second, puts honest authorities on standby | fixed in version 3; partly fixed in versions 1 and 2 |
 | [B16](B16.md) | An extension puts healthy authorities on standby | fixed |
 | [B17](B17.md) | Back shows the next person her answers and a live Cast | fixed |
 | [B18](B18.md) | A corrected `--email` is ignored | fixed |
@@ -75,7 +75,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B66](B66.md) | Members above the header, and rows of formulas, vanish in silence | fixed |
 | [B67](B67.md) | Letters mix two addresses, or lose the street | fixed |
 | [B68](B68.md) | One honest signer's next command undoes an agreed extension | fixed |
-| [B69](B69.md) | With a threshold of half or less, the others close over a signed extension | fixed for new elections |
+| [B69](B69.md) | With a threshold of half or less, the others close over a signed extension | fixed for new elections; open in those that were signed with such a threshold |
 | [B70](B70.md) | A signature that is read while it is being copied is never read again | fixed |
 | [B71](B71.md) | `close` says "refused", and the order closes the election later | fixed |
 | [B72](B72.md) | Restarted with the board off, an authority that published the result says "open" | fixed |
@@ -105,7 +105,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B96](B96.md) | A made-up code with her roll index opens her hidden ballot | fixed |
 | [B97](B97.md) | A typed code stays in the browser's files | fixed |
 | [B98](B98.md) | A symbolic link defeats the guard of the public folder | fixed |
-| [B99](B99.md) | The codes and the tally give away an authority's share of the few ballots that it gave fresh masks to | fixed for new elections |
+| [B99](B99.md) | The codes and the tally give away an authority's share of the few ballots that it gave fresh masks to | fixed in version 3 of the ballot; open in elections of versions 1 and 2 |
 | [B100](B100.md) | A member's own program gets clear slots for honest tables | fixed |
 | [B101](B101.md) | `notice move` puts a healthy authority on standby | fixed |
 | [B102](B102.md) | `authority erase` cannot be repeated, and `coercion record --election` fails for one program | fixed |
@@ -127,7 +127,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B118](B118.md) | An outage that leaves any replica up is no gap, so the close beats a signed extension | fixed |
 | [B119](B119.md) | Clocks of f + 1 replicas that step back reopen the voting | fixed |
 | [B120](B120.md) | A starting replica never asks a worker whose notice it learns later | fixed |
-| [B121](B121.md) | A withdrawn time comes back to a rebuilt authority, and holds the close | open |
+| [B121](B121.md) | A withdrawn time comes back to a rebuilt authority, and holds the close | fixed |
 | [B122](B122.md) | Back gives the next person her ballot, if she was last at another of the pages | fixed |
 | [B123](B123.md) | A stale mirror makes the receipt page say that the record lacks a logged ballot | fixed |
 | [B124](B124.md) | With a saved receipt, `quorate vote` never finds a board that has moved | fixed |
@@ -139,7 +139,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B130](B130.md) | A replica with a small heap answers 503, and a mirror ends | fixed |
 | [B131](B131.md) | The whole-board simulator hangs once a worker looks for a fork | fixed |
 | [B132](B132.md) | An authority that helps a coercer, or a recording, proves her vote | partly fixed |
-| [B133](B133.md) | Whoever has her code can read her standby shares | fixed for new elections |
+| [B133](B133.md) | Whoever has her code can read her standby shares | fixed in version 3 of the ballot; open in elections of versions 1 and 2 |
 | [B134](B134.md) | A logged ballot counts though its receipt never reached her | a limit |
 | [B135](B135.md) | Ditto marks in the last column drop a member | fixed |
 | [B136](B136.md) | Part of an address under another heading erases or spoils the rest | fixed |
@@ -337,7 +337,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B515](B515.md) | Slow disks nearly stop the board | fixed |
 | [B516](B516.md) | A bad block across two tiles of a counter's leaves stops it at every start | fixed |
 | [B517](B517.md) | Members ask three dead authorities for help before a live one | fixed |
-| [B518](B518.md) | Behind a proxy, a killed authority holds members 5 s longer | fixed in version 3 |
+| [B518](B518.md) | Behind a proxy, a killed authority holds members 5 s longer | fixed in version 3; open in elections of versions 1 and 2 |
 | [B530](B530.md) | On a long link she leaves live replicas just before they answer | fixed |
 | [B555](B555.md) | A press of Cast just after Review is ignored with nothing shown | fixed |
 | [B556](B556.md) | The terminal does not say that a closed board has lost her receipted ballot | fixed |
@@ -346,51 +346,43 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B562](B562.md) | After two changes of id, her first leads to someone else | fixed |
 | [B563](B563.md) | After an outage at the deadline, members who came in time get no ballot | fixed |
 | [B564](B564.md) | Two registrars can never finish a request whose spare a lost log had used | fixed |
-| [B570](B570.md) | One code holds any number of opens while an authority is away | fixed |
-| [B571](B571.md) | With many sections, a counter drops its shards' sums and the page shows no result | fixed |
+| [B570](B570.md) | One code holds any number of opens while an authority is away | fixed, and never released |
+| [B571](B571.md) | With many sections, a counter drops its shards' sums and the page shows no result | fixed, and never released |
 | [B572](B572.md) | Authorities that reach no replica are said to stop casting | fixed |
 | [B590](B590.md) | Sessions for large ballots can fill a server's heap | fixed |
 | [B591](B591.md) | A short line holds quick readers for as long as slow ones have read | fixed |
-| [B592](B592.md) | Three late authorities cost a full service 7% of its receipts | open |
+| [B592](B592.md) | Three late authorities cost a full service 7% of its receipts | fixed |
 | [B600](B600.md) | A replica that has lagged can wait over 10 s to ask again for a block | fixed |
-| [B610](B610.md) | No sealer asks an added server for masks | fixed |
-| [S1](S1.md) | Close signatures add up, an order outlives its time, and a fast clock's hold cannot be withdrawn | fixed |
-| [S2](S2.md) | A backup made with hard links is not seen as a copy, and a restored folder takes old stretches | fixed |
-| [S3](S3.md) | Wiping replicas in turn, with an added worker that is off, loses the newest ballots | fixed |
-| [S4](S4.md) | A ready replica never learns that it is behind, and three more suspicions | fixed |
-| [S5](S5.md) | A mirror vouches for a copy that it did not check, and two more suspicions | fixed |
-| [S6](S6.md) | Suspicions about the help desk and the mailer | fixed |
-| [S7](S7.md) | When every address has moved, members reach nobody; a node stopped during an upgrade | fixed |
-| [S220](S220.md) | The root does not cover the batches that the file `order` names | fixed |
+| [B610](B610.md) | No sealer asks an added server for masks | fixed, and never released |
 | [B650](B650.md) | A second request for a member silently replaces the first | fixed |
 | [B651](B651.md) | A code that is being mailed is shown as perhaps unsent | fixed |
 | [B652](B652.md) | An address edited in an older file of codes is mailed unnoticed | fixed |
 | [B653](B653.md) | A locked register's index shows which words begin alike | fixed |
-| [B660](B660.md) | `result.csv` gives a section's question the whole election's turnout | fixed |
-| [B661](B661.md) | A server resumed from a snapshot can reuse a session if no peer remembers | a limit remains |
-| [B690](B690.md) | After a snapshot, a member can repeat a step on her own connection | open |
+| [B660](B660.md) | `result.csv` gives a section's question the whole election's turnout | fixed, and never released |
+| [B661](B661.md) | A server resumed from a snapshot can reuse a session if no peer remembers | fixed, but for one limit of any design |
 | [B662](B662.md) | A stretch that only a damaged replica has can stop the board | fixed |
-| [B750](B750.md) | A late member whose house number has a column of its own is not seen to be on the roll | fixed |
-| [B740](B740.md) | A move between sections can leave a member with no code | fixed |
-| [B741](B741.md) | A code is mailed to an address that has been corrected | fixed |
-| [B742](B742.md) | The organiser's pages can make no preview and no letters from a common list | fixed |
 | [B670](B670.md) | A member who passes over slow sealers sleeps through the officer's close | fixed |
 | [B671](B671.md) | Receipts fall when the servers are past capacity | open |
 | [B680](B680.md) | A member with a saved ballot sleeps through the board's return | fixed |
 | [B681](B681.md) | An officer's close refuses members who pressed Cast well before it | fixed |
 | [B682](B682.md) | A drill counts a member's reading as a wait for the close | fixed |
 | [B683](B683.md) | A drill's racer waits 3 s at each silent replica | fixed |
+| [B690](B690.md) | After a snapshot, a member can repeat a step on her own connection | fixed |
 | [B730](B730.md) | A ranking that is copied from a ballot paper counts as another | fixed |
 | [B731](B731.md) | A withheld question's stand-in can be the real paper | fixed |
 | [B732](B732.md) | Signing again with one more envelope publishes that paper | fixed |
 | [B733](B733.md) | One false ballot every few seconds holds up the officer's close | fixed |
+| [B740](B740.md) | A move between sections can leave a member with no code | fixed |
+| [B741](B741.md) | A code is mailed to an address that has been corrected | fixed |
+| [B742](B742.md) | The organiser's pages can make no preview and no letters from a common list | fixed |
+| [B750](B750.md) | A late member whose house number has a column of its own is not seen to be on the roll | fixed, and never released |
 | [B751](B751.md) | At starved servers a member could lose her turn again and again | fixed |
 | [B752](B752.md) | A starting replica can be ready with less than the certified log | fixed |
 | [B760](B760.md) | A board that was a second behind was sent ever more copies and verifications | fixed |
-| [B810](B810.md) | After a tie, a withheld question's stand-ins show the papers that made it | fixed |
 | [B765](B765.md) | A worker that is cut off from its siblings uses a close that was taken back | a limit remains |
 | [B766](B766.md) | A registrar's backup that is as old as the restored copy loses a revocation | a limit remains |
-| [B767](B767.md) | A worker whose disk is full cannot free its old batches | open |
+| [B767](B767.md) | A worker whose disk is full cannot free its old batches | fixed |
+| [B810](B810.md) | After a tie, a withheld question's stand-ins show the papers that made it | fixed |
 | [B811](B811.md) | Three slow replicas more than triple the p99 of ordering | open |
 | [B900](B900.md) | `roll issue` leaves members out of the register's index | fixed |
 | [B901](B901.md) | A pending change of code hides a correction, and then undoes it | fixed |
@@ -409,19 +401,19 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B914](B914.md) | With a damaged spare, `roll replace` revokes her code before it notices | fixed |
 | [B915](B915.md) | A restore finishes a member's change of code, and no step names her | fixed |
 | [B916](B916.md) | Nobody can sign in if the portal sends the id as a list of one | fixed |
-| [B917](B917.md) | "Go to my ballot" revokes her code and does nothing, if the site redirects | open |
-| [B918](B918.md) | With two registrars, a refused move bars her from any new code | open |
-| [B919](B919.md) | Members can be mailed twice, and `mail.sent` ruined | open |
-| [B920](B920.md) | `roll waiting` into a pager blocks every other command of the registrar | open |
-| [B921](B921.md) | With a `noexec` temporary folder the registrar's file cannot be opened | open |
-| [B922](B922.md) | On a restored file the desk says "Taken off the roll" of a member who has a newer code | open |
-| [B923](B923.md) | The organiser's reminder misses late members and those with a new code | open |
-| [B924](B924.md) | A full old mailbox blocks her new address at the desk | open |
-| [B925](B925.md) | A Windows line break in her address blocks a move at the desk | open |
-| [B926](B926.md) | After a kill, a sent code stays in the register, and the desk's log in a side file | open |
-| [B927](B927.md) | One person gets two codes under a new id and other details | open |
-| [B928](B928.md) | Losing the registrar's disk loses all that it confirmed since the last backup | open |
-| [B929](B929.md) | Correcting "Last name" does not change her name | open |
+| [B917](B917.md) | "Go to my ballot" revokes her code and does nothing, if the site redirects | fixed |
+| [B918](B918.md) | With two registrars, a refused move bars her from any new code | fixed |
+| [B919](B919.md) | Members can be mailed twice, and `mail.sent` ruined | fixed |
+| [B920](B920.md) | `roll waiting` into a pager blocks every other command of the registrar | fixed |
+| [B921](B921.md) | With a `noexec` temporary folder the registrar's file cannot be opened | fixed |
+| [B922](B922.md) | On a restored file the desk says "Taken off the roll" of a member who has a newer code | fixed |
+| [B923](B923.md) | The organiser's reminder misses late members and those with a new code | fixed |
+| [B924](B924.md) | A full old mailbox blocks her new address at the desk | fixed |
+| [B925](B925.md) | A Windows line break in her address blocks a move at the desk | fixed |
+| [B926](B926.md) | After a kill, a sent code stays in the register, and the desk's log in a side file | fixed |
+| [B927](B927.md) | One person gets two codes under a new id and other details | fixed |
+| [B928](B928.md) | Losing the registrar's disk loses all that it confirmed since the last backup | fixed |
+| [B929](B929.md) | Correcting "Last name" does not change her name | fixed |
 | [B930](B930.md) | The printed result gives every section the whole election's abstentions | fixed |
 | [B931](B931.md) | A mirror undoes a paper recount, and one that follows never gets it | fixed |
 | [B932](B932.md) | A broken download makes an audit call right paper counts wrong | fixed |
@@ -442,13 +434,13 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B968](B968.md) | `restore` takes a stale list, and a revoked code votes | fixed |
 | [B969](B969.md) | An interrupted revocation past a cap blocks the restore | fixed |
 | [B970](B970.md) | A signer whose machine is rebuilt closes the election at the old time | fixed |
-| [B971](B971.md) | `extend`, run as root with umask 027, keeps the election from closing | open |
-| [B972](B972.md) | Authorities that restart before the board forget a logged extension | open |
+| [B971](B971.md) | `extend`, run as root with umask 027, keeps the election from closing | fixed |
+| [B972](B972.md) | Authorities that restart before the board forget a logged extension | fixed |
 | [B973](B973.md) | `extend` promises a corrected time that can never be the deadline | fixed |
-| [B974](B974.md) | `node --backup` makes no backup once the party has joined | open |
-| [B975](B975.md) | `status` calls healthy nodes of 0.5.0 down | open |
-| [B976](B976.md) | A board that begins again without a restore loses a confirmed revocation | open |
-| [B977](B977.md) | One liar, or a flood, holds the officer's close for five minutes | open |
+| [B974](B974.md) | `node --backup` makes no backup once the party has joined | fixed |
+| [B975](B975.md) | `status` calls healthy nodes of 0.5.0 down | fixed |
+| [B976](B976.md) | A confirmed revocation is lost, though someone still knows of it | fixed |
+| [B977](B977.md) | Servers that are switched off make every close take five minutes | fixed |
 | [B980](B980.md) | An offline member is sent away while her ballot can still count | fixed |
 | [B981](B981.md) | After a lost session in the device check, her ballot is never hidden | fixed |
 | [B982](B982.md) | Firefox writes her ranks, her scores and a typed code to its disk | fixed |
@@ -462,49 +454,99 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B994](B994.md) | Back and Save deletes another question | fixed |
 | [B995](B995.md) | A workbook's number format changes a weight | fixed |
 | [B1000](B1000.md) | A crowd outside costs full servers up to 9% of their receipts | open |
-| [B1010](B1010.md) | Where sections are states, a new address in the same state is refused | open |
-| [B1011](B1011.md) | "Send my code again" sends nothing if a phone has curled the apostrophe in her address | open |
-| [B1012](B1012.md) | A register that is put back from a disk's snapshot can print a new code twice | open |
-| [B1013](B1013.md) | Anyone can use up a member's three links a day | open |
+| [B1010](B1010.md) | Where sections are states, a new address in the same state is refused | fixed |
+| [B1011](B1011.md) | "Send my code again" sends nothing if a phone has curled the apostrophe in her address | fixed |
+| [B1012](B1012.md) | A register that is put back from a disk's snapshot can print a new code twice | fixed |
+| [B1013](B1013.md) | Anyone can use up a member's three links a day | fixed |
 | [B1014](B1014.md) | `mail send` exits 0 though a corrected member has had nothing | fixed |
-| [B1015](B1015.md) | A stopped mailing lists only some of those whom it did not reach | open |
-| [B1016](B1016.md) | `keys passphrase` and `roll backup`, run as root, lock the files' owner out | open |
-| [B1017](B1017.md) | After a new passphrase, an old copy of the register can replace a newer backup | open |
+| [B1015](B1015.md) | A stopped mailing lists only some of those whom it did not reach | fixed |
+| [B1016](B1016.md) | `keys passphrase` and `roll backup`, run as root, lock the files' owner out | fixed |
+| [B1017](B1017.md) | After a new passphrase, an old copy of the register can replace a newer backup | fixed |
 | [B1040](B1040.md) | Revoking nine of the ten members who hide an answer needs nobody's consent | fixed |
-| [B1041](B1041.md) | With paper, the status page takes a result back, and words it wrongly | open |
-| [B1042](B1042.md) | The status page shows paper counts and groups that no ballots could give | open |
-| [B1043](B1043.md) | Spoilt papers are in no result, so its figures do not add up | open |
-| [B1044](B1044.md) | Without the paper officer's one key there is no result | open |
-| [B1045](B1045.md) | Small faults in what is printed and verified | open |
-| [B1046](B1046.md) | The paper officer can add an envelope for any member who did not vote | open |
-| [B1047](B1047.md) | A clerk cannot cancel a stolen letter's envelope | open |
-| [B1060](B1060.md) | On a slow uplink, copies of a large ballot crowd each other out | open |
-| [B1061](B1061.md) | `status` can pass a stuck board, and sound replicas blame the network for a slow disk | open |
-| [B1062](B1062.md) | A member who has waited long can spend over half a minute on three dead authorities | open |
-| [B1063](B1063.md) | A lying sealer can put three of a chosen member's shares in escrow | open |
-| [B1064](B1064.md) | A block that is damaged in every journal needs a restore, and key files are not checked for rot | open |
-| [B1065](B1065.md) | While a counter searches for large totals, it names authorities that have opened as awaited | open |
-| [B1066](B1066.md) | A board that is several seconds behind is still asked for the same work again | open |
-| [B1080](B1080.md) | A restore completes an interrupted change of code, and no step names the member | open |
-| [B1100](B1100.md) | Changing her answers makes the checker fail an honest device | open |
-| [B1101](B1101.md) | The checker takes a typo in her seven characters | open |
-| [B1102](B1102.md) | In the device check, one slip casts answers that she made up for a test | open |
-| [B1103](B1103.md) | The checker never learns of the close | open |
-| [B1104](B1104.md) | A ranking's error can be off the screen | open |
-| [B1105](B1105.md) | With a code whose amendment was lost, `vote` blames a slow board for ever | open |
-| [B1106](B1106.md) | On a full disk `vote` reports only a failure, though her ballot counts | fixed |
-| [B1107](B1107.md) | After the result, with the nodes off, `vote` offers a ballot and keeps waiting | open |
-| [B1108](B1108.md) | Firefox waits a minute on connections that were dropped in silence | open |
-| [B1109](B1109.md) | In an election of version 2 a member's fourth ballot leaks, and in version 1 her second | open |
-| [B1120](B1120.md) | A region in capitals becomes a second section | open |
-| [B1121](B1121.md) | After a corrected list, the set-up page shows the old election id | open |
-| [B1122](B1122.md) | The desk's log says "Done" of steps that failed | open |
-| [B1123](B1123.md) | A double click at the desk says "Nothing was done" | open |
-| [B1124](B1124.md) | A remembered encoding garbles a later list | open |
-| [B1125](B1125.md) | The limit of 1,024 bits is applied to all sections together | open |
-| [B1126](B1126.md) | Typing into a form for 31 minutes loses all of it | open |
-| [B1127](B1127.md) | Ordinary files are refused, or blamed for the wrong cause | open |
-| [B1128](B1128.md) | Some of the desk's pages are stale, or lead nowhere | open |
+| [B1041](B1041.md) | With paper, the status page takes a result back, and words it wrongly | fixed |
+| [B1042](B1042.md) | The status page shows paper counts and groups that no ballots could give | fixed |
+| [B1043](B1043.md) | Spoilt papers are in no result, so its figures do not add up | fixed |
+| [B1044](B1044.md) | Without the paper officer's one key there is no result | fixed |
+| [B1045](B1045.md) | Small faults in what is printed and verified | fixed |
+| [B1046](B1046.md) | The paper officer can add an envelope for any member who did not vote | fixed |
+| [B1047](B1047.md) | A clerk cannot cancel a stolen letter's envelope | fixed |
 | [B1048](B1048.md) | After signing, her newer envelope is taken, and the two counts show her paper | fixed |
 | [B1049](B1049.md) | A moved member's envelope fills a minimum, though her paper hides nobody | fixed |
 | [B1050](B1050.md) | An upgrade counts envelopes that the release had cancelled, and refuses a recount | fixed |
+| [B1060](B1060.md) | On a slow uplink, copies of a large ballot crowd each other out | fixed |
+| [B1061](B1061.md) | `status` can pass a stuck board, and sound replicas blame the network for a slow disk | fixed |
+| [B1062](B1062.md) | A member who has waited long can spend over half a minute on three dead authorities | open |
+| [B1063](B1063.md) | A lying sealer can put three of a chosen member's shares in escrow | fixed |
+| [B1064](B1064.md) | A block that is damaged in every journal needs a restore, and key files are not checked for rot | fixed |
+| [B1065](B1065.md) | While a counter searches for large totals, it names authorities that have opened as awaited | fixed |
+| [B1066](B1066.md) | A board that is several seconds behind is still asked for the same work again | fixed |
+| [B1080](B1080.md) | A restore completes an interrupted change of code, and no step names the member | fixed |
+| [B1100](B1100.md) | Changing her answers makes the checker fail an honest device | fixed |
+| [B1101](B1101.md) | The checker takes a typo in her seven characters | fixed |
+| [B1102](B1102.md) | In the device check, one slip casts answers that she made up for a test | fixed |
+| [B1103](B1103.md) | The checker never learns of the close | fixed |
+| [B1104](B1104.md) | A ranking's error can be off the screen | fixed |
+| [B1105](B1105.md) | With a code whose amendment was lost, `vote` blames a slow board for ever | fixed |
+| [B1106](B1106.md) | On a full disk `vote` reports only a failure, though her ballot counts | fixed |
+| [B1107](B1107.md) | After the result, with the nodes off, `vote` offers a ballot and keeps waiting | fixed |
+| [B1108](B1108.md) | Firefox waits a minute on connections that were dropped in silence | fixed |
+| [B1109](B1109.md) | In an election of version 2 a member's fourth ballot leaks, and in version 1 her second | partly fixed |
+| [B1120](B1120.md) | A region in capitals becomes a second section | fixed |
+| [B1121](B1121.md) | After a corrected list, the set-up page shows the old election id | fixed |
+| [B1122](B1122.md) | The desk's log says "Done" of steps that failed | fixed |
+| [B1123](B1123.md) | A double click at the desk says "Nothing was done" | fixed |
+| [B1124](B1124.md) | A remembered encoding garbles a later list | fixed |
+| [B1125](B1125.md) | The limit of 1,024 bits is applied to all sections together | fixed |
+| [B1126](B1126.md) | Typing into a form for 31 minutes loses all of it | fixed |
+| [B1127](B1127.md) | Ordinary member lists are refused, or blamed for the wrong cause | fixed |
+| [B1128](B1128.md) | Some of the desk's pages are stale, or lead nowhere | fixed |
+| [B1200](B1200.md) | With no backup in reach, a lost disk takes corrections with it, and a snapshot can go unnoticed | open |
+| [B1201](B1201.md) | With the board silent, a letter with a replaced code goes to her old address | fixed |
+| [B1202](B1202.md) | One garbled heading in the member list stops every change at the desk | fixed |
+| [B1203](B1203.md) | A release that is unpacked over another runs a mixture of both | fixed |
+| [B1204](B1204.md) | Defining an election again drops the registrar's passphrase | fixed |
+| [B1205](B1205.md) | `roll add --another-person` waives every guard | fixed |
+| [B1206](B1206.md) | A change that the board logs after the deadline is reported as a success | fixed |
+| [B1207](B1207.md) | `roll export` takes a board that is slow to connect for a stopped one | fixed |
+| [B1208](B1208.md) | Five small faults of the desk, the backup and the mailer | fixed |
+| [B1209](B1209.md) | With mail down the portal revokes her code, and forgets that the new one was not mailed | fixed |
+| [B1210](B1210.md) | A backup that is kept level can lose corrections, erase spares, or take a trial's changes | fixed |
+| [B1211](B1211.md) | Two registrars can end with different ids for one member | fixed |
+| [B1240](B1240.md) | A mirror whose own paper counts are damaged takes older ones | fixed |
+| [B1241](B1241.md) | With a node off, a result with paper cannot be published | fixed |
+| [B1242](B1242.md) | The count sheet and the list of envelopes are refused as spreadsheets save them | fixed |
+| [B1243](B1243.md) | The search for a Schulze question's stand-ins may give up | open |
+| [B1244](B1244.md) | An election of version 1 of paper voting keeps its faults | open |
+| [B1245](B1245.md) | With a full disk, the monitor stops at a changed page and does not report it | fixed |
+| [B1246](B1246.md) | A mirror cannot mend its own manifest | fixed |
+| [B1270](B1270.md) | One burst of casts jams the links between replicas for good | fixed |
+| [B1271](B1271.md) | Two lying authorities can put enough of a chosen member's shares in escrow | open |
+| [B1300](B1300.md) | A board that begins again, with no node that remembers, does not ask the registrar | open |
+| [B1301](B1301.md) | One liar, or a flood, holds the officer's close for its whole wait | a limit |
+| [B1302](B1302.md) | An old hold, or a slow clock, lets a counter close before the time that its operator signed | fixed |
+| [B1303](B1303.md) | `node INVITATION` waits for ever on a rebuilt machine | fixed |
+| [B1304](B1304.md) | `roll export --revoked` misses her newer code, and her lost one goes to another member | fixed |
+| [B1305](B1305.md) | Root's codes and keys are given to the owner of the folder | fixed |
+| [B1330](B1330.md) | The next member's Leave stopped the sending of the last one's ballot | fixed |
+| [B1331](B1331.md) | Silence and her own clock hid a ballot that she could still cast | fixed |
+| [B1332](B1332.md) | The checker took a square's text that was pasted short | fixed |
+| [B1333](B1333.md) | A code with dots and a typo was said to have 47 letters | fixed |
+| [B1334](B1334.md) | `receipt check` checked only the first of two receipts | fixed |
+| [B1335](B1335.md) | Authorities that had not heard of an extension sent her away | fixed |
+| [B1336](B1336.md) | Firefox saved a picture of her answers | fixed |
+| [B1360](B1360.md) | An unquoted `1,200` is read as the weight 1 | fixed |
+| [B1361](B1361.md) | A member who came in time was called late, if only new connections failed | fixed |
+| [B1362](B1362.md) | A late member's `% Shares` becomes her weight | fixed |
+| [B1363](B1363.md) | After Back, the desk says "Saved" and does nothing | fixed |
+| [B1380](B1380.md) | With many sections every counter ran out of memory, and there was no result | fixed |
+| [B1381](B1381.md) | The alerts about the line stayed silent while it stood still | fixed |
+| [B1382](B1382.md) | No alert told of a disk that is nearly full, or slow | fixed |
+| [B1420](B1420.md) | Firefox saves a picture of the voting page if it is pinned | open |
+| [B1421](B1421.md) | The receipt page checks only the first of several receipts | open |
+| [B1422](B1422.md) | `status` exits with 0 though a replica runs an old release | open |
+| [B1423](B1423.md) | A list that is copied into the folder is read with the last upload's encoding | fixed |
+| [B1424](B1424.md) | Overview counts a failed mail after its member was reached | open |
+| [B1425](B1425.md) | The file of a signed election with two like sections is refused | open |
+| [B1426](B1426.md) | On an old copy of the register, a new street lets a code go to her old mailbox | open |
+| [B1427](B1427.md) | With two registrars, `roll export --revoked` cannot take back a replaced code | open |
+| [B1428](B1428.md) | Root's backup into its own folder ends the registrar's | open |

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
@@ -237,5 +238,24 @@ class RestoredRollTest extends RestoreFixture {
     restoreAll(3, list("list"), "--registrar-file-lost");
     small.vote(5, second);
     assertNotEquals(third, codesIn(roll(0, 0, "replace", "02", SITE)).getFirst());
+  }
+
+  @Test
+  @KnownBug(id = "B1427", failsWith = "Restored 1 entr")
+  void twoRegistrarsTakeBackAReplacedCodeThatOnesBackupStillHas() throws Exception {
+    open(2, 10, "");
+    mirror("copy", 1);
+    Files.copy(secret(2), secret(0));
+    small.stop("a1", "a2", "a3");
+    Object[] replace = {"replace", "01", SITE, "--request", dir.resolve("request")};
+    roll(3, 1, replace);
+    roll(0, 2, replace);
+    roll(0, 1, replace);
+    loseDisks();
+    export(0, 1, "copy", "list-1", "--revoked=01");
+    export(0, 0, "copy", "list-2", "--revoked=01");
+    assertHolds(
+        "Restored 2 entries",
+        restore(0, "r1", list("list-1"), list("list-2"), "--registrar-file-lost"));
   }
 }

@@ -16,9 +16,11 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.Database;
 
 class LatestBackupTest {
@@ -126,6 +128,21 @@ class LatestBackupTest {
         assertEquals(1234, Files.getAttribute(file, "unix:uid"), file::toString);
       }
     }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  @KnownBug(id = "B1428", failsWith = "she cannot write beside the latest backup")
+  void rootsOwnCopyDoesNotTakeThePlaceOfHers(@TempDir Path hers) throws IOException {
+    Path secret = Files.copy(roll.secret(1), hers.resolve("roll.secret"));
+    for (Path path : List.of(hers, secret)) {
+      Files.setAttribute(path, "unix:uid", 1234);
+    }
+    RegisterBackup.make(secret, hers.resolve("backup"), _ -> {});
+    RegisterBackup.make(secret, dir.resolve("tonight"), _ -> {});
+    Path folder = LatestBackup.of(secret).orElseThrow().resolveSibling("");
+    assertEquals(
+        1234, Files.getAttribute(folder, "unix:uid"), "she cannot write beside the latest backup");
   }
 
   @ParameterizedTest

@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 
 /** What the board gives back to a register that lacks the latest changes. */
 class OldCopyTest {
@@ -66,5 +67,17 @@ class OldCopyTest {
       assertEquals(Optional.of(CodeState.UNKNOWN), desk.stateOf(roll.member("M1")));
     }
     assertRefused("old copy", () -> roll.amend(Amender.Action.ADD, M1));
+  }
+
+  @Test
+  @KnownBug(id = "B1426", failsWith = "nothing was thrown")
+  void aNewStreetDoesNotVouchForHerOldMailbox() throws IOException {
+    roll.amend(Amender.Action.REPLACE, Holder.named("M1", "", "safe@example.net"));
+    Files.write(roll.secret(1), old);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.refresh();
+      roll.correct(M1.with(Map.of("Street", "2 New Road")));
+      assertRefused("may have corrected her address", () -> desk.replace(roll.member("M1")));
+    }
   }
 }
