@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** The export follows her code through the copy of the record and its tail (`RecalledRevocations`). A file that has taken changes from the board, as this one then has, takes spares from the top.
 - **Test:** `RestoredRollTest.aNamedMemberLosesHerCodeInTheCopyAndNobodyGetsHerLostOne`.
 - **Cost:** With that option, the export reads the whole copy.
-- **See also:** [B766](B766.md), and [B1200](B1200.md) for the last free spares.
+- **See also:** [B766](B766.md). Nothing records which spares a lost file gave out, so the last free ones may be among them.

@@ -1,9 +1,9 @@
-# B1426: On an old copy of the register, a new street lets a code go to her old mailbox
+# B1426: A register from a snapshot knows only its backup's earlier name
 
 State: open
 
-- **Found by:** a model, as a tester of the fix of [B928](B928.md).
-- **How it showed:** Her mailbox was stolen, and she got a new address and code. The registrar then lost her disk, and went on with a backup that had been detached. After `roll correct` had given the member a new street, "Send my code again" mailed a code to the old mailbox. The thief voted, and her own code was revoked.
-- **Cause:** An old copy mails no code to a member whom it has followed on the board, until her address is given again. `Holder.givesAnAddress` takes a street or an e-mail address for that, and one flag covers both.
-- **Test:** `OldCopyTest.aNewStreetDoesNotVouchForHerOldMailbox` is expected to fail.
+- **Found by:** a model, as a tester of the fix of [B1210](B1210.md).
+- **How it showed:** After the snapshot she made a backup under a new name, and corrected an address. The snapshot was put back, and the correction was gone, though both backups were attached.
+- **Cause:** The note that names the latest backup lies beside the register, and goes back with it. The earlier backup does not name the later one.
+- **Test:** `LatestBackupTest.aSnapshotFindsABackupThatWasMadeSinceUnderAnotherName` is expected to fail.
 - **Why it stays:** No fix was tried.

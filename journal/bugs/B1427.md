@@ -1,9 +1,9 @@
-# B1427: With two registrars, `roll export --revoked` cannot take back a replaced code
+# B1427: With the board and a registrar's file lost, a replacement is not put back
 
 State: open
 
 - **Found by:** a model, as a tester of the fix of [B976](B976.md).
-- **How it showed:** Both registrars replaced a stolen code after the last mirror. The board and registrar 2 lost their disks, and her backup was detached. Both named the member in `--revoked`, the restore put nothing back, and the stolen code voted. `repost` then failed, and registrar 1's `revoke`, `replace` and `add` all said to run it.
-- **Cause:** `RecalledRevocations` signs for the code that each file gives her: the new one at registrar 1, and the old one at registrar 2. No amendment has both signatures.
-- **Test:** `RestoredRollTest.twoRegistrarsTakeBackAReplacedCodeThatOnesBackupStillHas` is expected to fail.
+- **How it showed:** Both registrars replaced a stolen code after the last mirror. The board and registrar 2 lost their disks, and her backup was detached. The restore put nothing back, even with `--revoked`, and the stolen code voted. `repost` then failed, and registrar 1's `revoke`, `replace` and `add` all said to run it. A sole registrar cannot put back a replacement or an addition that she only remembers, either.
+- **Cause:** An amendment needs every registrar's signature, and each file has only her own. `roll export` can sign a revocation again, and no other change.
+- **Test:** `RestoredRollTest.aReplacementThatOnlyTheFirstRegistrarHasIsPutBack` is expected to fail.
 - **Why it stays:** No fix was tried.

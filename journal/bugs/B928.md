@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** The latest `roll backup` gets each change before it is confirmed. A copy that is old all the same takes replacements, moves and revocations from the board. [The design](../a-second-copy-of-the-register.md) has the options. A register with no backup in reach is [B1200](B1200.md).
 - **Test:** `LatestBackupTest`, `OldCopyTest`, and lost disks in `RegistrarModelTest`.
 - **Cost:** Each write is made twice. The latest backup no longer stays as it was made.
-- **See also:** [B1426](B1426.md), for an old copy's guard on her address.
+- **See also:** [B1426](B1426.md), for a backup under a new name.

@@ -9,4 +9,4 @@ State: fixed
   `roll export --revoked ID` signs a revocation again, so one that survives only in the other registrar's file, the desk's log or a mail is back before any ballot.
 - **Test:** `LostChangesTest.aRevocationBarsASecondLateStartThoughEveryDataFolderIsLost` and `RestoredRollTest.aRevocationThatHerBackupLacksIsSignedAgainOnHerWord`.
 - **Cost:** One small write for each checkpoint with a new revocation, and one option.
-- **See also:** [B1300](B1300.md), for a loss of every node's whole machine, [B1427](B1427.md), for a code that two registrars replaced, and [B766](B766.md), where nobody knows.
+- **See also:** [B1300](B1300.md), for a loss of every node's whole machine, [B1427](B1427.md), for a replacement, and [B766](B766.md), where nobody knows.

@@ -547,6 +547,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1423](B1423.md) | A list that is copied into the folder is read with the last upload's encoding | fixed |
 | [B1424](B1424.md) | Overview counts a failed mail after its member was reached | open |
 | [B1425](B1425.md) | The file of a signed election with two like sections is refused | open |
-| [B1426](B1426.md) | On an old copy of the register, a new street lets a code go to her old mailbox | open |
-| [B1427](B1427.md) | With two registrars, `roll export --revoked` cannot take back a replaced code | open |
+| [B1426](B1426.md) | A register from a snapshot knows only its backup's earlier name | open |
+| [B1427](B1427.md) | With the board and a registrar's file lost, a replacement is not put back | open |
 | [B1428](B1428.md) | Root's backup into its own folder ends the registrar's | open |
+| [B1429](B1429.md) | With the board and the registrar's file lost, a lost new code can go to another member | open |

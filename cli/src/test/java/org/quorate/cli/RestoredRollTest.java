@@ -242,7 +242,7 @@ class RestoredRollTest extends RestoreFixture {
 
   @Test
   @KnownBug(id = "B1427", failsWith = "Restored 1 entr")
-  void twoRegistrarsTakeBackAReplacedCodeThatOnesBackupStillHas() throws Exception {
+  void aReplacementThatOnlyTheFirstRegistrarHasIsPutBack() throws Exception {
     open(2, 10, "");
     mirror("copy", 1);
     Files.copy(secret(2), secret(0));
@@ -252,8 +252,8 @@ class RestoredRollTest extends RestoreFixture {
     roll(0, 2, replace);
     roll(0, 1, replace);
     loseDisks();
-    export(0, 1, "copy", "list-1", "--revoked=01");
-    export(0, 0, "copy", "list-2", "--revoked=01");
+    export(0, 1, "copy", "list-1");
+    export(0, 0, "copy", "list-2");
     assertHolds(
         "Restored 2 entries",
         restore(0, "r1", list("list-1"), list("list-2"), "--registrar-file-lost"));

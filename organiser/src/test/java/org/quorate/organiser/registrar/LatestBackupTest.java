@@ -187,4 +187,17 @@ class LatestBackupTest {
     assertRefused(
         "no folder", () -> RegisterBackup.make(roll.secret(1), dir.resolve("usb/backup"), _ -> {}));
   }
+
+  @Test
+  @KnownBug(id = "B1426", failsWith = "the correction is lost")
+  void aSnapshotFindsABackupThatWasMadeSinceUnderAnotherName() throws IOException {
+    Path note = Path.of(roll.secret(1) + ".backed-up");
+    byte[] snapshot = Files.readAllBytes(roll.secret(1));
+    byte[] itsNote = Files.readAllBytes(note);
+    RegisterBackup.make(roll.secret(1), dir.resolve("tonight"), _ -> {});
+    roll.correct(CORRECTED);
+    Files.write(roll.secret(1), snapshot);
+    Files.write(note, itsNote);
+    assertEquals(CORRECTED.email(), roll.member("M2").email(), "the correction is lost");
+  }
 }

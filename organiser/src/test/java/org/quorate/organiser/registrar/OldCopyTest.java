@@ -70,14 +70,15 @@ class OldCopyTest {
   }
 
   @Test
-  @KnownBug(id = "B1426", failsWith = "nothing was thrown")
-  void aNewStreetDoesNotVouchForHerOldMailbox() throws IOException {
-    roll.amend(Amender.Action.REPLACE, Holder.named("M1", "", "safe@example.net"));
+  @KnownBug(id = "B1429", failsWith = "two members hold one code")
+  void aNewcomersCodeGoesToNobodyElseThoughTheBoardHasLostHerToo() throws IOException {
+    roll.amend(
+        Amender.Action.ADD,
+        Holder.named("N1", "Nia", "n@example.org").with(Map.of("Branch", "North")));
+    int hers = roll.member("N1").index();
+    roll.board.loseAmendments();
     Files.write(roll.secret(1), old);
-    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
-      desk.refresh();
-      roll.correct(M1.with(Map.of("Street", "2 New Road")));
-      assertRefused("may have corrected her address", () -> desk.replace(roll.member("M1")));
-    }
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertFalse(roll.member("M1").index() == hers, "two members hold one code");
   }
 }
