@@ -9,4 +9,4 @@ State: fixed
 - **A second tester** found that the manual's advice to name replaced members revoked their good codes, and that a member who was revoked and added again was passed over in silence. The option is now only for members who were taken off the roll, and refuses the second case.
 - **Test:** `RestoredRollTest.aNamedMemberLosesHerCodeInTheCopyAndNobodyGetsHerLostOne`.
 - **Cost:** With that option, the export reads the whole copy.
-- **See also:** [B766](B766.md). Nothing records which spares a lost file gave out, so the last free ones may be among them.
+- **See also:** [B766](B766.md), [B1427](B1427.md) for a replacement, and [B1429](B1429.md) for other spares that a lost file gave out.

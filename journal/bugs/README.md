@@ -538,6 +538,9 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1361](B1361.md) | A member who came in time was called late, if only new connections failed | fixed |
 | [B1362](B1362.md) | A late member's `% Shares` becomes her weight | fixed |
 | [B1363](B1363.md) | After Back, the desk says "Saved" and does nothing | fixed |
+| [B1364](B1364.md) | With a passphrase, `roll backup` refuses its own backup | fixed |
+| [B1365](B1365.md) | On an old copy, a new street lifts the guard on her stolen mailbox | fixed |
+| [B1366](B1366.md) | A code that the portal has shown stays in the register | fixed |
 | [B1380](B1380.md) | With many sections every counter ran out of memory, and there was no result | fixed |
 | [B1381](B1381.md) | The alerts about the line stayed silent while it stood still | fixed |
 | [B1382](B1382.md) | No alert told of a disk that is nearly full, or slow | fixed |
