@@ -1,4 +1,4 @@
-# B1270: One burst of casts jams the links between replicas for good
+# B1270: A batch's upload counts against its time-out, so a short burst jams the links between replicas
 
 State: fixed
 
@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** When that time is up, the origin puts a ping behind the body, and counts anew from its answer. A server that is reading a peer's bodies pings it each second, so that a full connection is not cut as a dead one. A peer's body may take five minutes.
 - **Test:** `PeerUploadTest`.
 - **Cost:** A request to a peer that has gone silent fails when its connection is cut, after 4 or 5 s, and not after 2. Other workers are asked as soon as before.
+- **See also:** [B1430](B1430.md), for a longer burst, which this fix does not cure.

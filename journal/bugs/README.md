@@ -519,7 +519,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1244](B1244.md) | An election of version 1 of paper voting keeps its faults | open |
 | [B1245](B1245.md) | With a full disk, the monitor stops at a changed page and does not report it | fixed |
 | [B1246](B1246.md) | A mirror cannot mend its own manifest | fixed |
-| [B1270](B1270.md) | One burst of casts jams the links between replicas for good | fixed |
+| [B1270](B1270.md) | A batch's upload counts against its time-out, so a short burst jams the links between replicas | fixed |
 | [B1271](B1271.md) | Two lying authorities can put enough of a chosen member's shares in escrow | open |
 | [B1300](B1300.md) | A board that begins again, with no node that remembers, does not ask the registrar | open |
 | [B1301](B1301.md) | One liar, or a flood, holds the officer's close for its whole wait | a limit |
@@ -554,3 +554,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1427](B1427.md) | With the board and a registrar's file lost, a replacement is not put back | open |
 | [B1428](B1428.md) | Root's backup into its own folder ends the registrar's | open |
 | [B1429](B1429.md) | With the board and the registrar's file lost, a lost new code can go to another member | open |
+| [B1430](B1430.md) | A longer burst of casts still jams slow links between replicas | open |
