@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 
 /** What the board gives back to a register that lacks the latest changes. */
 class OldCopyTest {
@@ -68,5 +69,18 @@ class OldCopyTest {
       assertEquals(Optional.of(CodeState.UNKNOWN), desk.stateOf(roll.member("M1")));
     }
     assertRefused("old copy", () -> roll.amend(Amender.Action.ADD, M1));
+  }
+
+  @Test
+  @KnownBug(id = "B1429", failsWith = "two members hold one code")
+  void aNewcomersCodeGoesToNobodyElseThoughTheBoardHasLostHerToo() throws IOException {
+    roll.amend(
+        Amender.Action.ADD,
+        Holder.named("N1", "Nia", "n@example.org").with(Map.of("Branch", "North")));
+    int hers = roll.member("N1").index();
+    roll.board.loseAmendments();
+    Files.write(roll.secret(1), old);
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertFalse(roll.member("M1").index() == hers, "two members hold one code");
   }
 }
