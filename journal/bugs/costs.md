@@ -99,3 +99,22 @@ The same on `7191dd6e` and `357b0ed0`, which has later changes to the line, such
 | Replicas' warmed CPU for each ballot, µs | 9,882, 9,109, 9,037 | 9,851, 9,577, 9,839 |
 
 At the median the CPU is 7% and 8% higher. The ranges overlap, and the host took cores from some runs.
+
+## While sites fail, with the fixes of B690, B1060, B1063, B1066, B1270 and B1380
+
+`7191dd6e` and `9f4909f7`, which has those fixes among other changes, ran `scripts/measure-drill` in turn, three times each, on an otherwise idle machine of 32 shared cores. Members at home came at 600 a second to 7 authorities and 10 replicas.
+One site paused for 15 s, and later three were cut off for 15 s. Every run cast about 59,400 ballots and kept every promise.
+
+| in the order of the runs | before | after |
+|---|---|---|
+| Healthy median wait, ms | 46, 47, 45 | 46, 45, 45 |
+| Healthy p99, ms | 83, 78, 71 | 71, 69, 70 |
+| p99 of the worst 5 s, ms | 463, 479, 473 | 494, 471, 444 |
+| Longest wait after the pause began, ms | 469, 392, 385 | 632, 458, 497 |
+| Authorities' warmed CPU for each ballot, µs | 12,006, 12,125, 11,433 | 12,174, 11,740, 11,973 |
+| Replicas' warmed CPU for each ballot, µs | 9,203, 9,358, 8,852 | 9,287, 9,099, 9,235 |
+| Wait for the host's cores, s | 33, 15, 3 | 10, 1, 4 |
+
+At the median, the warmed CPU and the worst 5 s differ by under 1%. The longest wait after the pause is higher in each pair, though the ranges overlap. The healthy p99 is lower, but the host took more from two of the earlier build's runs, so that shows no gain.
+
+The workload has no distance between the sites, so these runs do not show what [B690](B690.md)'s two more round trips cost when sites are far apart.
