@@ -555,3 +555,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1428](B1428.md) | Root's backup into its own folder ends the registrar's | open |
 | [B1429](B1429.md) | With the board and the registrar's file lost, a lost new code can go to another member | open |
 | [B1430](B1430.md) | A longer burst of casts still jams slow links between replicas | open |
+| [B1431](B1431.md) | A lying device escapes a test if she is talked into "yes" | open |

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.terminal.CheckLink;
 import org.quorate.client.terminal.Dialogue;
@@ -55,6 +56,14 @@ class TerminalCheckerTest {
           "the check has failed: the last mark was neither tested nor cast",
           endOf(start(7), mark, choice, next, "no"));
     }
+  }
+
+  @Test
+  @KnownBug(id = "B1431", failsWith = "but was: <voting has closed")
+  void aMarkThatIsDroppedAtATestFailsWhateverSheSays() {
+    assertEquals(
+        "the check has failed: the last mark was neither tested nor cast",
+        endOf(start(7), mark, "test", next, "yes", "cast", ""));
   }
 
   @Test
