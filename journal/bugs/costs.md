@@ -117,4 +117,17 @@ One site paused for 15 s, and later three were cut off for 15 s. Every run cast 
 
 At the median, the warmed CPU and the worst 5 s differ by under 1%. The longest wait after the pause is higher in each pair, though the ranges overlap. The healthy p99 is lower, but the host took more from two of the earlier build's runs, so that shows no gain.
 
-The workload has no distance between the sites, so these runs do not show what [B690](B690.md)'s two more round trips cost when sites are far apart.
+The same on `7191dd6e` and `67bd77fe`, with the sites 60 ms apart. Every run cast about 59,300 ballots and kept every promise.
+
+| in the order of the runs | before | after |
+|---|---|---|
+| Healthy median wait, ms | 336, 331, 332 | 336, 333, 337 |
+| Healthy p99, ms | 417, 385, 397 | 430, 412, 433 |
+| p99 of the worst 5 s, ms | 796, 784, 789 | 989, 1,003, 979 |
+| Longest wait, ms | 1,021, 1,007, 1,000 | 1,299, 1,380, 1,590 |
+| Authorities' warmed CPU for each ballot, µs | 13,317, 11,664, 11,356 | 13,015, 12,108, 13,126 |
+| Replicas' warmed CPU for each ballot, µs | 11,298, 9,901, 9,652 | 10,891, 10,414, 11,111 |
+| Wait for the host's cores, s | 9, 3, 3 | 11, 12, 14 |
+
+The worst 5 s, as three sites are cut off, take about 200 ms longer in every pair. [B690](B690.md) and [B1063](B1063.md) both add round trips, and the runs do not tell them apart.
+The median CPU is 12% higher, but the ranges overlap, and the host took more from every later run.
