@@ -196,7 +196,7 @@ public final class Amender {
     IdChange toMake = idChange == null || idChange.isDoneIn(register) ? null : idChange;
     List<Holder> asKnown =
         toMake == null ? members : List.of(members.getFirst().withId(toMake.former()));
-    boolean proposes = requestFile != null && register.number() == 1;
+    boolean proposes = requestFile != null && register.signer.number() == 1;
     Requests requests = requestsFor(register);
     long missed = HelpDesk.missedChanges(register, states);
     List<String> refusals = new ArrayList<>();
@@ -227,7 +227,7 @@ public final class Amender {
     int barred = refusals.size();
     new ChangePoster(desk).post(register, changes, plan, refusals);
     if (refusals.size() > barred) {
-      states = register.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
+      states = register.file.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
     }
     // Two copies at work both take the lowest free spare, so one of them at least sees the other.
     if (action == Action.ADD
@@ -256,7 +256,7 @@ public final class Amender {
     if (requestFile == null) {
       return null;
     }
-    if (register.number() == 1) {
+    if (register.signer.number() == 1) {
       AmendmentRequest.requirePlace(requestFile, desk.election());
       return null;
     }
@@ -266,13 +266,13 @@ public final class Amender {
 
   /** Withdraws these requests, unless the plan that is to take their place is refused. */
   private ChangePlan inPlaceOf(
-      List<Change> superseded, Register register, Register.Call<ChangePlan> planning)
+      List<Change> superseded, Register register, RegisterAccess.Call<ChangePlan> planning)
       throws IOException {
     if (superseded.isEmpty()) {
       return planning.get();
     }
     List<ChangePlan> made = new ArrayList<>();
-    register.atOnce(
+    register.file.atOnce(
         () -> {
           register.withdraw(superseded);
           made.add(planning.get());
@@ -314,7 +314,7 @@ public final class Amender {
   private List<Holder> handOut(Register register, List<Holder> members, Delivery delivery)
       throws IOException {
 
-    int registrar = requestFile == null ? 0 : register.number();
+    int registrar = requestFile == null ? 0 : register.signer.number();
     List<NewCode> codes = new ArrayList<>();
     for (Holder holder : members) {
       Credential spare = register.spare(holder.index());
@@ -326,11 +326,11 @@ public final class Amender {
         () -> {
           register.handing(members);
           if (delivery.isFinal()) {
-            register.letGo();
+            register.file.letGo();
           }
         });
     if (delivery.isFinal()) {
-      register.resume();
+      register.file.resume();
       register.erase(members.stream().map(Holder::index).toList());
     }
     return members;
@@ -413,6 +413,6 @@ public final class Amender {
     return new AmendmentRequest(
         register.journal().idToBe(change.holder().id()),
         change.amendment(),
-        register.signature(change));
+        register.signer.signature(change));
   }
 }

@@ -86,10 +86,11 @@ final class ChangePlan {
   List<String> begin(List<Holder> members, Amender.Delivery delivery) throws IOException {
     boolean forMail = delivery.file().isPresent() || !delivery.isFinal();
     Likeness like =
-        register.likenessWithNamesakes(
-            action == Action.ADD
-                ? members.stream().map(asked -> asked.over(standing(asked), banding)).toList()
-                : List.of());
+        new Lookalikes(register)
+            .likenessWithNamesakes(
+                action == Action.ADD
+                    ? members.stream().map(asked -> asked.over(standing(asked), banding)).toList()
+                    : List.of());
     long missed = HelpDesk.missedChanges(register, states);
     if (action == Action.ADD && missed > 0) {
       members.forEach(asked -> doubts.add(asked.id(), oldCopy(missed)));
@@ -157,7 +158,7 @@ final class ChangePlan {
         || !changes.isEmpty()
         || !addressed.isEmpty()
         || (idChange != null && refusals.isEmpty())) {
-      register.atOnce(
+      register.file.atOnce(
           () -> {
             register.begin(changes);
             register.correct(corrected);
@@ -471,7 +472,7 @@ final class ChangePlan {
 
   /** The log's entry for a pending change. */
   byte[] entry(Change change) {
-    byte[] own = register.signature(change);
+    byte[] own = register.signer.signature(change);
     return change
         .amendment()
         .encode(

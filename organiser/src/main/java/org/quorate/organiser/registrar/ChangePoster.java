@@ -114,8 +114,8 @@ record ChangePoster(HelpDesk desk) {
   }
 
   private Callable<Boolean> isOwn(Register register, Change change) {
-    byte[] own = register.signature(change);
-    int registrar = register.number();
+    byte[] own = register.signer.signature(change);
+    int registrar = register.signer.number();
     return () ->
         Arrays.equals(
             own,
@@ -180,7 +180,7 @@ record ChangePoster(HelpDesk desk) {
     }
     if (!refused.isEmpty() || !cutShort.isEmpty()) {
       CredentialStates now =
-          register.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
+          register.file.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
       settle(register, now);
       for (Change change : cutShort) {
         if (register.journal().pending(change.holder().id()).isPresent()) {
@@ -222,7 +222,7 @@ record ChangePoster(HelpDesk desk) {
 
   static <T> List<Future<T>> askAll(Register register, List<Callable<T>> questions)
       throws IOException {
-    return questions.isEmpty() ? List.of() : register.aside(() -> askAll(questions));
+    return questions.isEmpty() ? List.of() : register.file.aside(() -> askAll(questions));
   }
 
   /** Asks several questions at a time, and no more once one has gone unanswered. */

@@ -97,7 +97,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       if (codes != null && draft != null) {
         rewrite(codes, draft, corrected, register);
       }
-      register.atOnce(
+      register.file.atOnce(
           () -> {
             register.correct(corrected);
             register.settle(addressed);

@@ -162,8 +162,9 @@ public record HelpDesk(
       List<String> lines = new ArrayList<>();
       // The search finds an id in any case. Another near miss is only suggested.
       if (register.find(asked.id()).isEmpty()
-          && register.withLikeId(asked.id()).stream()
-              .allMatch(like -> like.id().equalsIgnoreCase(asked.id()))) {
+          && new Lookalikes(register)
+              .withLikeId(asked.id()).stream()
+                  .allMatch(like -> like.id().equalsIgnoreCase(asked.id()))) {
         MemberSearch.Found found = register.search(query, SHOWN);
         found.members().forEach(member -> lines.add(standing(member, register, states, lost)));
         if (found.hasMore()) {
@@ -236,7 +237,7 @@ public record HelpDesk(
 
   /** A sentence to add, or nothing. */
   static String didYouMean(Register register, String id) {
-    return register
+    return new Lookalikes(register)
         .withLikeId(id)
         .filter(like -> !like.id().equals(id))
         .map(like -> " Did you mean " + DisplayText.quoted(like.id()) + "?")
@@ -248,12 +249,12 @@ public record HelpDesk(
     TimeToVote time = new TimeToVote(this);
     int seen = register.journal().logged().size();
     CredentialStates states =
-        register.aside(
+        register.file.aside(
             () -> {
               // The states name no election, and a rehearsal's replicas may have these keys. A head
               // does.
               var _ = board.highestHead(patience);
-              if (register.isAmending()) {
+              if (register.file.isAmending()) {
                 time.learnDeadline();
               }
               // A replica gives its states only once it has every entry with a receipt.

@@ -39,7 +39,7 @@ record IdChange(String former, String id) {
             .filter(Holder::hasCode)
             .or(
                 () ->
-                    register
+                    new Lookalikes(register)
                         .likeness(Stream.of(register.newcomer(id)))
                         .withLikeId(id)
                         .filter(one -> !one.id().equals(former))

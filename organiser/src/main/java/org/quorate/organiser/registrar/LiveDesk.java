@@ -379,7 +379,7 @@ public final class LiveDesk implements AutoCloseable {
 
   /** The members whom a newcomer resembles, and then the newcomers who wait for approval. */
   private static List<Holder> othersLike(Holder newcomer, Register register) throws IOException {
-    Likeness like = register.likenessWithNamesakes(List.of(newcomer));
+    Likeness like = new Lookalikes(register).likenessWithNamesakes(List.of(newcomer));
     register.journal().proposals().values().stream()
         .filter(one -> one.kind() == DeskProposal.Kind.ADDITION)
         .forEach(one -> like.add(one.member()));

@@ -61,7 +61,8 @@ record MissedChanges(HelpDesk desk, Register register, CredentialStates states) 
     return entry != null
         && now == change.holder().index()
         && Arrays.equals(
-            register.signature(change), Amendment.signatureIn(entry, register.number()));
+            register.signer.signature(change),
+            Amendment.signatureIn(entry, register.signer.number()));
   }
 
   private void followReplacements(List<Amendment> amendments) throws IOException {
@@ -70,7 +71,7 @@ record MissedChanges(HelpDesk desk, Register register, CredentialStates states) 
     next.remove(Amendment.NONE);
     List<Holder> members = holdersOf(next.keySet());
     if (!members.isEmpty()) {
-      register.atOnce(
+      register.file.atOnce(
           () -> {
             for (Holder first : members) {
               for (Holder now = first; next.containsKey(now.index()); ) {
@@ -91,7 +92,7 @@ record MissedChanges(HelpDesk desk, Register register, CredentialStates states) 
       return;
     }
     BitSet further =
-        register.aside(() -> CredentialStates.ask(desk.board(), desk.patience())).activated();
+        register.file.aside(() -> CredentialStates.ask(desk.board(), desk.patience())).activated();
     further.andNot(states.activated());
     if (!further.isEmpty()) {
       return;

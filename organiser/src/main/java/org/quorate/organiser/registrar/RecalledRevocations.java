@@ -16,7 +16,6 @@ import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.entries.Amendment;
-import org.quorate.protocol.roll.MemberKey;
 
 /**
  * Revocations that a registrar names, and that her backup lacks. Each is of the code that the
@@ -53,7 +52,7 @@ final class RecalledRevocations {
 
   /** Call it once. It refuses a member whom the copy shows as revoked already. */
   List<AmendmentList.Signed> signedBy(Register register) {
-    MemberKey signer = MemberKey.derive(manifest, List.of(register.key())).getFirst();
+
     List<AmendmentList.Signed> all = new ArrayList<>();
     for (String id : ids) {
       int code =
@@ -75,7 +74,7 @@ final class RecalledRevocations {
               + DisplayText.quoted(id)
               + " as taken off the roll already, so leave her out. If she was added again, this file cannot tell which code she got.");
       Amendment one = new Amendment(code, Amendment.NONE);
-      all.add(new AmendmentList.Signed(one, true, one.sign(manifest, signer)));
+      all.add(new AmendmentList.Signed(one, true, register.signer.signature(one)));
     }
     return all;
   }

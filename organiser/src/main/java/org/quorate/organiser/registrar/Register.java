@@ -6,30 +6,23 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.quorate.base.LockFile;
-import org.quorate.client.orders.AmendmentList;
 import org.quorate.client.reading.CredentialStates;
-import org.quorate.organiser.Database;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.RollColumns;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.Credential;
-import org.quorate.protocol.roll.MemberKey;
-import org.quorate.tlog.TreeHead;
 
 /**
  * The registrar's private file once the codes are out: her signing key, the unsent spares, each
  * member's row and place in the roll, and a journal of amendments. No sent code follows from it. It
- * is locked while open, except {@link #aside}, and every change is on disk when its method returns.
+ * is locked while open, except {@link RegisterAccess#aside}, and every change is on disk when its
+ * method returns.
  *
  * <p>A member's row alone has her details. A pending change gives her no more than a code, its
  * section and weight, and perhaps an id, and only once the log has it.
@@ -67,133 +60,27 @@ final class Register implements AutoCloseable {
     void visit(Holder holder) throws IOException;
   }
 
-  interface Call<T> {
-    T get() throws IOException;
-  }
-
-  private final RegisterTurns turns;
-  private final @Nullable LockFile amending;
-
-  /** Null while others may use the file. */
-  private @Nullable LockFile lock;
-
-  private RegisterTables tables;
-  private final RegisterStamp stamp;
+  final RegisterAccess file;
+  final RegistrarKey signer;
   private final Manifest manifest;
-  private final Credential key;
-  private final MemberKey signer;
-  private ChangeJournal journal;
-
-  /** The spares whose secrets the file still has. */
-  private BitSet unsent;
-
   final Banding banding;
 
   /** By id, the older code of each member who was {@link #putBack} in this turn. */
   private final Map<String, Integer> olderCodes = new HashMap<>();
 
-  /** Whether a change is under way in a file that does not fit its stamp. It gets no new stamp. */
-  private boolean mayBeCopy;
-
-  private boolean writing;
-
-  /** Whether it has written anything that the backup lacks. */
-  private boolean wrote;
-
-  /** Whether a transaction failed, so that memory is ahead of the file. */
-  private boolean failed;
-
-  Register(RegisterTurns turns, @Nullable LockFile amending, RegisterTurns.Turn turn)
-      throws IOException {
-    this.turns = turns;
-    this.amending = amending;
-    stamp = new RegisterStamp(turns.path);
-    enter(turn);
-    manifest = turns.manifest;
+  Register(RegisterAccess file, Manifest manifest) {
+    this.file = file;
+    this.manifest = manifest;
     banding = Banding.of(manifest.definition());
-    key = RegisterFormat.key(tables.head, manifest);
-    signer = MemberKey.derive(manifest, List.of(key)).getFirst();
-  }
-
-  private void enter(RegisterTurns.Turn turn) throws IOException {
-    lock = turn.lock();
-    tables = turn.tables();
-    journal = turn.journal();
-    unsent = turn.unsent();
-    mayBeCopy = journal.hasChangeUnderWay() && !stamp.isCurrent(tables.journalLength());
-  }
-
-  /**
-   * Lets others use the file during a wait. They may correct members, and record what became of
-   * pending changes, so anything that was read before must be read again. If the wait fails, this
-   * can only be closed.
-   */
-  <T> T aside(Call<T> wait) throws IOException {
-    letGo();
-    T answer = wait.get();
-    resume();
-    return answer;
-  }
-
-  /** Gives up the file until {@link #resume}. */
-  void letGo() throws IOException {
-    LockFile held = lock;
-    if (held == null) {
-      return;
-    }
-    lock = null;
-    try (held;
-        var _ = tables) {
-      if (!failed) {
-        RegisterFiles.eraseRollbackFile(turns.path);
-        turns.keep(tables, journal, unsent);
-        updateBackup();
-      }
-    }
-  }
-
-  private void updateBackup() throws IOException {
-    if (!writing) {
-      turns.backup.update(tables, unsent, wrote);
-      wrote = false;
-    }
-  }
-
-  void resume() throws IOException {
-    if (lock == null) {
-      enter(turns.take());
-    }
-  }
-
-  /** Whether no other can begin, post or hand out a change of code while this is open. */
-  boolean isAmending() {
-    return amending != null;
-  }
-
-  /** The credential whose key signs amendments. */
-  Credential key() {
-    return key;
+    signer = new RegistrarKey(file, manifest);
   }
 
   ChangeJournal journal() {
-    return journal;
-  }
-
-  /** Which of two registrars keeps this file, or 1 for the only one. */
-  int number() {
-    return key().member() == manifest.definition().registrarIndex(1) ? 1 : 2;
-  }
-
-  /**
-   * Her signature on a pending change. An amendment does not name the member, but this differs for
-   * each, so the log shows whether it was this file that got a spare or a copy of it.
-   */
-  byte[] signature(Change change) {
-    return change.amendment().sign(manifest, signer, journal.mark(change));
+    return file.journal();
   }
 
   RollColumns columns() {
-    return RegisterFormat.columns(tables.head);
+    return RegisterFormat.columns(file.tables().head);
   }
 
   /**
@@ -203,27 +90,8 @@ final class Register implements AutoCloseable {
   void putBack(Holder member, int newer, int older) throws IOException {
     if (find(member.id()).filter(now -> now.index() == newer).isPresent()) {
       olderCodes.put(member.id(), older);
-      refused(journal.pending(member.id()).stream().toList());
+      refused(journal().pending(member.id()).stream().toList());
     }
-  }
-
-  /** Every amendment that she has signed and not seen refused. */
-  AmendmentList list(Optional<TreeHead> copy) {
-    List<AmendmentList.Signed> all = new ArrayList<>();
-    for (Change change : journal.logged()) {
-      all.add(new AmendmentList.Signed(change.amendment(), true, signature(change)));
-    }
-    for (Change change : journal.pending().values()) {
-      all.add(new AmendmentList.Signed(change.amendment(), false, signature(change)));
-    }
-    for (ChangeJournal.Withdrawn one : journal.withdrawn()) {
-      all.add(new AmendmentList.Signed(one.change().amendment(), false, signature(one.change())));
-    }
-    return new AmendmentList(number(), copy, all);
-  }
-
-  byte[] sign(AmendmentList list) {
-    return list.encode(manifest, signer);
   }
 
   /**
@@ -231,13 +99,13 @@ final class Register implements AutoCloseable {
    * never if it is refused.
    */
   void rename(String former, String id) throws IOException {
-    if (journal.pending(former).isPresent()) {
-      atOnce(() -> appendLine(ChangeJournal.RENAMING, List.of(former, id)));
+    if (journal().pending(former).isPresent()) {
+      file.atOnce(() -> appendLine(ChangeJournal.RENAMING, List.of(former, id)));
       return;
     }
     List<String> fields = new ArrayList<>(List.of(id));
     fields.addAll(ChangeJournal.fields(Change.none(row(former).orElseThrow())));
-    atOnce(() -> appendLine(ChangeJournal.RENAMED, fields));
+    file.atOnce(() -> appendLine(ChangeJournal.RENAMED, fields));
   }
 
   /** The member with exactly this id. */
@@ -247,7 +115,7 @@ final class Register implements AutoCloseable {
 
   private Optional<Holder> row(String id) {
     try {
-      return tables.find(id);
+      return file.tables().find(id);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -259,12 +127,12 @@ final class Register implements AutoCloseable {
     if (!promised.hasCode()) {
       return promised;
     }
-    Holder now = row(promised.id()).orElseThrow(tables::damaged).at(promised.index());
+    Holder now = row(promised.id()).orElseThrow(file.tables()::damaged).at(promised.index());
     return moves(change) ? now.placedAs(promised, banding) : now;
   }
 
   boolean isMoving(String id) {
-    return journal.pending(id).filter(this::moves).isPresent();
+    return journal().pending(id).filter(this::moves).isPresent();
   }
 
   private boolean moves(Change change) {
@@ -275,13 +143,13 @@ final class Register implements AutoCloseable {
 
   /** Puts into their rows the details that an earlier release kept in pending changes. */
   void takeCarriedDetails() throws IOException {
-    correct(journal.carried().stream().map(Change::holder).toList());
+    correct(journal().carried().stream().map(Change::holder).toList());
   }
 
   /** The members whose details were ever corrected, by their codes' places in the roll. */
   Map<Integer, Holder> correctedByIndex() {
     Map<Integer, Holder> members = new HashMap<>();
-    for (String id : journal.corrected()) {
+    for (String id : journal().corrected()) {
       find(id).ifPresent(member -> members.put(member.index(), member));
     }
     return members;
@@ -289,20 +157,12 @@ final class Register implements AutoCloseable {
 
   /** Keyed, if the file has a passphrase. */
   String hashOf(String text) {
-    return HexFormat.of().formatHex(tables.key.ofId(text));
+    return HexFormat.of().formatHex(file.tables().key.ofId(text));
   }
 
   /** Empty if nobody has this id. */
   String nameOf(String id) {
     return find(id).map(Holder::name).orElse("");
-  }
-
-  private Stream<Holder> with(String term) {
-    try {
-      return tables.with(term).stream().map(this::current);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** Her record as {@link #correct} is to change it. */
@@ -314,7 +174,7 @@ final class Register implements AutoCloseable {
   }
 
   private Optional<Change> addition(String id) {
-    return journal.pending(id).filter(change -> !change.holder().hasCode());
+    return journal().pending(id).filter(change -> !change.holder().hasCode());
   }
 
   /**
@@ -326,45 +186,19 @@ final class Register implements AutoCloseable {
         .requireNoMove(banding);
   }
 
-  /** All who resemble any of these and hold a code, and all who are about to hold one. */
-  Likeness likeness(Stream<Holder> people) {
-    return new Likeness(resembling(people));
-  }
-
-  private Stream<Holder> resembling(Stream<Holder> people) {
-    return Stream.concat(
-        people
-            .flatMap(one -> Likeness.termsOf(one).stream())
-            .distinct()
-            .flatMap(this::with)
-            .filter(Holder::hasCode),
-        journal.pending().values().stream()
-            .map(change -> after(change).withId(journal.idToBe(change.holder().id()))));
-  }
-
-  /** The same, with those who have only the name of one of these newcomers. */
-  Likeness likenessWithNamesakes(List<Holder> newcomers) throws IOException {
-    List<Holder> named = new ArrayList<>();
-    Set<String> searched = new HashSet<>();
-    for (Holder newcomer : newcomers) {
-      String name = Likeness.nameOf(newcomer);
-      if (searched.add(name)) {
-        search(newcomer.name(), Integer.MAX_VALUE).members().stream()
-            .filter(one -> one.hasCode() && Likeness.nameOf(one).equals(name))
-            .forEach(named::add);
-      }
+  /** All who have this one of {@link Likeness#termsOf}. */
+  Stream<Holder> with(String term) {
+    try {
+      return file.tables().with(term).stream().map(this::current);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return new Likeness(Stream.concat(named.stream(), resembling(newcomers.stream())));
-  }
-
-  /** A member with a code whose id is like this one. */
-  Optional<Holder> withLikeId(String id) {
-    return likeness(Stream.of(newcomer(id))).withLikeId(id).findFirst();
   }
 
   MemberSearch.Found search(String query, int most) throws IOException {
     MemberSearch.Found found =
-        new MemberSearch(query, tables.key.isLocked()).in(tables, most, Integer.MAX_VALUE);
+        new MemberSearch(query, file.tables().key.isLocked())
+            .in(file.tables(), most, Integer.MAX_VALUE);
     return new MemberSearch.Found(
         found.members().stream().map(this::current).toList(), found.hasMore());
   }
@@ -385,7 +219,7 @@ final class Register implements AutoCloseable {
   /** The spares that no change has taken. */
   BitSet freeSpares() {
     BitSet free = unsentSpares();
-    free.andNot(journal.promised());
+    free.andNot(journal().promised());
     return free;
   }
 
@@ -395,23 +229,23 @@ final class Register implements AutoCloseable {
    */
   BitSet sparesToOffer() {
     BitSet free = freeSpares();
-    if (number() < manifest.definition().registrars()) {
-      free.andNot(journal.everPromised());
+    if (signer.number() < manifest.definition().registrars()) {
+      free.andNot(journal().everPromised());
     }
     return free;
   }
 
   BitSet unsentSpares() {
-    return (BitSet) unsent.clone();
+    return (BitSet) file.unsent().clone();
   }
 
   /** Whether this index is of a spare that has not been erased. */
   boolean isUnsent(int index) {
-    return index != Amendment.NONE && unsent.get(index);
+    return index != Amendment.NONE && file.unsent().get(index);
   }
 
   Credential spare(int index) throws IOException {
-    return Credential.of(manifest, index, HexFormat.of().parseHex(tables.spare(index)));
+    return Credential.of(manifest, index, HexFormat.of().parseHex(file.tables().spare(index)));
   }
 
   /** Call it before the amendments are signed, so that no spare is ever promised twice. */
@@ -436,7 +270,7 @@ final class Register implements AutoCloseable {
             Change.none(
                 (isMoving ? member.placedAs(earlier, banding) : member).at(earlier.index())));
         if (isUnsent(earlier.index())
-            && !journal.isHeld(earlier.index())
+            && !journal().isHeld(earlier.index())
             && !member.hasAddressesOf(earlier)) {
           strayed.add(Change.none(earlier));
         }
@@ -449,20 +283,21 @@ final class Register implements AutoCloseable {
   /** These members have been given an address, so theirs are in doubt no more. */
   void settle(List<Holder> members) throws IOException {
     for (Holder member : members) {
-      if (journal.doubted().containsKey(member.id()) || journal.wasChangedElsewhere(member.id())) {
-        atOnce(() -> appendLine(ChangeJournal.SETTLED, List.of(member.id())));
+      if (journal().doubted().containsKey(member.id())
+          || journal().wasChangedElsewhere(member.id())) {
+        file.atOnce(() -> appendLine(ChangeJournal.SETTLED, List.of(member.id())));
       }
     }
   }
 
   /** A member has at most one proposal. */
   void propose(DeskProposal proposal) throws IOException {
-    atOnce(() -> appendLine(ChangeJournal.ASKED, proposal.fields()));
+    file.atOnce(() -> appendLine(ChangeJournal.ASKED, proposal.fields()));
   }
 
   /** Ends the proposal for this member, whether it was carried out or not. */
   void decide(String id) throws IOException {
-    atOnce(() -> appendLine(ChangeJournal.DECIDED, List.of(id)));
+    file.atOnce(() -> appendLine(ChangeJournal.DECIDED, List.of(id)));
   }
 
   /** Those of these whose fate is still not recorded, each as it stands now. */
@@ -470,7 +305,7 @@ final class Register implements AutoCloseable {
     return changes.stream()
         .flatMap(
             one ->
-                journal
+                journal()
                     .pending(one.holder().id())
                     .filter(now -> now.amendment().equals(one.amendment()))
                     .stream())
@@ -480,14 +315,14 @@ final class Register implements AutoCloseable {
   void logged(List<Change> posted) throws IOException {
     List<Change> changes = stillPending(posted);
     if (!changes.isEmpty()) {
-      atOnce(
+      file.atOnce(
           () -> {
             for (Change change : changes) {
               String id = change.holder().id();
               append("held", List.of(new Change(after(change), change.activate())));
               olderCodes.remove(id);
-              if (!journal.idToBe(id).equals(id)) {
-                rename(id, journal.idToBe(id));
+              if (!journal().idToBe(id).equals(id)) {
+                rename(id, journal().idToBe(id));
               }
             }
           });
@@ -497,7 +332,7 @@ final class Register implements AutoCloseable {
   /** Call it before these members' new codes leave. From then on someone may know them. */
   void handing(List<Holder> members) throws IOException {
     append("handing", members.stream().map(Change::none).toList());
-    updateBackup();
+    file.updateBackup();
   }
 
   /** Undoes {@link #handing}, for a code that is certain not to have left after all. */
@@ -509,12 +344,11 @@ final class Register implements AutoCloseable {
 
   /** If this is a copy, notes that the original may finish every change that is under way. */
   void noteIfCopy() throws IOException {
-    if (mayBeCopy) {
+    if (file.mayBeCopy()) {
       Stream<Change> held =
-          journal.logged().stream().filter(change -> journal.isHeld(change.activate()));
-      append("copied", Stream.concat(journal.pending().values().stream(), held).toList());
-      mayBeCopy = false;
-      stamp.renew();
+          journal().logged().stream().filter(change -> journal().isHeld(change.activate()));
+      append("copied", Stream.concat(journal().pending().values().stream(), held).toList());
+      file.takeForOriginal();
     }
   }
 
@@ -531,15 +365,15 @@ final class Register implements AutoCloseable {
   void loggedAfterAll(ChangeJournal.Withdrawn one) throws IOException {
     String id = one.change().holder().id();
     String next = one.idToBe();
-    atOnce(
+    file.atOnce(
         () -> {
-          refused(journal.pending(id).stream().toList());
+          refused(journal().pending(id).stream().toList());
           append(
               ChangeJournal.CANCELLING, one.change().cancels() ? List.of(one.change()) : List.of());
           append("resumed", List.of(one.change()));
           if (find(next).filter(Holder::hasCode).isEmpty()
-              && journal.pending(next).isEmpty()
-              && journal.movingTo(next).isEmpty()) {
+              && journal().pending(next).isEmpty()
+              && journal().movingTo(next).isEmpty()) {
             rename(id, next);
           }
           logged(List.of(one.change()));
@@ -550,9 +384,9 @@ final class Register implements AutoCloseable {
   Holder follow(Holder member, int activate, boolean cancels) throws IOException {
     Holder placed =
         moves(new Change(member, activate)) ? member.placedAt(activate, banding) : member;
-    atOnce(
+    file.atOnce(
         () -> {
-          refused(journal.pending(member.id()).stream().toList());
+          refused(journal().pending(member.id()).stream().toList());
           append(
               ChangeJournal.CANCELLING,
               cancels ? List.of(new Change(placed, activate)) : List.of());
@@ -564,7 +398,7 @@ final class Register implements AutoCloseable {
 
   private void append(String kind, List<Change> changes) throws IOException {
     if (!changes.isEmpty()) {
-      atOnce(
+      file.atOnce(
           () -> {
             for (Change change : changes) {
               appendLine(kind, ChangeJournal.fields(change));
@@ -574,63 +408,30 @@ final class Register implements AutoCloseable {
   }
 
   private void appendLine(String kind, List<String> fields) throws IOException {
-    tables.apply(journal, kind, fields);
+    file.tables().apply(journal(), kind, fields);
   }
 
   /** Overwrites the secrets of whichever of these are unsent spares. */
   void erase(Collection<Integer> indexes) throws IOException {
     List<Integer> spares = indexes.stream().filter(this::isUnsent).toList();
     if (!spares.isEmpty()) {
-      atOnce(
+      file.atOnce(
           () -> {
             for (int index : spares) {
-              tables.eraseSpare(index);
-              unsent.clear(index);
+              file.tables().eraseSpare(index);
+              file.unsent().clear(index);
             }
           });
     }
   }
 
-  /** Makes these changes in one transaction. Only a file with a change under way needs a stamp. */
-  void atOnce(Database.Work changes) throws IOException {
-    if (failed) {
-      throw new IOException("an earlier write to " + turns.path + " failed.");
-    }
-    if (writing) {
-      changes.run();
-      return;
-    }
-    if (!mayBeCopy) {
-      stamp.announce(tables.journalLength());
-    }
-    writing = true;
-    wrote = true;
-    try {
-      tables.database.transaction(changes);
-    } catch (IOException | RuntimeException e) {
-      failed = true;
-      throw e;
-    } finally {
-      writing = false;
-    }
-    if (mayBeCopy || !journal.hasChangeUnderWay()) {
-      stamp.remove();
-    } else {
-      stamp.renew();
-    }
-  }
-
   /** Visits everyone as she stands now: the list's members in its order, then those added. */
   void forEachMember(Visitor visitor) throws IOException {
-    tables.forEachMember(member -> visitor.visit(current(member)));
+    file.tables().forEachMember(member -> visitor.visit(current(member)));
   }
 
   @Override
   public void close() throws IOException {
-    try (amending) {
-      letGo();
-    } finally {
-      turns.tell.release();
-    }
+    file.close();
   }
 }

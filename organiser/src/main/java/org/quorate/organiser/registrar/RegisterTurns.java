@@ -80,7 +80,7 @@ public final class RegisterTurns {
     tell.hold();
     try {
       turn = take(wait);
-      Register register = new Register(this, amending, turn);
+      Register register = new Register(new RegisterAccess(this, amending, turn), manifest);
       register.takeCarriedDetails();
       return register;
     } catch (IOException | RuntimeException e) {

@@ -68,13 +68,13 @@ public record RollRecovery(HelpDesk desk) {
     try (Register register = desk.openToAmend()) {
       // This waits for the connections, so that a board is not taken for stopped while they are
       // made.
-      List<Long> marks = register.aside(this::marks);
-      if (register.aside(this::boardRuns)) {
+      List<Long> marks = register.file.aside(this::marks);
+      if (register.file.aside(this::boardRuns)) {
         throw new IllegalStateException(
             "the board can still take amendments, and a list would lack the later ones. Run this once its operators are ready to restore it. If they have restored it already, use `quorate roll repost`.");
       }
       AmendmentList list =
-          register.list(Optional.of(head)).withMarks(marks).and(recalled.signedBy(register));
+          register.signer.list(Optional.of(head)).withMarks(marks).and(recalled.signedBy(register));
       write(register, list, out);
       return new Exported(
           list.amendments().size(),
@@ -113,7 +113,7 @@ public record RollRecovery(HelpDesk desk) {
     if (Files.exists(out, LinkOption.NOFOLLOW_LINKS) && !isList(out)) {
       throw new FileAlreadyExistsException(out.toString());
     }
-    PendingFile.replace(out, register.sign(list));
+    PendingFile.replace(out, register.signer.sign(list));
   }
 
   private static boolean isList(Path file) throws IOException {
@@ -140,8 +140,8 @@ public record RollRecovery(HelpDesk desk) {
       if (states.closed()) {
         throw new IllegalStateException("the election has closed, so its roll cannot be amended.");
       }
-      List<AmendmentList> lists = new ArrayList<>(List.of(register.list(Optional.empty())));
-      if (request != null && register.number() == 1) {
+      List<AmendmentList> lists = new ArrayList<>(List.of(register.signer.list(Optional.empty())));
+      if (request != null && register.signer.number() == 1) {
         write(register, lists.getFirst(), request);
         return new Reposted(true, 0, 0);
       }
@@ -154,7 +154,7 @@ public record RollRecovery(HelpDesk desk) {
               .map(id -> view.lost().additionOf(Holder.named(id, "", "").id()))
               .collect(Collectors.toSet());
       SignedAmendments signed = new SignedAmendments(lists.size(), lists);
-      register.letGo();
+      register.file.letGo();
       return post(signed, new LostAmendments(signed.history(states), states), vouchedFor);
     }
   }

@@ -50,7 +50,7 @@ class CancelledLettersTest {
             .toList();
     assertEquals(List.of(each), logged.stream().map(Amendment::cancels).toList());
     try (Register register = roll.desk(1).open()) {
-      byte[] list = register.sign(register.list(Optional.empty()));
+      byte[] list = register.signer.sign(register.signer.list(Optional.empty()));
       assertArrayEquals(
           roll.board.entries().toArray(),
           AmendmentList.decode(roll.manifest, election, list).amendments().stream()

@@ -36,7 +36,6 @@ import org.quorate.organiser.Database;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
-import org.quorate.protocol.roll.MemberKey;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
@@ -87,7 +86,7 @@ class FrozenRegistrarTest {
   private static List<String> rowsOf(Path file) throws IOException {
     try (Database register = new Database(file)) {
       register.run("CREATE VIRTUAL TABLE temp.words USING fts5vocab(main, terms, instance)");
-      return register.list(
+      return register.signer.list(
           "SELECT line FROM head UNION ALL SELECT line FROM spares UNION ALL SELECT line FROM members"
               + " UNION ALL SELECT line FROM journal UNION ALL SELECT term || ' ' || doc FROM words",
           row -> row.getString(1));
@@ -137,9 +136,10 @@ class FrozenRegistrarTest {
       register.refused(List.of(revoke));
       register.handing(List.of(register.find("007").orElseThrow()));
       register.erase(List.of(3));
-      MemberKey key = MemberKey.derive(manifest, List.of(register.key())).getFirst();
+
       var request =
-          new AmendmentRequest("007", replace.amendment(), replace.amendment().sign(manifest, key));
+          new AmendmentRequest(
+              "007", replace.amendment(), register.signer.signature(replace.amendment()));
       assertWrites(
           List.of("request"),
           () -> AmendmentRequest.write(folder.resolve("request"), List.of(request)));
@@ -162,8 +162,8 @@ class FrozenRegistrarTest {
     try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
       register.rename("007", "N7");
       register.begin(List.of(new Register.Change(register.find("N7").orElseThrow(), 4)));
-      var list = register.list(Optional.of(new TreeHead(1, Merkle.leaf(manifest.encode()))));
-      Files.write(folder.resolve("written"), register.sign(list));
+      var list = register.signer.list(Optional.of(new TreeHead(1, Merkle.leaf(manifest.encode()))));
+      Files.write(folder.resolve("written"), register.signer.sign(list));
     }
     assertFrozen("amendments", folder.resolve("written"));
     assertEquals(3, indexOf("N7", "register-renamed", manifest));
@@ -185,7 +185,7 @@ class FrozenRegistrarTest {
     try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
       assertArrayEquals(
           requests.get("007").signature(),
-          register.signature(register.journal().pending().get("007")));
+          register.signer.signature(register.journal().pending().get("007")));
     }
   }
 
@@ -199,7 +199,7 @@ class FrozenRegistrarTest {
     try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
       var replace = new Register.Change(register.find("007").orElseThrow(), 3);
       register.begin(List.of(replace));
-      register.atOnce(
+      register.file.atOnce(
           () -> {
             register.logged(List.of(replace));
             Files.createLink(announced, stamp);

@@ -1,0 +1,52 @@
+package org.quorate.organiser.registrar;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Searches a register for those whom a newcomer may be. */
+record Lookalikes(Register register) {
+  /** All who resemble any of these and hold a code, and all who are about to hold one. */
+  Likeness likeness(Stream<Holder> people) {
+    return new Likeness(resembling(people));
+  }
+
+  private Stream<Holder> resembling(Stream<Holder> people) {
+    return Stream.concat(
+        people
+            .flatMap(one -> Likeness.termsOf(one).stream())
+            .distinct()
+            .flatMap(register::with)
+            .filter(Holder::hasCode),
+        register.journal().pending().values().stream()
+            .map(
+                change ->
+                    register
+                        .after(change)
+                        .withId(register.journal().idToBe(change.holder().id()))));
+  }
+
+  /** The same, with those who have only the name of one of these newcomers. */
+  Likeness likenessWithNamesakes(List<Holder> newcomers) throws IOException {
+    List<Holder> named = new ArrayList<>();
+    Set<String> searched = new HashSet<>();
+    for (Holder newcomer : newcomers) {
+      String name = Likeness.nameOf(newcomer);
+      if (searched.add(name)) {
+        register.search(newcomer.name(), Integer.MAX_VALUE).members().stream()
+            .filter(one -> one.hasCode() && Likeness.nameOf(one).equals(name))
+            .forEach(named::add);
+      }
+    }
+    return new Likeness(Stream.concat(named.stream(), resembling(newcomers.stream())));
+  }
+
+  /** A member with a code whose id is like this one. */
+  Optional<Holder> withLikeId(String id) {
+    return likeness(Stream.of(register.newcomer(id))).withLikeId(id).findFirst();
+  }
+}

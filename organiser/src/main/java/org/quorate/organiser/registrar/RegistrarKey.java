@@ -1,0 +1,64 @@
+package org.quorate.organiser.registrar;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.quorate.client.orders.AmendmentList;
+import org.quorate.organiser.registrar.Register.Change;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.roll.MemberKey;
+import org.quorate.tlog.TreeHead;
+
+/** Signs the changes in a {@link Register}'s journal, with the key in its head. */
+final class RegistrarKey {
+  private final RegisterAccess file;
+  private final Manifest manifest;
+  private final Credential credential;
+  private final MemberKey key;
+
+  RegistrarKey(RegisterAccess file, Manifest manifest) {
+    this.file = file;
+    this.manifest = manifest;
+    credential = RegisterFormat.key(file.tables().head, manifest);
+    key = MemberKey.derive(manifest, List.of(credential)).getFirst();
+  }
+
+  /** Which of two registrars keeps this file, or 1 for the only one. */
+  int number() {
+    return credential.member() == manifest.definition().registrarIndex(1) ? 1 : 2;
+  }
+
+  /**
+   * Her signature on a pending change. An amendment does not name the member, but this differs for
+   * each, so the log shows whether it was this file that got a spare or a copy of it.
+   */
+  byte[] signature(Change change) {
+    return change.amendment().sign(manifest, key, file.journal().mark(change));
+  }
+
+  /** Her signature on an amendment that the journal lacks. */
+  byte[] signature(Amendment amendment) {
+    return amendment.sign(manifest, key);
+  }
+
+  /** Every amendment that she has signed and not seen refused. */
+  AmendmentList list(Optional<TreeHead> copy) {
+    List<AmendmentList.Signed> all = new ArrayList<>();
+    for (Change change : file.journal().logged()) {
+      all.add(new AmendmentList.Signed(change.amendment(), true, signature(change)));
+    }
+    for (Change change : file.journal().pending().values()) {
+      all.add(new AmendmentList.Signed(change.amendment(), false, signature(change)));
+    }
+    for (ChangeJournal.Withdrawn one : file.journal().withdrawn()) {
+      all.add(new AmendmentList.Signed(one.change().amendment(), false, signature(one.change())));
+    }
+    return new AmendmentList(number(), copy, all);
+  }
+
+  byte[] sign(AmendmentList list) {
+    return list.encode(manifest, key);
+  }
+}
