@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
 import org.quorate.organiser.desk.DeskBook;
 import org.quorate.organiser.desk.DeskService;
 import org.quorate.organiser.desk.Staff;
@@ -41,11 +42,15 @@ final class DeskCommand {
   @Command(
       name = "add",
       description =
-          "Give someone a sign-in, and print her password. Run it again for a new password, role or limit.",
+          "Give someone a sign-in, and print her password. Run it again for a new password. Her role and limit change only if you give them.",
       footer = {"%nExample:", "  quorate desk add olive --officer --secret roll.secret"})
   void add(
       @Parameters(paramLabel = "NAME", description = "The name that she signs in with.")
           String name,
+      @Option(
+              names = "--clerk",
+              description = "She looks after members. Someone new is a clerk by default.")
+          boolean clerk,
       @Option(names = "--officer", description = "She also sees the overview and the log.")
           boolean officer,
       @Option(
@@ -56,25 +61,28 @@ final class DeskCommand {
       @Option(
               names = "--limit",
               paramLabel = "N",
-              defaultValue = "" + Staff.USUAL_LIMIT,
-              description = "The most changes that she may make in 24 hours. Default: 200.")
-          int limit,
+              description =
+                  "The most changes that she may make in 24 hours. Someone new has 200 by default.")
+          @Nullable Integer limit,
       @Mixin BookOptions options)
       throws IOException {
+    Require.that(!clerk || !(officer || organiser), "--clerk cannot go with another role.");
     Staff.Role role =
-        organiser ? Staff.Role.ORGANISER : officer ? Staff.Role.OFFICER : Staff.Role.CLERK;
+        organiser
+            ? Staff.Role.ORGANISER
+            : officer ? Staff.Role.OFFICER : clerk ? Staff.Role.CLERK : null;
     try (DeskBook book = options.open()) {
       addTo(book, name, role, limit);
     }
   }
 
-  static void addTo(DeskBook book, String name, Staff.Role role, int limit) throws IOException {
+  static void addTo(DeskBook book, String name, Staff.@Nullable Role role, @Nullable Integer limit)
+      throws IOException {
     String password = Staff.newPassword();
-    Staff staff = Staff.of(name, role, limit, password);
-    book.add(DeskBook.COMMAND, staff);
+    Staff staff = book.add(DeskBook.COMMAND, name, password, role, limit);
     System.out.printf(
         "Name      %s%nRole      %s%nPassword  %s%n",
-        staff.name(), role.name().toLowerCase(Locale.ROOT), password);
+        staff.name(), staff.role().name().toLowerCase(Locale.ROOT), password);
     System.err.println("Give it to her alone. It cannot be shown again.");
   }
 

@@ -63,7 +63,7 @@ final class DeskPrepareCommand implements Callable<Integer> {
                 book, options.settings(folder.sentLog), InstantSource.system())) {
       service.prepare(folder, settings, text -> System.err.println("note: " + text));
       if (book.staff().isEmpty()) {
-        DeskCommand.addTo(book, "organiser", Staff.Role.ORGANISER, Staff.USUAL_LIMIT);
+        DeskCommand.addTo(book, "organiser", Staff.Role.ORGANISER, null);
       }
       shutdown.await(service);
       return 0;

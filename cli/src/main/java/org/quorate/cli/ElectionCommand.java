@@ -116,9 +116,7 @@ final class ElectionCommand {
       @Mixin Folder folder)
       throws IOException {
     Definition definition = ElectionFile.read(file);
-    if (definition.closes().isBefore(Instant.now())) {
-      throw new IllegalArgumentException(file + ": the closing time has passed. Correct closes.");
-    }
+    ElectionFile.requireFitToSign(file, definition, Instant.now());
     SetUp.define(folder.dir, definition, Progress.NONE);
     show(definition);
     System.out.println("Next, the registrar runs `quorate roll publish`.");

@@ -180,7 +180,11 @@ final class RollCommand {
 
   static void report(MemberList.Checked list) {
     System.err.println(list.columns());
-    list.warnings().forEach(warning -> System.err.println("warning: " + warning));
+    list.warnings().forEach(RollCommand::warn);
     System.out.println(list.members() + " members");
+  }
+
+  static void warn(String warning) {
+    System.err.println("warning: " + warning);
   }
 }

@@ -8,6 +8,7 @@ import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,11 @@ class DeskDraftTest extends ServedDeskFixture {
         SITE,
         smtp,
         "--from=vote@example.org");
+  }
+
+  @Override
+  Path secret(int registrar) {
+    return dir.resolve("roll.secret");
   }
 
   @BeforeEach
@@ -305,5 +311,45 @@ class DeskDraftTest extends ServedDeskFixture {
         .findFirst()
         .orElseThrow()
         .group(1);
+  }
+
+  @Test
+  void theNextPersonAtHerBrowserDoesNotGetHerTyping() throws Exception {
+    addStaff("olga", "--organiser");
+    DeskVisitor tab = as("organiser");
+    tab.get(FORM);
+    var form = Map.copyOf(tab.fields);
+    tab.post("/sign-out");
+    tab.fields.putAll(form);
+    tab.post(FORM, "action", "save_form", "title", "Typed at length");
+    String kept = FORM + "?typed=" + tab.fields.get("typed");
+    tab.signIn("olga", requireNonNull(passwords.get("olga")));
+    assertFalse((tab.page + tab.get(kept)).contains("Typed at length"), "olga has her typing");
+    tab.post("/sign-out");
+    tab.signIn("Organiser", requireNonNull(passwords.get("organiser")));
+    assertHolds("Typed at length", tab.page);
+  }
+
+  @Test
+  void theCommandsNewPasswordChangesNothingElse() throws Exception {
+    addStaff("olive", "--officer", "--limit=7");
+    addStaff("olive");
+    assertHolds("olive<td>Officer<td>7", as("organiser").get("/staff"));
+    addStaff("olive", "--clerk");
+    assertHolds("olive<td>Clerk<td>7", as("organiser").get("/staff"));
+  }
+
+  @Test
+  void aPreviewOfAnEarlierDefinitionIsNotServed() throws Exception {
+    DeskVisitor tab = atMembers();
+    check(tab, LIST);
+    tab.post("/prepare/preview", "action", "make_preview");
+    String letters = "/prepare/files/preview/letters.html";
+    await(tab, "/prepare/preview", letters);
+    assertHolds("Al", tab.get(letters));
+    tab.get(FORM);
+    tab.post(FORM, "action", "save_form", "title", "Another");
+    tab.get(letters);
+    assertEquals(404, tab.status);
   }
 }

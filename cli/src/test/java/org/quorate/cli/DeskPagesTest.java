@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -438,5 +439,39 @@ class DeskPagesTest extends ServedDeskFixture {
       }
     }
     return live;
+  }
+
+  @Test
+  void pagesNameTheCommandsAndKeepTheirPlaceInAnotherLanguage() throws Exception {
+    start();
+    DeskVisitor olive = as("olive");
+    await(olive, "/overview", "quorate election extend");
+    assertHolds("quorate roll add", olive.get("/add"));
+    assertHolds("quorate roll revoke", olive.get("/member?id=01"));
+    assertHolds("ada@example.org", inLanguage(olive, "de"));
+    olive.post("/correct", "email", "no address");
+    assertHolds("ada@example.org", inLanguage(olive, "fr"));
+    olive.post("/", "q", "ADA");
+    assertHolds("/member?id=01", inLanguage(olive, "cy"));
+  }
+
+  private static String inLanguage(DeskVisitor tab, String tag) throws Exception {
+    String link = tab.page.replaceFirst("(?s).*<a href=\"([^\"]*)\" lang=\"" + tag + ".*", "$1");
+    assertHolds("<html lang=\"" + tag, tab.get(link.replace("&amp;", "&")));
+    return tab.page;
+  }
+
+  @Test
+  void overviewDropsAFailedMailOnceTheDeskHasReachedHer() throws Exception {
+    Files.writeString(
+        secret(1).resolveSibling("mail.sent"),
+        "quorate-sent-log/3\nFAILED %s CODE %d\n"
+            .formatted(new UUID(1, 2), credential(firstCode(0)).member()));
+    start();
+    DeskVisitor olive = as("olive");
+    await(olive, "/overview", "Failed<dd>1");
+    olive.get("/member?id=01");
+    olive.post("/new-code");
+    await(olive, "/overview", "Failed<dd>0");
   }
 }

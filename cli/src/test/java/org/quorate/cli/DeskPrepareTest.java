@@ -108,6 +108,7 @@ class DeskPrepareTest extends ServedDeskFixture {
       small.stop("a1", "a2", "a3", "r1", "r2", "r3", "r4");
       assertHolds("3 of 5 members", press(organiser, "result", "publish_result"));
       assertHolds("The board cannot be read", organiser.page);
+      await(organiser, "/prepare/result", "<p class=\"problem\" lang=\"en\">");
       assertHolds("A shed?", organiser.get("/prepare/files/result/result.html"));
       Cli.run(0, "audit", dir.resolve("site/record"), small.id());
     }
@@ -235,18 +236,15 @@ class DeskPrepareTest extends ServedDeskFixture {
     assertHolds("letters-", press(organiser, "codes", "write_letters", "address", "Street+Town"));
     String letters = organiser.page.replaceFirst("(?s).*(/prepare/files/letters/[^\"]+).*", "$1");
     assertHolds("Cy\n3 Elm Rd York", organiser.get(letters));
-    assertFalse(organiser.get("/prepare/codes").contains("out of date"));
-    Cli.run(
-        0,
-        "roll",
-        "correct",
-        "3",
-        "--name=Cyd",
-        "--election",
-        small.election,
-        "--secret",
-        dir.resolve("roll.secret"));
-    assertHolds("letters are out of date", organiser.get("/prepare/codes"));
+    rename("1", "Alf");
+    assertHolds(letters, organiser.get("/prepare/codes"));
+    rename("3", "Cyd");
+    assertHolds("out of date", organiser.get("/prepare/codes"));
+    assertFalse(organiser.page.contains(letters), "the old letters are offered");
+    organiser.get(letters);
+    assertEquals(404, organiser.status);
+    press(organiser, "codes", "write_letters", "address", "Street+Town");
+    assertHolds("Cyd\n3 Elm Rd York", organiser.get(letters));
     for (String path : List.of(letters, "/prepare/codes", "/staff")) {
       olive.get(path);
       assertEquals(404, olive.status);
@@ -275,5 +273,19 @@ class DeskPrepareTest extends ServedDeskFixture {
     mails.clear();
     small.vote(0, als);
     small.vote(0, kits);
+  }
+
+  private void rename(String id, String name) {
+    Cli.run(
+        0,
+        "roll",
+        "correct",
+        id,
+        "--name",
+        name,
+        "--election",
+        small.election,
+        "--secret",
+        dir.resolve("roll.secret"));
   }
 }

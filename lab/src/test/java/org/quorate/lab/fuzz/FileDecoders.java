@@ -124,8 +124,10 @@ final class FileDecoders {
             utf8(
                 "quorate-sent-log/1\nSENT "
                     + new UUID(1, 2)
-                    + "\nquorate-sent-log/2\nSITE https://a.example/\n"),
-            input -> SentLog.siteIn(Files.write(file, input))));
+                    + "\nquorate-sent-log/2\nSITE https://a.example/\nquorate-sent-log/3\nFAILED "
+                    + new UUID(3, 4)
+                    + " CODE 7\n"),
+            input -> SentLog.countsIn(Files.write(file, input))));
     targets.add(
         new Target(
             "election-file",

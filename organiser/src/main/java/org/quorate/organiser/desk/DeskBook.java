@@ -11,11 +11,13 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Ownership;
 import org.quorate.base.Require;
 import org.quorate.election.KeyFile;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.desk.Staff.Role;
 import org.quorate.organiser.registrar.DeskRefusal;
 
 /**
@@ -127,10 +129,19 @@ public final class DeskBook implements AutoCloseable {
         });
   }
 
-  /** It takes the place of anyone with her name. */
-  public synchronized void add(String by, Staff staff) throws IOException {
+  /** Gives her this password. Her role and limit stay as they were, unless they are given. */
+  public synchronized Staff add(
+      String by, String name, String password, @Nullable Role role, @Nullable Integer limit)
+      throws IOException {
     database.transaction(
         () -> {
+          Staff earlier = find(name).orElse(new Staff(name, Role.CLERK, Staff.USUAL_LIMIT, ""));
+          Staff staff =
+              Staff.of(
+                  name,
+                  role == null ? earlier.role() : role,
+                  limit == null ? earlier.limit() : limit,
+                  password);
           database.run(
               "INSERT OR REPLACE INTO staff VALUES (?, ?, ?, ?)",
               staff.name(),
@@ -139,6 +150,7 @@ public final class DeskBook implements AutoCloseable {
               staff.passwordHash());
           insert(by, Act.ADD_STAFF, staff.name(), Ending.DONE, "");
         });
+    return find(name).orElseThrow();
   }
 
   public synchronized void remove(String by, String name) throws IOException {
@@ -178,7 +190,7 @@ public final class DeskBook implements AutoCloseable {
 
   private static Staff staffIn(ResultSet row) throws SQLException {
     return new Staff(
-        row.getString(1), Staff.Role.valueOf(row.getString(2)), row.getInt(3), row.getString(4));
+        row.getString(1), Role.valueOf(row.getString(2)), row.getInt(3), row.getString(4));
   }
 
   synchronized void note(String who, Act act, Ending ending) throws IOException {
@@ -230,14 +242,6 @@ public final class DeskBook implements AutoCloseable {
           }
           database.run("DELETE FROM log WHERE number = ? AND ?", number, !members.isEmpty());
         });
-  }
-
-  /** Whether anyone's details may have changed after this line. */
-  synchronized boolean hasCorrectionsAfter(long number) throws IOException {
-    return database.number(
-            "SELECT EXISTS (SELECT * FROM log WHERE act IN ('APPROVE', 'CORRECT_DETAILS') AND number > ? AND outcome <> 'FAILED')",
-            number)
-        > 0;
   }
 
   private void spend(String who, Act act, String member, Ending ending, Allowance allowance)

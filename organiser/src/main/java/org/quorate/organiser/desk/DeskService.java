@@ -91,7 +91,7 @@ public final class DeskService implements AutoCloseable {
         };
     OrganiserSteps preparation = new OrganiserSteps(folder, given, opener);
     opened.push(preparation::close);
-    pages.preparation = new PreparationPages(preparation, book, clock);
+    pages.preparation = new PreparationPages(preparation, book, clock, pages::deadline);
   }
 
   /** Serves the pages about members, and those for them. */

@@ -22,7 +22,7 @@ final class DeskWatch implements AutoCloseable {
   private final DeskBook book;
   private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(3);
   private volatile @Nullable ClusterStatus status;
-  private volatile SentLog.Counts mailing = new SentLog.Counts(0, 0, 0);
+  private volatile SentLog.Counts mailing = SentLog.Counts.NONE;
   private volatile long sentLogBytes;
 
   DeskWatch(LiveDesk live, DeskBook book, StatusProbe probe, Path sentLog) {

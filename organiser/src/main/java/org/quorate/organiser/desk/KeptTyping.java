@@ -7,12 +7,15 @@ import java.util.Optional;
 
 /**
  * Keeps what was typed into a form in memory, so that an address can bring it back without holding
- * it.
+ * it. Only whoever typed it gets it back.
  */
 final class KeptTyping {
   static final String FIELD = "typed";
 
-  private record Kept(String page, Map<String, String> fields) {}
+  /** In each form, the name of her to whom it was shown. It outlasts her sign-in. */
+  static final String TYPIST = "typist";
+
+  private record Kept(String typist, String page, Map<String, String> fields) {}
 
   private final RecentValues<Kept> forms;
 
@@ -21,11 +24,13 @@ final class KeptTyping {
   }
 
   /** Returns its key. */
-  String keep(PageCall call) {
+  String keep(PageCall call, String typist) {
     String key = PageCall.randomName();
     Map<String, String> fields = new LinkedHashMap<>(call.fields());
     forms.put(
-        key, new Kept(pageOf(call), fields), fields.toString().length() + 100L * fields.size());
+        key,
+        new Kept(typist, pageOf(call), fields),
+        fields.toString().length() + 100L * fields.size());
     return key;
   }
 
@@ -41,16 +46,24 @@ final class KeptTyping {
   }
 
   /** The address of that page, with her typing in it. */
-  String addressOf(String key) {
-    return forms.get(key).map(kept -> kept.page + "?" + FIELD + "=" + key).orElse("/");
+  String addressOf(String key, String name) {
+    return find(key, name).map(kept -> kept.page + "?" + FIELD + "=" + key).orElse("/");
   }
 
   /**
    * Gives a request for such an address the fields. They only fill the page, and change nothing.
    */
-  boolean restore(PageCall call) {
-    Optional<Kept> kept = call.isPost() ? Optional.empty() : forms.get(call.field(FIELD));
+  boolean restore(PageCall call, String name) {
+    Optional<Kept> kept = call.isPost() ? Optional.empty() : find(call.field(FIELD), name);
     kept.ifPresent(form -> call.addFields(form.fields));
     return kept.isPresent();
+  }
+
+  private Optional<Kept> find(String key, String name) {
+    return forms.get(key).filter(kept -> kept.typist.equals(name));
+  }
+
+  boolean isOf(String key, String name) {
+    return find(key, name).isPresent();
   }
 }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.quorate.election.Zones;
@@ -48,13 +49,19 @@ record OfficerPages(
     }
     status.get().ifPresent(nodes -> health(call, nodes));
     SentLog.Counts mail = mailing.get();
+    IntPredicate needsNoMail =
+        index ->
+            heard
+                .map(LiveDesk.Heard::states)
+                .filter(codes -> codes.voted().get(index) || codes.revoked().get(index))
+                .isPresent();
     call.model.put(
         "mail",
         Map.of(
             "sent",
             words.count(mail.sent()),
             "failed",
-            words.count(mail.failed()),
+            words.count(mail.failedExcept(needsNoMail)),
             "unknown",
             words.count(mail.unknown())));
     call.show("overview");

@@ -50,7 +50,8 @@ final class PageCall {
 
   /** The fields that pages fill in themselves, and the one that none may show. */
   private static final Pattern NOT_TYPING =
-      Pattern.compile("token|once|typed|seen|action|add|proposal|shown\\w*|lang|news|password");
+      Pattern.compile(
+          "token|once|typed|typist|seen|action|add|proposal|shown\\w*|lang|news|password");
 
   final DeskWords words;
 

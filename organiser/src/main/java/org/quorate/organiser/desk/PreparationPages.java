@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,14 +40,15 @@ final class PreparationPages {
   private final PreparedFiles files;
   private final InstantSource clock;
 
-  PreparationPages(OrganiserSteps work, DeskBook book, InstantSource clock) {
+  PreparationPages(
+      OrganiserSteps work, DeskBook book, InstantSource clock, Supplier<Instant> deadline) {
     this.work = work;
     this.book = book;
     this.clock = clock;
     folder = work.folder;
     views = new StepViews(work, book, new FormSeal());
     election = new ElectionFormPages(work);
-    files = new PreparedFiles(folder);
+    files = new PreparedFiles(work, deadline);
   }
 
   /** Returns false if there is no such page. */
@@ -230,22 +232,14 @@ final class PreparationPages {
         Optional<String> fault = folder.faultWithList();
         model.put("fault", fault.orElse(""));
         model.put("summary", fault.isPresent() ? "" : summary());
-        model.put(
-            "hasPreview",
-            work.job(Step.MAKE_PREVIEW)
-                .filter(job -> job.view().state() == DeskJob.State.DONE)
-                .isPresent());
+        model.put("hasPreview", work.hasCurrentPreview());
       }
       case "codes" -> {
         model.put("hasCodes", Files.exists(folder.codes));
-        model.put("letters", files.links("letters"));
+        var letters = files.links("letters");
+        model.put("letters", letters);
         model.put("failures", files.failures());
-        var written = book.last(DeskBook.Act.PREPARE, StepViews.actionOf(Step.WRITE_LETTERS));
-        model.put(
-            "lettersAreOld",
-            Files.exists(folder.letters)
-                && written.isPresent()
-                && book.hasCorrectionsAfter(written.get().number()));
+        model.put("lettersAreOld", letters.isEmpty() && Files.exists(folder.letters));
       }
       case "result" -> {
         model.put("results", files.links("result"));

@@ -5,18 +5,25 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.quorate.organiser.prepare.OfficeFolder;
+import org.quorate.organiser.prepare.OrganiserSteps;
 
-/** Serves the organiser what the steps have written for her, and no other file of the folder. */
-record PreparedFiles(OfficeFolder folder) {
+/**
+ * Serves the organiser what the steps have written for her, while it is current, and no other file
+ * of the folder.
+ *
+ * @param deadline the one in force
+ */
+record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
   static final String PATH = "/prepare/files/";
   private static final Pattern NAME =
       Pattern.compile("(preview|letters|result)/((?:templates/)?\\w[\\w.-]*)");
@@ -31,23 +38,33 @@ record PreparedFiles(OfficeFolder folder) {
 
   List<Map<String, String>> failures() {
     return FAILURES.stream()
-        .filter(name -> Files.exists(folder.codes.resolveSibling(name)))
+        .filter(name -> Files.exists(work.folder.codes.resolveSibling(name)))
         .map(name -> Map.of("label", name, "link", PATH + name))
         .toList();
   }
 
   private Path place(String kind) {
     return switch (kind) {
-      case "preview" -> folder.preview;
-      case "letters" -> folder.letters;
-      default -> folder.site.resolve("result");
+      case "preview" -> work.folder.preview;
+      case "letters" -> work.folder.letters;
+      default -> work.folder.site.resolve("result");
+    };
+  }
+
+  private boolean isCurrent(String kind) throws IOException {
+    return switch (kind) {
+      case "preview" -> work.hasCurrentPreview();
+      case "letters" -> work.hasCurrentLetters(deadline.get());
+      default -> true;
     };
   }
 
   /** The files of one kind, as links. */
   List<Map<String, String>> links(String kind) throws IOException {
     try (Stream<Path> files =
-        Files.isDirectory(place(kind)) ? Files.list(place(kind)) : Stream.empty()) {
+        Files.isDirectory(place(kind)) && isCurrent(kind)
+            ? Files.list(place(kind))
+            : Stream.empty()) {
       return files
           .map(file -> String.valueOf(file.getFileName()))
           .sorted()
@@ -58,14 +75,17 @@ record PreparedFiles(OfficeFolder folder) {
 
   /** Returns false if there is no such file. */
   boolean send(PageCall call, String name) throws IOException {
-    if (name.equals("site.zip") && folder.codesAreOut()) {
+    if (name.equals("site.zip") && work.folder.codesAreOut()) {
       sendSite(call);
       return true;
     }
     Matcher parts = NAME.matcher(name);
-    Path file = parts.matches() ? place(parts.group(1)).resolve(parts.group(2)) : null;
+    Path file =
+        parts.matches() && isCurrent(parts.group(1))
+            ? place(parts.group(1)).resolve(parts.group(2))
+            : null;
     if (name.equals("election.toml") || FAILURES.contains(name)) {
-      file = folder.electionFile.resolveSibling(name);
+      file = work.folder.electionFile.resolveSibling(name);
     }
     if (file == null || !Files.isRegularFile(file)) {
       return false;
@@ -83,12 +103,12 @@ record PreparedFiles(OfficeFolder folder) {
   }
 
   private void sendSite(PageCall call) throws IOException {
-    try (Stream<Path> all = Files.walk(folder.site)) {
+    try (Stream<Path> all = Files.walk(work.folder.site)) {
       // After a failure the archive is left unfinished, so that it cannot pass for a whole one.
       ZipOutputStream zip = new ZipOutputStream(call.stream("application/zip", POLICY));
       zip.setLevel(Deflater.NO_COMPRESSION);
       for (Path file : all.filter(Files::isRegularFile).toList()) {
-        zip.putNextEntry(new ZipEntry(folder.site.relativize(file).toString()));
+        zip.putNextEntry(new ZipEntry(work.folder.site.relativize(file).toString()));
         transfer(file, zip);
       }
       zip.close();

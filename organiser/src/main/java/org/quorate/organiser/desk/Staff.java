@@ -27,7 +27,7 @@ public record Staff(String name, Role role, int limit, String passwordHash) {
     ORGANISER
   }
 
-  public static final int USUAL_LIMIT = 200;
+  static final int USUAL_LIMIT = 200;
 
   private static final String LETTERS = "abcdefghjkmnpqrstvwxyz0123456789";
 

@@ -57,15 +57,13 @@ record StaffListPage(DeskBook book, RecentValues<Map<String, String>> given) {
     Require.that(limit.matches("\\d{0,9}"), "give the limit as a whole number.");
     String name = otherName(call, self);
     String password = Staff.newPassword();
-    Staff earlier =
-        book.find(name).orElse(Staff.of(name, Staff.Role.CLERK, Staff.USUAL_LIMIT, password));
     Staff added =
-        Staff.of(
+        book.add(
+            self.name(),
             name,
-            role.isEmpty() ? earlier.role() : Staff.Role.valueOf(role),
-            limit.isEmpty() ? earlier.limit() : Integer.parseInt(limit),
-            password);
-    book.add(self.name(), added);
+            password,
+            role.isEmpty() ? null : Staff.Role.valueOf(role),
+            limit.isEmpty() ? null : Integer.valueOf(limit));
     // By way of an address, so that a reload makes no other password.
     String key = PageCall.randomName();
     given.put(self.name() + " " + key, Map.of("name", added.name(), "password", password), 0);

@@ -2,6 +2,7 @@ package org.quorate.organiser.desk;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.Set;
@@ -52,6 +53,12 @@ final class StaffPages implements WebFront.Pages {
     return Optional.ofNullable(members).map(open -> open.officer.live().definition());
   }
 
+  /** The one in force. There is none until the codes are out. */
+  Instant deadline() {
+    AboutMembers open = members;
+    return open == null ? Instant.MAX : open.clerk.work().deadline().get();
+  }
+
   @Override
   public void serve(PageCall call) throws IOException {
     Staff staff = signIns.find(call.cookie(COOKIE)).orElse(null);
@@ -98,7 +105,7 @@ final class StaffPages implements WebFront.Pages {
 
   private void serveOrExplain(PageCall call, Staff staff, @Nullable PreparationPages preparing)
       throws IOException {
-    if (typing.restore(call) && !call.path().equals("/")) {
+    if (typing.restore(call, staff.name()) && !call.path().equals("/")) {
       call.markUnsaved();
     }
     try {
@@ -125,7 +132,7 @@ final class StaffPages implements WebFront.Pages {
       }
     } else if (open != null && call.route().equals("POST /")) {
       // A browser can go back to this address, and its history does not hold whom she looked for.
-      call.redirect(typing.addressOf(typing.keep(call)));
+      call.redirect(typing.addressOf(typing.keep(call, staff.name()), staff.name()));
     } else if (open != null) {
       route(call, staff, open.clerk, open.officer);
     } else if (preparing != null) {
@@ -161,7 +168,10 @@ final class StaffPages implements WebFront.Pages {
   }
 
   private void askToSignIn(PageCall call) throws IOException {
-    String typed = call.isPost() ? typing.keep(call) : call.field(KeptTyping.FIELD);
+    String typed =
+        call.isPost()
+            ? typing.keep(call, call.field(KeptTyping.TYPIST))
+            : call.field(KeptTyping.FIELD);
     call.model.put(KeptTyping.FIELD, typed);
     if (call.isPost()) {
       // The field is this tab's own. The cookie serves if she loads the page anew.
@@ -177,8 +187,12 @@ final class StaffPages implements WebFront.Pages {
     if (cookie.isPresent()) {
       call.setCookie(COOKIE, cookie.get());
       String typed = call.field(KeptTyping.FIELD);
-      call.setCookie(KeptTyping.FIELD, "");
-      call.redirect(typing.addressOf(typed.isEmpty() ? call.cookie(KeptTyping.FIELD) : typed));
+      String name = Staff.plain(call.field("name"));
+      String waiting = call.cookie(KeptTyping.FIELD);
+      if (typing.isOf(waiting, name)) {
+        call.setCookie(KeptTyping.FIELD, "");
+      }
+      call.redirect(typing.addressOf(typed.isEmpty() ? waiting : typed, name));
     } else {
       call.model.put(KeptTyping.FIELD, call.field(KeptTyping.FIELD));
       call.model.put("problem", call.words.get("wrong_password"));

@@ -19,6 +19,7 @@ import org.quorate.election.Card;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.members.SectionNames;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.ListColumns;
@@ -257,6 +258,7 @@ public final class DefinitionSummary {
   }
 
   private void warnings(Definition d, Instant now) {
+    SectionNames.twins(d.sections()).ifPresent(twins -> lines.add("Warning: " + twins));
     lines.add("");
     int needed = ElectionFile.replicasNeeded(d.threshold());
     if (d.replicas().size() < needed) {

@@ -3,6 +3,7 @@ package org.quorate.organiser.electionfile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,6 +25,7 @@ import org.quorate.election.WorkerAddresses;
 import org.quorate.group.Entropy;
 import org.quorate.group.VerifyingKey;
 import org.quorate.organiser.BrowserAddress;
+import org.quorate.organiser.members.SectionNames;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.DefinitionRules;
 import org.quorate.protocol.definition.Manifest;
@@ -131,6 +133,17 @@ public final class ElectionFile {
   public static Definition read(Path file, String text, Cards cards, byte[] salt)
       throws IOException {
     return parse(file, text, top -> new ElectionFile(file, top, cards, true).definition(salt));
+  }
+
+  /** Refuses what the file of a signed election may hold, and a new election may not. */
+  public static void requireFitToSign(Path file, Definition definition, Instant now) {
+    Optional<String> twins = SectionNames.twins(definition.sections());
+    if (twins.isPresent()) {
+      throw new IllegalArgumentException(file + ": " + twins.get() + " Join them, or rename one.");
+    }
+    if (definition.closes().isBefore(now)) {
+      throw new IllegalArgumentException(file + ": the closing time has passed. Correct closes.");
+    }
   }
 
   /** With throwaway keys for every party, so that no card need exist yet. */

@@ -28,6 +28,7 @@ final class SectionTables {
   private final TomlTable top;
   private final List<TomlTable> tables;
   private final ListColumns columns;
+  private final SectionNames names;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final List<Band> bands = new ArrayList<>();
 
@@ -72,10 +73,11 @@ final class SectionTables {
         new ListColumns(
             top.has("section_column") || tables.size() > 1 ? top.text("section_column") : "",
             top.has("weight_column") ? top.text("weight_column") : "");
+    names = new SectionNames(tables.stream().map(table -> table.text("name")).toList());
     List<Band> all = new ArrayList<>();
     for (TomlTable table : tables) {
       int number = numbers.size();
-      if (numbers.put(SectionNames.key(table.text("name")), number) != null) {
+      if (numbers.put(SectionNames.spelling(table.text("name")), number) != null) {
         throw table.wrong("name", "is another section's too.");
       }
       if (top.has("spare_codes") && table.has("spare_codes")) {
@@ -193,13 +195,13 @@ final class SectionTables {
     }
     Set<Integer> asked = new TreeSet<>();
     for (String name : question.texts("sections")) {
-      Integer number = numbers.get(SectionNames.key(name));
-      if (number == null) {
+      List<Integer> found = names.find(name);
+      if (found.size() != 1) {
         throw question.wrong(
             "sections",
             "has " + DisplayText.quoted(name) + ", which is the name of no [[section]].");
       }
-      asked.add(number);
+      asked.addAll(found);
     }
     return asked;
   }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
@@ -59,6 +60,18 @@ public final class Letters {
   public static String write(
       MailMerge merge, boolean everyone, List<String> addressLines, Path folder, Progress progress)
       throws IOException {
+    return write(merge, everyone, addressLines, folder, progress, _ -> {});
+  }
+
+  /** The same, and {@code onLetter} takes the roll index of each letter's code. */
+  public static String write(
+      MailMerge merge,
+      boolean everyone,
+      List<String> addressLines,
+      Path folder,
+      Progress progress,
+      IntConsumer onLetter)
+      throws IOException {
     if (Files.exists(folder)) {
       throw new FileAlreadyExistsException(folder.toString());
     }
@@ -80,6 +93,7 @@ public final class Letters {
             }
             if (isDue(member, everyone) && !letters.leftOut.add(member, use)) {
               letters.add(member);
+              onLetter.accept(merge.index(member));
             }
           });
       letters.flush();

@@ -257,7 +257,7 @@ public final class MailMerge {
     return manifest.definition();
   }
 
-  VotingState state() {
+  public VotingState state() {
     return voting.get();
   }
 
@@ -273,9 +273,7 @@ public final class MailMerge {
       if (linked.isPresent()) {
         return state.voted().get(linked.get().index()) ? Use.VOTED : byAddress(linked.get());
       }
-      return placeColumn >= 0 && state.voted().get(Integer.parseInt(member.cell(placeColumn)))
-          ? Use.VOTED
-          : Use.LIVE;
+      return place(member).filter(state.voted()::get).isPresent() ? Use.VOTED : Use.LIVE;
     }
     int index = index(member);
     if (state.revoked().get(index) || (corrections != null && corrections.isRevoked(index))) {
@@ -296,6 +294,16 @@ public final class MailMerge {
   /** Her code's place in the roll. */
   int index(Member member) {
     return Credential.parse(manifest, cell(member, "code")).member();
+  }
+
+  /** The same, if the list tells it. */
+  Optional<Integer> place(Member member) {
+    if (hasCodes()) {
+      return Optional.of(index(member));
+    }
+    return placeColumn < 0
+        ? Optional.empty()
+        : Optional.of(Integer.valueOf(member.cell(placeColumn)));
   }
 
   /** The voting page's address as the codes give it, for no language in particular. Or empty. */

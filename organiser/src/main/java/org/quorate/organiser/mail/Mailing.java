@@ -294,6 +294,7 @@ public final class Mailing {
         throw new IOException(member.about("has a message that cannot be made: " + e), e);
       }
       UUID key = keys.of(member);
+      String whose = keys.whose(member);
       Attempt attempt;
       try {
         attempt = connection.send(message, () -> log.note(key, State.UNKNOWN));
@@ -303,9 +304,9 @@ public final class Mailing {
         return;
       }
       if (attempt.ending() == Ending.SENT) {
-        log.note(key, State.SENT);
+        log.noteEnd(key, State.SENT, whose);
       } else if (attempt.ending() != Ending.UNKNOWN) {
-        log.note(key, job.before == State.UNKNOWN ? State.UNKNOWN : State.FAILED);
+        log.noteEnd(key, job.before == State.UNKNOWN ? State.UNKNOWN : State.FAILED, whose);
       }
       settle(job, attempt);
     }

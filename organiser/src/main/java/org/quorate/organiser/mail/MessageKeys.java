@@ -23,6 +23,19 @@ record MessageKeys(MailMerge merge, int round, SentLog log) {
         : key(member, "", merge.cell(member, "code"));
   }
 
+  /** The same for her messages of one kind, whatever their address. */
+  String whose(Member member) {
+    return merge.kind()
+        + " "
+        + merge
+            .place(member)
+            .map(String::valueOf)
+            .orElseGet(
+                () ->
+                    SentLog.key(merge.manifest.idHex(), MemberIds.likeness(member.id()))
+                        .toString());
+  }
+
   /** The state that earlier runs left. */
   State before(Member member) {
     return log.before(of(member)).orElseGet(() -> inVersion1(member));

@@ -14,11 +14,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +32,9 @@ import org.quorate.tlog.Sha256;
 
 /**
  * What became of each message, so that a later run sends none twice. A line is a version, a state
- * and a message's key, or the voting page's address. It holds no member's name, address or code. A
- * log of version 1 goes on in version 2, after a line that says so.
+ * and a message's key, or the voting page's address. A failure also says whose it is. The log holds
+ * no member's name, address or code. One of an earlier version goes on in the latest, after a line
+ * that says so.
  */
 public final class SentLog implements AutoCloseable {
   /** From the least to the most that can have arrived. */
@@ -44,10 +48,13 @@ public final class SentLog implements AutoCloseable {
   }
 
   private static final String VERSION_1 = "quorate-sent-log/1";
-  private static final String VERSION_2 = "quorate-sent-log/2";
+  private static final String LATEST = "quorate-sent-log/3";
+  private static final Set<String> LATER_VERSIONS = Set.of("quorate-sent-log/2", LATEST);
   private static final String SITE = "SITE ";
   private static final Pattern MESSAGE =
-      Pattern.compile("(UNSENT|FAILED|UNKNOWN|SENT) ([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})");
+      Pattern.compile(
+          "(UNSENT|FAILED|UNKNOWN|SENT) ([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})(?: (\\w+ [0-9a-f-]+))?");
+  private static final Pattern WITH_INDEX = Pattern.compile("\\w+ (\\d{1,9})");
 
   private final FileChannel channel;
 
@@ -61,6 +68,9 @@ public final class SentLog implements AutoCloseable {
 
   /** For each message that has failed, how many lines of messages came before its last failure. */
   private final Map<UUID, Long> failedAt = new HashMap<>();
+
+  /** By whose it is, the last message that failed. */
+  private final Map<String, UUID> lastFailure = new HashMap<>();
 
   private long lines;
   private boolean hasVersion1Keys;
@@ -111,21 +121,42 @@ public final class SentLog implements AutoCloseable {
     }
   }
 
-  /** How many messages stand in each state. */
-  public record Counts(long sent, long failed, long unknown) {}
+  /**
+   * How many messages stand in each state.
+   *
+   * @param failedCodes the roll indexes of the failed ones' members, where they are known
+   */
+  public record Counts(long sent, long failed, long unknown, List<Integer> failedCodes) {
+    public static final Counts NONE = new Counts(0, 0, 0, List.of());
+
+    public long failedExcept(IntPredicate index) {
+      return failed - failedCodes.stream().filter(index::test).count();
+    }
+  }
 
   /** It needs no lock. All are 0 if there is no such file. */
   public static Counts countsIn(Path file) throws IOException {
-    Map<UUID, State> last = new HashMap<>();
-    if (Files.isRegularFile(file)) {
-      try (FileChannel channel = FileChannel.open(file, READ)) {
-        var _ = new SentLog(channel, null).read(file, last::put);
-      }
+    if (!Files.isRegularFile(file)) {
+      return Counts.NONE;
     }
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      SentLog log = new SentLog(channel, null);
+      var _ = log.read(file, log.before::put);
+      return log.counts();
+    }
+  }
+
+  private Counts counts() {
     return new Counts(
-        Collections.frequency(last.values(), State.SENT),
-        Collections.frequency(last.values(), State.FAILED),
-        Collections.frequency(last.values(), State.UNKNOWN));
+        Collections.frequency(before.values(), State.SENT),
+        Collections.frequency(before.values(), State.FAILED),
+        Collections.frequency(before.values(), State.UNKNOWN),
+        lastFailure.entrySet().stream()
+            .filter(one -> before.get(one.getValue()) == State.FAILED)
+            .map(one -> WITH_INDEX.matcher(one.getKey()))
+            .filter(Matcher::matches)
+            .map(whose -> Integer.valueOf(whose.group(1)))
+            .toList());
   }
 
   private record End(long bytes, String version) {}
@@ -134,8 +165,8 @@ public final class SentLog implements AutoCloseable {
     End end = read(file, this::remember);
     length = end.bytes;
     channel.truncate(length);
-    if (!end.version.equals(VERSION_2)) {
-      append(VERSION_2);
+    if (!end.version.equals(LATEST)) {
+      append(LATEST);
     }
   }
 
@@ -157,16 +188,21 @@ public final class SentLog implements AutoCloseable {
       String stored = lineOf(in);
       long end = whole + stored.length() + 1;
       String line = stored.stripTrailing();
-      if (end > size && (whole > 0 || VERSION_1.startsWith(line) || VERSION_2.equals(line))) {
+      if (end > size
+          && (whole > 0 || VERSION_1.startsWith(line) || LATER_VERSIONS.contains(line))) {
         break;
       }
       Matcher message = MESSAGE.matcher(line);
-      if (line.equals(VERSION_2) || (whole == 0 && line.equals(VERSION_1))) {
+      if (LATER_VERSIONS.contains(line) || (whole == 0 && line.equals(VERSION_1))) {
         version = line;
-      } else if (version.equals(VERSION_2) && line.startsWith(SITE)) {
+      } else if (LATER_VERSIONS.contains(version) && line.startsWith(SITE)) {
         site = line.substring(SITE.length());
       } else if (whole > 0 && message.matches()) {
-        messages.accept(UUID.fromString(message.group(2)), State.valueOf(message.group(1)));
+        UUID key = UUID.fromString(message.group(2));
+        messages.accept(key, State.valueOf(message.group(1)));
+        if (message.group(4) != null) {
+          lastFailure.put(message.group(4), key);
+        }
         hasVersion1Keys |= version.equals(VERSION_1);
       } else {
         throw new IOException(
@@ -215,6 +251,15 @@ public final class SentLog implements AutoCloseable {
     if (!address.isEmpty() && !address.equals(site)) {
       site = address;
       append(SITE + address);
+    }
+  }
+
+  /** Notes how a message ended. It takes the place of one of hers that failed in an earlier run. */
+  void noteEnd(UUID key, State state, String whose) throws IOException {
+    append(state + " " + key + (state == State.FAILED ? " " + whose : ""));
+    UUID earlier = lastFailure.get(whose);
+    if (earlier != null && !earlier.equals(key) && before.get(earlier) == State.FAILED) {
+      note(earlier, State.UNSENT);
     }
   }
 

@@ -7,10 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.organiser.DisplayText;
+import org.quorate.protocol.definition.Sections;
 
 /** Finds an election's section by any spelling of its name. */
 public final class SectionNames {
@@ -28,7 +30,7 @@ public final class SectionNames {
   private final Map<String, Integer> bySpelling = new HashMap<>();
   private final Map<String, List<Integer>> byKey;
 
-  SectionNames(List<String> names) {
+  public SectionNames(List<String> names) {
     for (int section = 0; section < names.size(); section++) {
       bySpelling.put(spelling(names.get(section)), section);
     }
@@ -51,7 +53,7 @@ public final class SectionNames {
   }
 
   /** All that set sections apart before 0.6.0, so a signed election can have two with one key. */
-  private static String spelling(String name) {
+  public static String spelling(String name) {
     return trimmed(Normalizer.normalize(name, Normalizer.Form.NFKC)).toLowerCase(Locale.ROOT);
   }
 
@@ -59,11 +61,29 @@ public final class SectionNames {
     return ENDS.matcher(SPACES.matcher(name).replaceAll(" ")).replaceAll("");
   }
 
+  /** The numbers of the sections that this name can mean. */
+  public List<Integer> find(String name) {
+    Integer spelled = bySpelling.get(spelling(name));
+    return spelled != null ? List.of(spelled) : byKey.getOrDefault(key(name), List.of());
+  }
+
+  /** Names two sections with one key, which only an election that is already signed may have. */
+  public static Optional<String> twins(Sections sections) {
+    Map<String, String> seen = new HashMap<>();
+    for (Sections.Section section : sections.sections()) {
+      String earlier = seen.put(key(section.name()), section.name());
+      if (earlier != null) {
+        return Optional.of(
+            "the sections %s and %s have one name, so no new election can have both."
+                .formatted(DisplayText.quoted(earlier), DisplayText.quoted(section.name())));
+      }
+    }
+    return Optional.empty();
+  }
+
   /** Throws with words that can follow a member's id. */
   int numberOf(String name) {
-    Integer spelled = bySpelling.get(spelling(name));
-    List<Integer> found =
-        spelled != null ? List.of(spelled) : byKey.getOrDefault(key(name), List.of());
+    List<Integer> found = find(name);
     if (found.size() != 1) {
       throw new IllegalArgumentException(
           "is in no section: the election has %s %s"

@@ -4,12 +4,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
@@ -81,6 +83,7 @@ public final class OrganiserSteps implements AutoCloseable {
   public final Settings settings;
   private final HelpDeskOpener opener;
   private volatile @Nullable HelpDesk helpDesk;
+  private volatile @Nullable LetterSources letters;
   private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
   private volatile Map<String, Invitation> invitations = Map.of();
 
@@ -181,10 +184,11 @@ public final class OrganiserSteps implements AutoCloseable {
           MemberList.Checked checked =
               list.check(job.progress()).warning(Census.unreadWeights(list, columns));
           job.say(checked.columns());
-          checked.warnings().forEach(warning -> job.say("warning: " + warning));
+          Consumer<String> warn = warning -> job.say("warning: " + warning);
+          checked.warnings().forEach(warn);
           ElectionDraft draft = folder.draft();
           draft
-              .count(Census.tables(list, columns, job.progress()))
+              .count(Census.tables(list, columns, job.progress(), warn))
               .forEach(note -> job.say("note: " + note));
           folder.write(draft.text());
           folder.noteCounted(true);
@@ -208,6 +212,13 @@ public final class OrganiserSteps implements AutoCloseable {
             "",
             List.of());
     return start(Step.MAKE_PREVIEW, _ -> preview.writeTo(folder.preview));
+  }
+
+  /** Whether this run of the desk has made a preview since the last edit. */
+  public boolean hasCurrentPreview() {
+    return job(Step.MAKE_PREVIEW)
+        .filter(job -> job.view().state() == DeskJob.State.DONE)
+        .isPresent();
   }
 
   private void requireSoundFile() throws IOException {
@@ -336,7 +347,18 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   public DeskJob writeLetters(boolean everyone, List<String> address) {
-    return start(Step.WRITE_LETTERS, job -> signed().writeLetters(everyone, address, job));
+    return start(
+        Step.WRITE_LETTERS,
+        job -> {
+          letters = null;
+          letters = signed().writeLetters(everyone, address, job);
+        });
+  }
+
+  /** Whether this run of the desk has made letters, and nothing in them has changed since. */
+  public boolean hasCurrentLetters(Instant deadline) throws IOException {
+    LetterSources made = letters;
+    return made != null && made.areUnchanged(deadline);
   }
 
   public DeskJob deleteCodes() {

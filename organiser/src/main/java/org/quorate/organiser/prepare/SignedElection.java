@@ -188,14 +188,20 @@ record SignedElection(
     Require.that(report.isComplete(), "some members were not reached.");
   }
 
-  void writeLetters(boolean everyone, List<String> address, DeskJob job) throws IOException {
+  LetterSources writeLetters(boolean everyone, List<String> address, DeskJob job)
+      throws IOException {
+    LetterSources sources = new LetterSources(folder, deskWithCodes());
     merge(
         Kind.LETTER,
         job,
         merge -> {
           deleteLetters();
-          job.say(Letters.write(merge, everyone, address, folder.letters, job.progress()));
+          sources.deadline = merge.state().deadline();
+          job.say(
+              Letters.write(
+                  merge, everyone, address, folder.letters, job.progress(), sources.codes::set));
         });
+    return sources;
   }
 
   private void deleteLetters() throws IOException {

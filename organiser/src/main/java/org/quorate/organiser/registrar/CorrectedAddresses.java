@@ -1,7 +1,9 @@
 package org.quorate.organiser.registrar;
 
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -56,5 +58,13 @@ public final class CorrectedAddresses {
   public synchronized boolean isRevoked(int index) throws IOException {
     var _ = current();
     return revoked.contains(index);
+  }
+
+  /** By roll index, each corrected member as she is now, and nobody for each revoked code. */
+  public synchronized Map<Integer, Optional<Holder>> changes() throws IOException {
+    Map<Integer, Optional<Holder>> all = new HashMap<>();
+    current().forEach((index, member) -> all.put(index, Optional.of(member)));
+    revoked.forEach(index -> all.put(index, Optional.empty()));
+    return all;
   }
 }

@@ -98,8 +98,8 @@ final class SetUpState {
                 .formatted(kept.version(), sketch.version()));
       }
     }
-    if (coordinatorFiles == null && sketch.closes().isBefore(Instant.now())) {
-      throw new IllegalArgumentException(file + ": the closing time has passed. Correct closes.");
+    if (coordinatorFiles == null) {
+      ElectionFile.requireFitToSign(file, sketch, Instant.now());
     }
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.MailPreview;
 import org.quorate.organiser.mail.Messages;
@@ -225,7 +225,7 @@ class SectionTablesTest {
               .formatted(id, marks.get(section % marks.size()), section, 1 + random.nextInt(3)));
     }
     MemberList list = list(rows.toString());
-    String tables = Census.tables(list, new ListColumns("Region", "Votes"), Progress.NONE);
+    String tables = Census.tables(list, new ListColumns("Region", "Votes"), Progress.NONE, _ -> {});
     Definition definition = read("questions = ['Merge?']\n" + tables);
     assertEquals(800, definition.sections().sections().size());
     assertEquals(20_000, Banding.of(definition).bandsOfRows(list, Progress.NONE).length);
@@ -234,7 +234,7 @@ class SectionTablesTest {
   @Test
   void aFinalStopMakesNoNewSection() throws IOException {
     MemberList list = list("Member ID,Region\n1,South\n2,South.\n3,south .\n4,1.1\n5,11\n");
-    String tables = Census.tables(list, new ListColumns("Region", ""), Progress.NONE);
+    String tables = Census.tables(list, new ListColumns("Region", ""), Progress.NONE, _ -> {});
     assertTrue(tables.contains("name = \"South\"\nmembers = 3"), tables);
     assertEquals(3, tables.lines().filter("[[section]]"::equals).count());
   }
@@ -277,9 +277,18 @@ class SectionTablesTest {
   }
 
   @Test
-  @KnownBug(id = "B1425", failsWith = "is another section's too")
   void aFileThatAnEarlierReleaseSignedIsStillRead() throws IOException {
     Definition read = read(SECTIONS.replace("North", "Gießen").replace("South", "GIESSEN"));
     assertEquals(2, read.sections().sections().size());
+    assertEquals(papersOf(read(SECTIONS)), papersOf(read));
+    var refusal =
+        assertThrows(
+            IllegalArgumentException.class,
+            () -> ElectionFile.requireFitToSign(dir, read, Instant.EPOCH));
+    assertTrue(String.valueOf(refusal.getMessage()).contains("have one name"), refusal.toString());
+  }
+
+  private static List<List<Integer>> papersOf(Definition definition) {
+    return definition.sections().sections().stream().map(Sections.Section::papers).toList();
   }
 }

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.SentLog.State;
@@ -28,7 +30,8 @@ class FrozenSentLogTest {
       log.noteSite("https://vote.example.org/");
       for (Messages.Kind kind : Messages.Kind.values()) {
         for (State state : State.values()) {
-          log.note(keys(kind, log).of(firstMember()), state);
+          MessageKeys keys = keys(kind, log);
+          log.noteEnd(keys.of(firstMember()), state, keys.whose(firstMember()));
         }
       }
     }
@@ -36,9 +39,11 @@ class FrozenSentLogTest {
         Files.readString(FROZEN.resolve("sent")), Files.readString(folder.resolve("sent")));
   }
 
-  @Test
-  void aLogOfVersion1StillKnowsHerMessage(@TempDir Path folder) throws IOException {
-    try (SentLog log = SentLog.open(Files.copy(FROZEN.resolve("sent-1"), folder.resolve("sent")))) {
+  @ParameterizedTest
+  @ValueSource(strings = {"sent-1", "sent-2"})
+  void aLogOfAnEarlierVersionStillKnowsHerMessage(String name, @TempDir Path folder)
+      throws IOException {
+    try (SentLog log = SentLog.open(Files.copy(FROZEN.resolve(name), folder.resolve("sent")))) {
       assertEquals(State.SENT, keys(Messages.Kind.CODE, log).before(firstMember()));
     }
   }

@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.election.Progress;
 import org.quorate.organiser.mail.Mailing.Resend;
 import org.quorate.organiser.mail.Messages.Kind;
@@ -85,13 +84,18 @@ class RelayTroubleTest extends MailFixture {
   }
 
   @Test
-  @KnownBug(id = "B1424", failsWith = "failed=1")
   void aFailureIsNoLongerCountedOnceItsMemberIsReached() throws IOException {
     relay.onRecipient = to -> to.startsWith("m3@") ? "550 5.1.1 no such user" : "250 ok";
     send();
+    rows.set(3, row(3, "Member 3", "m3@example.com", ""));
+    send();
+    SentLog.Counts counts = SentLog.countsIn(dir.resolve("sent"));
+    assertEquals(1, counts.failedExcept(_ -> false));
+    assertEquals(0, counts.failedExcept(_ -> true));
     rows.set(3, row(3, "Member 3", "right@example.org", ""));
     assertAllArriveOnce();
-    assertEquals(new SentLog.Counts(MEMBERS, 0, 0), SentLog.countsIn(dir.resolve("sent")));
+    assertEquals(
+        new SentLog.Counts(MEMBERS, 0, 0, List.of()), SentLog.countsIn(dir.resolve("sent")));
   }
 
   @Test

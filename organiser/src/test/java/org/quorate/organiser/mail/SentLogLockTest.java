@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.organiser.OtherProcess;
@@ -37,7 +38,7 @@ class SentLogLockTest {
     Path file = dir.resolve("mail.sent");
     assertHolds("one write failed", OtherProcess.output(CrampedMailing.class, file));
     SentLog.open(file).close();
-    assertEquals(new SentLog.Counts(2, 0, 0), SentLog.countsIn(file));
+    assertEquals(new SentLog.Counts(2, 0, 0, List.of()), SentLog.countsIn(file));
   }
 
   /** A limit on its files' size stands for a disk that is full for a moment. */

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +21,7 @@ import org.quorate.protocol.definition.ListColumns;
 /** Sections and weights as people write them. */
 class CensusTest {
   @TempDir Path dir;
+  private final List<String> warnings = new ArrayList<>();
 
   private Path file(String list) throws IOException {
     return Files.writeString(dir.resolve("members.csv"), list);
@@ -26,7 +29,7 @@ class CensusTest {
 
   private String count(String list, String section, String weight) throws IOException {
     return Census.tables(
-        MemberList.of(file(list)), new ListColumns(section, weight), Progress.NONE);
+        MemberList.of(file(list)), new ListColumns(section, weight), Progress.NONE, warnings::add);
   }
 
   private void assertCounted(String wanted, String list, String section, String weight)
@@ -124,5 +127,20 @@ class CensusTest {
   @Test
   void aSeparatorAtTheEndOfEachRowChangesNoWeight() throws IOException {
     assertCounted("5 = 1", "id,Shares,name\n1,5,Al,\n", "", "Shares");
+  }
+
+  @Test
+  void aColumnOfNumbersMayFollowTheWeightsInRowsOfAnyLength() throws IOException {
+    String list = "id,Shares,Branch,Notes\n1,5,101\n2,3,102,paid\n";
+    assertCounted("{ 3 = 1, 5 = 1 }", list, "", "Shares");
+    assertTrue(warnings.toString().contains("3,102, which is read as the weight 3"), "" + warnings);
+    assertRefused("line 4", list + "3,1,200,101\n", "", "Shares");
+    assertRefused("line 4", list + "3,1,200,101,paid\n", "", "Shares");
+  }
+
+  /** B1600. */
+  @Test
+  void butNotIfSomeRowLacksItsNumber() {
+    assertRefused("line 4", "id,Shares,Branch,Notes\n1,5\n2,3,102\n3,1,200\n", "", "Shares");
   }
 }
