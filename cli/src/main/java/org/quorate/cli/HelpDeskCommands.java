@@ -257,10 +257,7 @@ final class HelpDeskCommands {
           && !cancel
           && desk.board().manifest().definition().paperVoting().isPresent()) {
         System.err.println(
-            "note: the envelope of her earlier letter still counts, unless she votes online or posts a newer one, or that letter says otherwise. To cancel a lost or stolen letter, run "
-                + (desk.board().manifest().definition().paperVersion() > 1
-                    ? "this with --cancel-letters."
-                    : "`quorate roll revoke` and then `quorate roll add`.")
+            "note: the envelope of her earlier letter still counts, unless she votes online or posts a newer one, or that letter says otherwise. To cancel a lost or stolen letter, run this with --cancel-letters."
                 + (move
                     ? " If the move changes her questions, or whether she is counted in public, it no longer counts: tell her to vote again."
                     : ""));

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.PaperFiles;
 import org.quorate.base.PendingFile;
@@ -18,6 +19,8 @@ import org.quorate.election.Progress;
 import org.quorate.group.VerifyingKey;
 import org.quorate.organiser.paper.EnvelopeSort;
 import org.quorate.organiser.paper.SignedPaper;
+import org.quorate.organiser.registrar.CancelledLetters;
+import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.paper.Appointment;
 import picocli.CommandLine.Command;
@@ -63,6 +66,12 @@ final class PaperCommand {
             "For a deputy: one authority's file from `quorate paper appoint`. Repeat it for each.")
     private List<Path> appointments = new ArrayList<>();
 
+    @Option(
+        names = "--cancelled",
+        paramLabel = "FILE",
+        description = "If this asks for it: the registrar's file from `quorate roll cancelled`.")
+    private @Nullable Path cancelled;
+
     EnvelopeSort sort() throws IOException {
       if (!Files.isDirectory(record)) {
         throw new IllegalArgumentException(
@@ -73,7 +82,7 @@ final class PaperCommand {
         Audit audit = new Audit(copy).progress(Progress.to(System.err));
         id.get().ifPresent(audit::election);
         return new EnvelopeSort(
-            audit.run(), record, officer.signing(), keys, appointments, envelopes);
+            audit.run(), record, officer.signing(), keys, appointments, envelopes, cancelled);
       }
     }
   }
@@ -174,5 +183,22 @@ final class PaperCommand {
     System.out.printf(
         "%nWrote %s and %s. Publish both with the record.%n",
         file, received.record.resolve(PaperFiles.ENVELOPES));
+  }
+
+  @Command(
+      name = "cancelled",
+      description = "Registrar: list cancelled letters, if the paper officer's `paper sort` asks.",
+      footer = {
+        "%nExample:",
+        "  quorate roll cancelled --election election --secret roll.secret \\",
+        "    --out cancelled.csv"
+      })
+  static final class Cancelled extends HelpDeskCommands.MakesList {
+    @Override
+    int run(HelpDesk desk) throws IOException {
+      CancelledLetters.write(desk, out);
+      System.out.println("Wrote " + out + ", for the paper officer. It holds no name or code.");
+      return 0;
+    }
   }
 }

@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
       RegisterCommands.BackUp.class,
       HelpDeskCommands.Waiting.class,
       HelpDeskCommands.LookUp.class,
+      PaperCommand.Cancelled.class,
       RecoveryCommands.Export.class,
       RecoveryCommands.Repost.class
     },

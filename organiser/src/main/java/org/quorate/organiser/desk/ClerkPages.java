@@ -73,7 +73,7 @@ record ClerkPages(Casework work, FormSeal seal) {
     call.model.put(
         "isAsked",
         work.live().proposals().stream().anyMatch(one -> one.member().id().equals(member.id())));
-    call.model.put("canCancel", work.live().definition().paperVersion() > 1);
+    call.model.put("canCancel", work.live().definition().paperVoting().isPresent());
     call.model.put("obstacle", work.obstacle(member).map(call.words::get).orElse(""));
     call.model.put("hasBands", !work.live().banding.isSingle());
     call.model.putIfAbsent("form", form(member));

@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.quorate.audit.PaperAudit;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sections;
@@ -19,10 +21,20 @@ import org.quorate.protocol.roll.EnvelopeCode.Rule;
 final class EnvelopeOwners {
   private final Parameters parameters;
   private final PaperAudit log;
+  private final BiPredicate<Integer, Integer> cancels;
   private final Set<Integer> replacements;
   private final Map<Integer, List<EnvelopeCode>> receivedByIndex;
 
-  EnvelopeOwners(Parameters parameters, PaperAudit log, List<EnvelopeCode> received) {
+  /**
+   * {@code cancels} tells, of an old and a new index, whether that change cancelled letters outside
+   * the log.
+   */
+  EnvelopeOwners(
+      Parameters parameters,
+      PaperAudit log,
+      BiPredicate<Integer, Integer> cancels,
+      List<EnvelopeCode> received) {
+    this.cancels = cancels;
     this.parameters = parameters;
     this.log = log;
     replacements = new HashSet<>(log.replacedBy().values());
@@ -62,9 +74,14 @@ final class EnvelopeOwners {
     if (envelope.rule() == Rule.LAPSING) {
       return Optional.of("she got a new code, and its letter says that it then no longer counts");
     }
-    return haveOneBallotPaper(envelope.member(), owner)
-        ? Optional.empty()
-        : Optional.of("she was moved, and has another ballot paper");
+    if (!haveOneBallotPaper(envelope.member(), owner)) {
+      return Optional.of("she was moved, and has another ballot paper");
+    }
+    List<Integer> codes = log.codesFrom(envelope.member());
+    return IntStream.range(1, codes.size())
+            .anyMatch(i -> cancels.test(codes.get(i - 1), codes.get(i)))
+        ? Optional.of("its letter was cancelled")
+        : Optional.empty();
   }
 
   private List<EnvelopeCode> receivedWith(int index) {

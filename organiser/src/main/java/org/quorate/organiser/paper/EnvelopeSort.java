@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.audit.AuditReport;
 import org.quorate.audit.PaperAudit;
 import org.quorate.base.PendingFile;
@@ -28,6 +30,7 @@ import org.quorate.election.SmallFile;
 import org.quorate.group.SigningKey;
 import org.quorate.organiser.Csv;
 import org.quorate.organiser.members.FilledSheet;
+import org.quorate.organiser.registrar.CancelledLetters;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.PaperVoting;
 import org.quorate.protocol.definition.Parameters;
@@ -75,6 +78,7 @@ public final class EnvelopeSort {
    * @param keyFile where the key came from
    * @param appointed a deputy's appointments, or none for the paper officer
    * @param list a text file with each envelope's code on a line
+   * @param cancelled the registrar's {@link CancelledLetters}, if she has given them
    */
   public EnvelopeSort(
       AuditReport report,
@@ -82,7 +86,8 @@ public final class EnvelopeSort {
       SigningKey key,
       Path keyFile,
       List<Path> appointed,
-      Path list)
+      Path list,
+      @Nullable Path cancelled)
       throws IOException {
     if (!report.ok()) {
       throw new IllegalArgumentException("the record fails its audit: " + report.problem());
@@ -109,7 +114,13 @@ public final class EnvelopeSort {
       throw new IllegalStateException(
           "the online count is not in this record. Open no envelope yet. Run `quorate mirror` again once voting has closed and the authorities have opened.");
     }
-    received = read(list, ElectionFolder.openAndCheck(record, Progress.NONE));
+    CancelledLetters letters =
+        cancelled == null ? CancelledLetters.NOT_GIVEN : CancelledLetters.read(manifest, cancelled);
+    received =
+        read(
+            list,
+            ElectionFolder.openAndCheck(record, Progress.NONE),
+            paper.version() == 1 ? letters::cancels : (_, _) -> false);
     List<Received> counted =
         received.stream()
             .filter(each -> each.whySetAside.isEmpty())
@@ -149,7 +160,8 @@ public final class EnvelopeSort {
   }
 
   /** A slip must not cost a member her vote, so every line must be right before any is sorted. */
-  private List<Received> read(Path list, PublicFiles roll) throws IOException {
+  private List<Received> read(Path list, PublicFiles roll, BiPredicate<Integer, Integer> cancels)
+      throws IOException {
     PaperAudit log = Objects.requireNonNull(report.paper());
     List<FilledSheet.Row> rows = rowsOf(list);
     List<String> lines = rows.stream().map(row -> String.join("", row.cells())).toList();
@@ -157,7 +169,7 @@ public final class EnvelopeSort {
         lines.parallelStream().map(line -> EnvelopeCode.check(manifest, roll, key, line)).toList();
     EnvelopeOwners owners =
         new EnvelopeOwners(
-            manifest.parameters(), log, codes.stream().flatMap(Optional::stream).toList());
+            manifest.parameters(), log, cancels, codes.stream().flatMap(Optional::stream).toList());
     // A member could sign her index twice, with other letters.
     Map<Map.Entry<Integer, EnvelopeCode.Rule>, Received> all = new LinkedHashMap<>();
     List<String> faults = new ArrayList<>();

@@ -33,6 +33,9 @@ final class ChangeJournal {
   /** The next change to activate this spare also cancels her letters. */
   static final String CANCELLING = "cancelling";
 
+  /** The same in an election whose log cannot say so. See {@link CancelledLetters}. */
+  static final String VOIDING = "voiding";
+
   static final String DOUBTED = "doubted";
   static final String SETTLED = "settled";
   static final String ASKED = "asked";
@@ -45,6 +48,8 @@ final class ChangeJournal {
   private final List<Twins> twins = new ArrayList<>();
 
   private final Set<Integer> cancelling = new HashSet<>();
+  private final Set<Integer> voiding = new HashSet<>();
+  private final Set<Integer> activatedElsewhere = new HashSet<>();
   private final BitSet promised = new BitSet();
   private final Map<String, Change> pending = new LinkedHashMap<>();
 
@@ -158,6 +163,7 @@ final class ChangeJournal {
       case "resumed" -> promise(change);
       case "followed" -> {
         followed++;
+        activatedElsewhere.add(spare);
         changedElsewhere.add(id);
         return applyChange("promised", fields, standing) && applyChange("logged", fields, standing);
       }
@@ -191,6 +197,7 @@ final class ChangeJournal {
         }
       }
       case CANCELLING -> cancelling.add(spare);
+      case VOIDING -> voiding.add(spare);
       case "copied" -> copied.add(change.activate());
       case "handing" -> {
         handedOnce.remove(change.activate());
@@ -211,6 +218,7 @@ final class ChangeJournal {
         setPromised(change, false);
         copied.remove(change.activate());
         cancelling.remove(spare);
+        voiding.remove(spare);
       }
       default -> {
         return false;
@@ -311,7 +319,11 @@ final class ChangeJournal {
   }
 
   boolean hasCancelled(int spare) {
-    return cancelling.contains(spare);
+    return cancelling.contains(spare) || voiding.contains(spare);
+  }
+
+  boolean wasActivatedElsewhere(int spare) {
+    return activatedElsewhere.contains(spare);
   }
 
   boolean isAddition(int index) {

@@ -38,6 +38,7 @@ final class ChangePlan {
   private final Doubts doubts;
   private final boolean mayMove;
   private final boolean cancels;
+  private final boolean logCancels;
   private final List<String> unlike;
   private final @Nullable Requests requests;
   private final @Nullable IdChange idChange;
@@ -72,9 +73,10 @@ final class ChangePlan {
     this.doubts = doubts;
     mayMove = permit.move();
     cancels = permit.cancel();
+    logCancels = cancels && desk.board().manifest().definition().paperVersion() > 1;
     Require.that(
-        !cancels || desk.board().manifest().definition().paperVersion() > 1,
-        "in this election a new code cannot cancel a letter. Run `quorate roll revoke` and then `quorate roll add`.");
+        !cancels || desk.board().manifest().definition().paperVoting().isPresent(),
+        "this election takes no paper ballots, so any new code cancels her letter.");
     unlike = permit.unlike();
     this.idChange = idChange;
     this.requests = requests;
@@ -113,7 +115,7 @@ final class ChangePlan {
               "the election has closed, so its roll cannot be amended.");
         } else {
           Holder now = upToDate.apply(holder.get());
-          changes.add(new Change(now, takeSpare(now, spares), cancels));
+          changes.add(new Change(now, takeSpare(now, spares), logCancels));
           Holder earlier = register.find(asked.id()).orElse(now);
           notes.addAll(now.changesFrom(earlier));
           if (now.hasCode() && !now.isStoredLike(earlier)) {
@@ -159,6 +161,7 @@ final class ChangePlan {
         || (idChange != null && refusals.isEmpty())) {
       register.atOnce(
           () -> {
+            register.voidLetters(cancels && !logCancels ? changes : List.of());
             register.begin(changes);
             register.correct(corrected);
             register.settle(addressed);
@@ -234,12 +237,13 @@ final class ChangePlan {
             "%s for %s was interrupted. Run that again first."
                 .formatted(Action.of(begun).command(), who));
       }
+      boolean begunCancels = register.journal().hasCancelled(begun.activate());
       Require.that(
-          !cancels || begun.cancels(),
+          !cancels || begunCancels,
           "a new code for "
               + who
               + " was interrupted, and does not cancel her letters. Finish that first, without cancelling.");
-      if (begun.cancels() && !cancels) {
+      if (begunCancels && !cancels) {
         notes.add("this finishes an earlier change, which cancels the letters of " + who + ".");
       }
       if (!mayMove && register.isMoving(asked.id())) {

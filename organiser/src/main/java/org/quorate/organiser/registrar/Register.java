@@ -414,6 +414,11 @@ final class Register implements AutoCloseable {
     return Credential.of(manifest, index, HexFormat.of().parseHex(tables.spare(index)));
   }
 
+  /** Call it with {@link #begin}, for changes that cancel letters outside the log. */
+  void voidLetters(List<Change> changes) throws IOException {
+    append(ChangeJournal.VOIDING, changes);
+  }
+
   /** Call it before the amendments are signed, so that no spare is ever promised twice. */
   void begin(List<Change> changes) throws IOException {
     append(ChangeJournal.CANCELLING, changes.stream().filter(Change::cancels).toList());

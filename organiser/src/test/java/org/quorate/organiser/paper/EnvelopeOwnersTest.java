@@ -32,6 +32,7 @@ class EnvelopeOwnersTest {
   private static final PublicFiles ROLL = Rehearsal.create(1);
 
   private final BitSet inForce = new BitSet();
+  private final BitSet cancelling = new BitSet();
   private final BitSet voted = new BitSet();
   private final Map<Integer, Integer> replacedBy = new HashMap<>();
   private final Parameters parameters;
@@ -73,7 +74,10 @@ class EnvelopeOwnersTest {
 
   private EnvelopeOwners owners(List<EnvelopeCode> received) {
     return new EnvelopeOwners(
-        parameters, new PaperAudit(ROLL, inForce, voted, replacedBy, null, null), received);
+        parameters,
+        new PaperAudit(ROLL, inForce, voted, replacedBy, null, null),
+        (_, spare) -> cancelling.get(spare),
+        received);
   }
 
   private List<EnvelopeCode> good(List<EnvelopeCode> received) {
@@ -126,5 +130,16 @@ class EnvelopeOwnersTest {
     assertEquals(List.of(both.getLast()), good(both));
     replace(0, 17);
     assertEquals(List.of(both.getLast()), good(both));
+  }
+
+  /** B1602. */
+  @Test
+  void aCancellationOutsideTheLogVoidsHerEarlierLettersAlone() {
+    replace(0, 17);
+    replace(17, 18);
+    replace(18, 19);
+    cancelling.set(18);
+    assertEquals(Map.of(), counted(0, 17));
+    assertEquals(Map.of(18, 19), counted(0, 17, 18));
   }
 }

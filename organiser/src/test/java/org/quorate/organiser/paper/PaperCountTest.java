@@ -61,6 +61,9 @@ class PaperCountTest {
 
   @TempDir Path dir;
 
+  /** The registrar's list, or empty for none. */
+  private String cancelled = "election,old_index,new_index,letters\nID,2,17,kept\n";
+
   private static String code(int member) {
     return VECTORS.path("envelope_codes").path(member).asString();
   }
@@ -87,13 +90,18 @@ class PaperCountTest {
         SigningKey.decode(
             HexFormat.of().parseHex(VECTORS.path("formats").path("paper_key").asString()));
     try (PublicRecord record = PublicRecord.folder(folder)) {
+      AuditReport report = new Audit(record).run();
+      String id = Objects.requireNonNull(report.manifest()).idHex();
       return new EnvelopeSort(
-          new Audit(record).run(),
+          report,
           folder,
           key,
           Files.write(dir.resolve("paper.key"), new byte[0]),
           List.of(),
-          Files.write(dir.resolve("received.txt"), List.of(lines)));
+          Files.write(dir.resolve("received.txt"), List.of(lines)),
+          cancelled.isEmpty()
+              ? null
+              : Files.writeString(dir.resolve("cancelled.csv"), cancelled.replace("ID", id)));
     }
   }
 
@@ -306,5 +314,21 @@ class PaperCountTest {
     assertRefused("line 2: papers must", () -> sign(sort, SHEET.replace("Yes;2", "Yes;-2")));
     assertRefused("line 16: pile must", () -> sign(sort, SHEET + "3;1;yes;1"));
     assertRefused("headings", () -> sign(sort, "1;1;yes;3"));
+  }
+
+  /** B1602. */
+  @Test
+  void anEnvelopeOfAReplacedCodeWaitsForTheRegistrarsWord() throws IOException {
+    String kept = cancelled;
+    cancelled = kept.replace("kept", "Cancelled");
+    assertEquals(List.of(4), sort(lasting(2, 4)).accepted.members());
+    cancelled = kept.replace("kept", "no");
+    assertRefused("line 2", () -> sort(lasting(2, 4)));
+    cancelled = kept.replace("ID", "00");
+    assertRefused("this election's id", () -> sort(lasting(2, 4)));
+    cancelled = "";
+    assertRefused("roll cancelled", () -> sort(lasting(2, 4)));
+    assertEquals(List.of(4, 17), sort(lasting(17, 4)).accepted.members());
+    assertEquals(List.of(4), sort(codes(2, 4)).accepted.members());
   }
 }

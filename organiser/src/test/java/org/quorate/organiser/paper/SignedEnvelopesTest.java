@@ -63,7 +63,8 @@ class SignedEnvelopesTest {
         key,
         Files.write(dir.resolve("key"), new byte[0]),
         IntStream.of(appointedBy).mapToObj(j -> FOLDER.resolve("appointment-" + j)).toList(),
-        Files.write(dir.resolve("received.txt"), codes.subList(1, 6)));
+        Files.write(dir.resolve("received.txt"), codes.subList(1, 6)),
+        null);
   }
 
   private Optional<EnvelopeCode> check(String typed) {

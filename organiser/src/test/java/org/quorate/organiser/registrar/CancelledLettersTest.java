@@ -3,15 +3,18 @@ package org.quorate.organiser.registrar;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.SigningKey;
@@ -84,18 +87,57 @@ class CancelledLettersTest {
     assertLogCancels(roll, true, false, true, true);
   }
 
+  private CancelledLetters listOf(OpenRoll roll, String name) throws IOException {
+    CancelledLetters.write(roll.desk(1), dir.resolve(name));
+    return CancelledLetters.read(roll.manifest, dir.resolve(name));
+  }
+
+  /** B1602. */
   @Test
-  void anEarlierElectionRefusesItAndSaysWhatToDo() throws IOException {
+  void aNewCodeCancelsLettersInAnEarlierElectionToo() throws IOException {
     OpenRoll roll = withPaper(1);
-    assertRefused("roll revoke", () -> replace(roll, "M1", true));
-    assertLogCancels(roll);
+    int first = roll.member("M1").index();
+    interrupt(roll, Posts.LOST, "M1", true);
+    CancelledLetters early = listOf(roll, "early.csv");
+    replace(roll, "M1", false);
+    int second = roll.member("M1").index();
+    replace(roll, "M1", false);
+    int third = roll.member("M1").index();
+    assertLogCancels(roll, false, false);
+
+    CancelledLetters late = listOf(roll, "late.csv");
+    assertEquals(
+        List.of(true, true, false),
+        List.of(
+            early.cancels(first, second),
+            late.cancels(first, second),
+            late.cancels(second, third)));
+    assertRefused("roll cancelled", () -> early.cancels(second, third));
+    assertRefused("roll cancelled", () -> CancelledLetters.NOT_GIVEN.cancels(first, second));
   }
 
   @Test
-  @KnownBug(id = "B1244", failsWith = "cannot cancel a letter")
-  void aNewCodeCancelsLettersInAnEarlierElectionToo() throws IOException {
+  void aDamagedListNeverKeepsACancelledLetter() throws IOException {
     OpenRoll roll = withPaper(1);
+    int first = roll.member("M1").index();
     replace(roll, "M1", true);
-    assertLogCancels(roll, true);
+    int second = roll.member("M1").index();
+    Path file = dir.resolve("list.csv");
+    CancelledLetters.write(roll.desk(1), file);
+    byte[] whole = Files.readAllBytes(file);
+    Random random = new Random(1602);
+    int refused = 0;
+    for (int round = 0; round < 500; round++) {
+      byte[] damaged = Arrays.copyOf(whole, whole.length - random.nextInt(4));
+      damaged[random.nextInt(damaged.length)] = (byte) random.nextInt();
+      try {
+        assertTrue(
+            CancelledLetters.read(roll.manifest, Files.write(file, damaged))
+                .cancels(first, second));
+      } catch (IllegalArgumentException clear) {
+        refused++;
+      }
+    }
+    assertTrue(refused > 300, refused + " were refused");
   }
 }
