@@ -61,6 +61,11 @@ public enum Ownership {
       return (Integer) Objects.requireNonNull(read.get(name));
     }
 
+    /** The three bits are for reading, writing and entering. */
+    boolean lets(Status who, int bits) {
+      return lets(bits << (user == who.user ? 6 : group == who.group ? 3 : 0));
+    }
+
     boolean lets(int bits) {
       return (mode & bits) == bits;
     }
@@ -112,6 +117,25 @@ public enum Ownership {
       }
       trySet(file, "mode", made.mode | GROUP_READS);
     }
+  }
+
+  /**
+   * Whether the owner of {@code hers} may write to a file that this process has made, and to its
+   * folder. Only root can have made it where she may not, and only the group of {@code hers} counts
+   * as one of the owner's.
+   */
+  public static boolean ownerMayChange(Path hers, Path made) throws IOException {
+    Status owner = Status.of(hers);
+    if (owner.user == ROOT || !"root".equals(System.getProperty("user.name"))) {
+      return true;
+    }
+    Path file = made.toRealPath();
+    for (Path folder = file.getParent(); folder != null; folder = folder.getParent()) {
+      if (!Status.of(folder).lets(owner, folder.equals(file.getParent()) ? 0b011 : 0b001)) {
+        return false;
+      }
+    }
+    return Status.of(file).lets(owner, 0b110);
   }
 
   private void settle(Path path, Path target, int publicBits) throws IOException {

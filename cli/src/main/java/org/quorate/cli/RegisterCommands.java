@@ -138,8 +138,16 @@ final class RegisterCommands {
 
     @Override
     public Integer call() throws IOException {
-      RegisterBackup.make(secret, out, text -> System.err.println("note: " + text));
-      System.out.println("Copied to " + out + ". Later changes reach it too, while it is there.");
+      boolean isLatest =
+          RegisterBackup.make(secret, out, text -> System.err.println("note: " + text));
+      System.out.println(
+          "Copied to "
+              + out
+              + (isLatest
+                  ? ". Later changes reach it too, and are refused while it is out of reach."
+                  : ". No later change reaches it, since the owner of "
+                      + secret
+                      + " cannot write there. Any backup of hers stays the latest."));
       return 0;
     }
   }

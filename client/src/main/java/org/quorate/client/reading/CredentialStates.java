@@ -14,24 +14,48 @@ import org.quorate.protocol.definition.Definition;
 /**
  * Which credentials have voted, been revoked and been activated, by roll index. It spares a
  * registrar reading the whole log. One replica's word proves nothing.
+ *
+ * @param restoredRound the round of the board's latest restore, or 0 if there has been none
  */
-public record CredentialStates(boolean closed, BitSet voted, BitSet revoked, BitSet activated) {
+public record CredentialStates(
+    boolean closed, BitSet voted, BitSet revoked, BitSet activated, long restoredRound) {
   public static final String PATH = "/credentials";
 
+  /** The header that has {@link #restoredRound}. */
+  public static final String RESTORED = "restored-round";
+
   private static final byte VERSION = 1;
+
+  public CredentialStates(boolean closed, BitSet voted, BitSet revoked, BitSet activated) {
+    this(closed, voted, revoked, activated, 0);
+  }
 
   /** What f + 1 of a quorum say, so that liars can neither add nor hide what all others know. */
   public static CredentialStates ask(BoardQuery board, Duration patience) throws IOException {
     Definition definition = board.manifest().definition();
     Request request = Request.get(PATH).allowingAnswerOf(2 + 3L * mapBytes(definition));
     List<CredentialStates> answers =
-        board.askQuorum(request, reply -> decode(definition, reply.body()), patience);
+        board.askQuorum(
+            request,
+            reply ->
+                decode(definition, reply.body())
+                    .restoredTo(Long.parseLong(reply.headers().getOrDefault(RESTORED, "0"))),
+            patience);
     int needed = definition.faults() + 1;
     return new CredentialStates(
         answers.stream().filter(CredentialStates::closed).count() >= needed,
         vouched(answers, CredentialStates::voted, needed),
         vouched(answers, CredentialStates::revoked, needed),
-        vouched(answers, CredentialStates::activated, needed));
+        vouched(answers, CredentialStates::activated, needed),
+        answers.stream()
+            .map(CredentialStates::restoredRound)
+            .sorted()
+            .toList()
+            .get(answers.size() - needed));
+  }
+
+  public CredentialStates restoredTo(long round) {
+    return new CredentialStates(closed, voted, revoked, activated, round);
   }
 
   private static BitSet vouched(

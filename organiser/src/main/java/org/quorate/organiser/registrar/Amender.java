@@ -229,7 +229,7 @@ public final class Amender {
     if (refusals.size() > barred) {
       states = register.file.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
     }
-    // Two copies at work both take the lowest free spare, so one of them at least sees the other.
+    // Two copies at work both take the same free spare, so one of them at least sees the other.
     if (action == Action.ADD
         && HelpDesk.missedChanges(register, states) > missed
         && !plan.withNewCodes(members).isEmpty()) {
@@ -272,7 +272,7 @@ public final class Amender {
       return planning.get();
     }
     List<ChangePlan> made = new ArrayList<>();
-    register.file.atOnce(
+    register.file.onBothDisks(
         () -> {
           register.withdraw(superseded);
           made.add(planning.get());

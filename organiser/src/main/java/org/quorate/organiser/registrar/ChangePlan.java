@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
@@ -155,12 +154,12 @@ final class ChangePlan {
       // If her spare is damaged, that must show before her code is revoked.
       var _ = register.spare(change.activate());
     }
-    notes.forEach(desk.warn());
-    if (!corrected.isEmpty()
+    if (resumes
+        || !corrected.isEmpty()
         || !changes.isEmpty()
         || !addressed.isEmpty()
         || (idChange != null && refusals.isEmpty())) {
-      register.file.atOnce(
+      register.file.onBothDisks(
           () -> {
             register.voidLetters(cancels && !logCancels ? changes : List.of());
             register.begin(changes);
@@ -171,6 +170,7 @@ final class ChangePlan {
             }
           });
     }
+    notes.forEach(desk.warn());
     return refusals;
   }
 
@@ -436,19 +436,8 @@ final class ChangePlan {
     return spare;
   }
 
-  /**
-   * An old copy takes the last, since the newer one took the first, and a restore may have lost
-   * that.
-   */
   private int nextOf(BitSet spares, int band) {
-    IntStream inTurn =
-        register.journal().followed() == 0
-            ? spares.stream()
-            : IntStream.iterate(
-                spares.length() - 1,
-                spare -> spare >= 0,
-                spare -> spares.previousSetBit(spare - 1));
-    return inTurn.filter(spare -> banding.bandAt(spare) == band).findFirst().orElse(Amendment.NONE);
+    return new FreeSpares(spares, banding, states.restoredRound()).nextOf(band);
   }
 
   /** The second registrar signs only what her own register shows to be this change for her. */

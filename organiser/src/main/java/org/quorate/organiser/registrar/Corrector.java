@@ -97,11 +97,13 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       if (codes != null && draft != null) {
         rewrite(codes, draft, corrected, register);
       }
-      register.file.atOnce(
-          () -> {
-            register.correct(corrected);
-            register.settle(addressed);
-          });
+      if (!corrected.isEmpty()) {
+        register.file.onBothDisks(
+            () -> {
+              register.correct(corrected);
+              register.settle(addressed);
+            });
+      }
       if (codes != null && draft != null) {
         HexFields.scrub(codes.toRealPath(), draft::commit);
       }

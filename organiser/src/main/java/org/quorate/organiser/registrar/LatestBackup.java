@@ -1,184 +1,250 @@
 package org.quorate.organiser.registrar;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
-import org.quorate.base.LockFile;
-import org.quorate.base.PendingFile;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
-import org.quorate.election.SmallFile;
 
 /**
  * Keeps the latest {@link RegisterBackup} level with its register, so that either disk can be lost.
- * Each takes the lines of the journal that only the other has. If the backup is out of reach the
- * register says so and works on, and a later turn brings it up to date. Use it only in a turn.
+ * Each takes the lines of the journal that only the other has. Use it only in a turn.
  */
 final class LatestBackup {
-  private static final String KIND = "quorate-backup/1 ";
-  private static final int MAX_BYTES = 8192;
+  private static final Duration FOR_EACH_LINE = Duration.ofMillis(5);
 
-  private final Path register;
-  private final Consumer<String> tell;
+  /** What the backup held when its file was in this state. */
+  private record Seen(Map<String, Object> state, long length, BitSet spares) {}
 
-  /** Both files' states when they were last level. */
-  private List<Object> levelAt = List.of();
+  /** The same, with its journal's sealed lines after the first {@code skipped}. */
+  private record Read(Seen seen, long skipped, List<byte[]> lines) {}
 
-  /** The backup's own state then, and the spares that it had. */
-  private Map<String, Object> copyAt = Map.of();
-
-  private BitSet copySpares = new BitSet();
-  private String lastTrouble = "";
-
-  private interface Work {
-    void on(Path path, RegisterTables copy) throws IOException;
+  private interface Work<T> {
+    T on(RegisterTables copy) throws IOException;
   }
 
+  interface Visit {
+    void to(BackupDisk disk) throws IOException;
+  }
+
+  private final Path register;
+  private final BackupNotes notes;
+  private final Duration limit;
+  private final Consumer<String> tell;
+  private @Nullable BackupDisk latest;
+
+  /** The register's state when the two were last level. */
+  private List<Object> levelAt = List.of();
+
+  private Seen level = new Seen(Map.of(), 0, new BitSet());
+  private String lastTrouble = "";
+
   LatestBackup(Path register, Consumer<String> tell) {
+    this(register, BackupDisk.LIMIT, tell);
+  }
+
+  LatestBackup(Path register, Duration limit, Consumer<String> tell) {
     this.register = register;
+    notes = new BackupNotes(register);
+    this.limit = limit;
     this.tell = tell;
   }
 
-  private static Path note(Path register) throws IOException {
-    return Path.of(register.toRealPath() + ".backed-up");
-  }
-
-  static void name(Path register, Path backup) throws IOException {
-    PendingFile.replacePrivate(
-        note(register), (startFor(register) + backup.toRealPath()).getBytes(UTF_8));
-  }
-
+  /** It does not touch the backup's disk. */
   static Optional<Path> of(Path register) throws IOException {
-    Path note = note(register);
-    if (!Files.exists(note)) {
-      return Optional.empty();
-    }
-    String text = new String(SmallFile.read(note, MAX_BYTES), UTF_8);
-    String start = startFor(register);
-    if (!text.startsWith(start)) {
-      throw new IOException(register + " has been moved or copied since its backup was made.");
-    }
-    return Optional.of(Path.of(text.substring(start.length())));
+    return new BackupNotes(register).latest();
   }
 
-  /** The note names its register too, so that a copy of the folder leaves the backup alone. */
-  private static String startFor(Path register) throws IOException {
-    return KIND + register.toRealPath() + "\n";
+  /** Makes this the latest, and tells the one before it, if that is in reach. */
+  synchronized void name(Path backup) throws IOException {
+    notes.nameNoNext(backup);
+    var _ =
+        troubleOf(
+            disk -> {
+              if (!disk.path.equals(backup)) {
+                var _ =
+                    disk.get(
+                        () -> {
+                          boolean isThere = Files.exists(disk.path);
+                          if (isThere) {
+                            notes.nameNext(disk.path, backup);
+                          }
+                          return isThere;
+                        });
+              }
+            });
+    notes.nameLatest(backup);
   }
 
   /**
-   * Takes what only the backup has, as it does if the register was put back from a snapshot.
-   * Returns why it could not, or nothing.
+   * Visits the backup that the register knows as its latest, and each that has followed it. Returns
+   * why the last could not be used, or nothing.
    */
-  synchronized String restore(RegisterTables own) {
-    return withCopy(
-        own,
-        (path, copy) -> {
-          if (copy.journalLength() < own.journalLength()) {
-            return;
-          }
-          boolean tookLines = bringUp(own, new BitSet(), copy, new BitSet());
-          // A spare that a damaged backup fails to list was not sent.
-          BitSet handedOut = RegisterTurns.replay(own).handedOut();
-          handedOut.and(own.spares());
-          if (bringUp(own, handedOut, copy, copy.spares()) || tookLines) {
-            tell.accept(
-                "%s was older than its backup %s, and has taken the later changes."
-                    .formatted(register, path));
-          }
-        });
+  synchronized String visitUpToNewest(Visit visit) {
+    Set<Path> visited = new HashSet<>();
+    while (true) {
+      String trouble = troubleOf(visit);
+      int before = visited.size();
+      var _ =
+          troubleOf(
+              disk -> {
+                Optional<Path> next = disk.get(() -> notes.after(disk.path));
+                if (next.isPresent() && visited.add(disk.path)) {
+                  notes.nameLatest(next.get());
+                }
+              });
+      if (visited.size() == before) {
+        return trouble;
+      }
+    }
   }
 
-  /** {@code changed} is whether this turn has written anything. */
+  /** Takes what only a backup has, as it does if the register was put back from a snapshot. */
+  void restore(RegisterTables own) {
+    var _ = visitUpToNewest(disk -> restore(own, disk));
+  }
+
+  synchronized void restore(RegisterTables own, BackupDisk disk) throws IOException {
+    Read copy = compared(own, disk);
+    if (copy.seen.length < own.journalLength()) {
+      return;
+    }
+    own.take(copy.lines, new BitSet());
+    // A spare that a damaged backup fails to list was not sent.
+    BitSet sent = RegisterTurns.replay(own).handedOut();
+    sent.and(own.spares());
+    sent.andNot(copy.seen.spares);
+    own.take(List.of(), sent);
+    if (!copy.lines.isEmpty() || !sent.isEmpty()) {
+      tell.accept(
+          "%s was older than its backup %s, and has taken the later changes."
+              .formatted(register, disk.path));
+    }
+  }
+
+  /** Gives the backup a change whose transaction is still open, or throws. */
+  synchronized void require(RegisterTables own, BitSet spares) throws IOException {
+    String trouble = troubleOf(disk -> bringUp(disk, own, spares));
+    if (!trouble.isEmpty()) {
+      throw new IOException(
+          "this needs the backup, which cannot be used: %s Attach its disk, or make another with `quorate roll backup`, and try again."
+              .formatted(trouble));
+    }
+  }
+
+  /**
+   * Gives it the rest, now or in a later turn. {@code changed} is whether this turn has written
+   * any.
+   */
   synchronized void update(RegisterTables own, BitSet spares, boolean changed) throws IOException {
     if (!changed && levelAt.equals(state(own, spares))) {
       return;
     }
-    String trouble =
-        withCopy(
-            own,
-            (path, copy) -> {
-              Require.that(
-                  copy.journalLength() <= own.journalLength(), path + " has later changes.");
-              var _ =
-                  bringUp(
-                      copy,
-                      copyAt.equals(RegisterTurns.touched(path)) ? copySpares : copy.spares(),
-                      own,
-                      spares);
-              RegisterFiles.eraseRollbackFile(path);
-              copyAt = RegisterTurns.touched(path);
-              copySpares = (BitSet) spares.clone();
-              levelAt = state(own, spares);
-            });
-    if (trouble.isEmpty()) {
-      lastTrouble = "";
-    } else if (changed && !trouble.equals(lastTrouble)) {
-      lastTrouble = trouble;
+    String trouble = troubleOf(disk -> bringUp(disk, own, spares));
+    if (!trouble.isEmpty() && !trouble.equals(lastTrouble)) {
       tell.accept(
-          "the latest change is in no backup: %s Run `quorate roll backup`.".formatted(trouble));
+          "changes are refused while the backup cannot be used: %s Attach its disk, or run `quorate roll backup`."
+              .formatted(trouble));
     }
+    lastTrouble = trouble;
+  }
+
+  private void bringUp(BackupDisk disk, RegisterTables own, BitSet spares) throws IOException {
+    Seen seen = compared(own, disk).seen;
+    Require.that(seen.length <= own.journalLength(), disk.path + " has later changes.");
+    List<byte[]> lines = own.sealedLinesAfter(seen.length);
+    BitSet sent = (BitSet) seen.spares.clone();
+    sent.andNot(spares);
+    Map<String, Object> state =
+        lines.isEmpty() && sent.isEmpty()
+            ? seen.state
+            : withCopy(
+                own,
+                disk,
+                FOR_EACH_LINE.multipliedBy((long) lines.size() + sent.cardinality()),
+                copy -> {
+                  Require.that(
+                      copy.journalLength() == seen.length, disk.path + " has later changes.");
+                  copy.take(lines, sent);
+                  RegisterFiles.eraseRollbackFile(disk.path);
+                  return RegisterTurns.touched(disk.path);
+                });
+    level = new Seen(state, own.journalLength(), (BitSet) spares.clone());
+    levelAt = state(own, spares);
   }
 
   private List<Object> state(RegisterTables own, BitSet spares) throws IOException {
-    return List.of(
-        own.journalLength(), spares.cardinality(), note(register).toFile().lastModified());
+    return List.of(own.journalLength(), spares.cardinality(), notes.own().toFile().lastModified());
   }
 
-  /** Returns why the work could not be done, or nothing. Without a backup there is none to do. */
-  private String withCopy(RegisterTables own, Work work) {
+  /** Requires the lines that both have to be the same, and gives those that only the backup has. */
+  private Read compared(RegisterTables own, BackupDisk disk) throws IOException {
+    long length = own.journalLength();
+    Seen last = level;
+    Read read =
+        withCopy(
+            own,
+            disk,
+            Duration.ZERO,
+            copy -> {
+              Map<String, Object> state = RegisterTurns.touched(disk.path);
+              boolean isSame = last.state.equals(state);
+              // The lines that it had when it was last level need no second look.
+              long skipped = isSame ? Math.max(0, Math.min(length, last.length) - 1) : 0;
+              return new Read(
+                  new Seen(state, copy.journalLength(), isSame ? last.spares : copy.spares()),
+                  skipped,
+                  copy.sealedLinesAfter(skipped));
+            });
+    long shared = Math.min(length, read.seen.length);
+    int both = Math.clamp(shared - read.skipped, 0, read.lines.size());
+    Require.that(
+        own.lines(read.skipped, shared)
+            .equals(read.lines.stream().limit(both).map(own.key::open).toList()),
+        disk.path + " has other changes.");
+    return new Read(read.seen, shared, read.lines.subList(both, read.lines.size()));
+  }
+
+  private static <T> T withCopy(RegisterTables own, BackupDisk disk, Duration more, Work<T> work)
+      throws IOException {
+    String sealing = RegisterBackup.sealingOf(own.database);
+    Path path = disk.path;
+    return disk.get(
+        more,
+        () -> {
+          Require.that(Files.isRegularFile(path), path + " is not there.");
+          try (var _ = RegisterBackup.lockIfUsed(path)) {
+            Require.that(
+                RegisterBackup.hasSealing(path, sealing),
+                path + " has another election, format or passphrase.");
+            try (RegisterTables copy = RegisterTables.open(path, own.key)) {
+              return work.on(copy);
+            }
+          }
+        });
+  }
+
+  /** Returns why the visit failed, or nothing. Without a backup there is none to make. */
+  private String troubleOf(Visit visit) {
     try {
-      Path path = of(register).orElse(null);
-      if (path == null) {
-        return "";
-      }
-      Require.that(Files.isRegularFile(path), path + " is not there.");
-      try (var _ =
-              LockFile.take(RegisterLock.BACKUPS.beside(register), register, "one is being made.");
-          var _ = RegisterBackup.lockIfUsed(path)) {
-        Require.that(
-            RegisterBackup.isStoredLike(path, own.database),
-            path + " has another election, format or passphrase.");
-        try (RegisterTables copy = RegisterTables.open(path, own.key)) {
-          long shared = Math.min(own.journalLength(), copy.journalLength());
-          // The lines that it had when it was last level need no second look.
-          long from = copyAt.equals(RegisterTurns.touched(path)) ? shared - 1 : 0;
-          Require.that(
-              own.lines(from, shared).equals(copy.lines(from, shared)),
-              path + " has other changes.");
-          work.on(path, copy);
-          return "";
+      Path path = notes.latest().orElse(null);
+      if (path != null) {
+        if (latest == null || !latest.path.equals(path)) {
+          latest = new BackupDisk(path, limit);
         }
+        visit.to(latest);
       }
+      return "";
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       return String.valueOf(e.getMessage());
     }
-  }
-
-  /** Returns whether there was anything to do. */
-  private static boolean bringUp(
-      RegisterTables behind, BitSet itsSpares, RegisterTables ahead, BitSet left)
-      throws IOException {
-
-    BitSet sent = (BitSet) itsSpares.clone();
-    sent.andNot(left);
-    if (ahead.journalLength() <= behind.journalLength() && sent.isEmpty()) {
-      return false;
-    }
-
-    behind.database.transaction(
-        () -> {
-          behind.takeLinesOf(ahead);
-          for (int spare : sent.stream().toArray()) {
-            behind.eraseSpare(spare);
-          }
-        });
-    return true;
   }
 }

@@ -415,7 +415,7 @@ public final class LiveDesk implements AutoCloseable {
           DeskRefusal.unless(now.equals(seen), Reason.CHANGED_MEANWHILE);
           Holder wanted = proposal.requireAppliedTo(now);
           register.requireSameBand(wanted);
-          register.correct(List.of(wanted));
+          register.file.onBothDisks(() -> register.correct(List.of(wanted)));
           boolean keepsDoubtedMailbox =
               register.journal().wasChangedElsewhere(now.id())
                   && !now.email().isEmpty()

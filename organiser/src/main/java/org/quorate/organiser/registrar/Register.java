@@ -297,7 +297,7 @@ final class Register implements AutoCloseable {
 
   /** A member has at most one proposal. */
   void propose(DeskProposal proposal) throws IOException {
-    file.atOnce(() -> appendLine(ChangeJournal.ASKED, proposal.fields()));
+    file.onBothDisks(() -> appendLine(ChangeJournal.ASKED, proposal.fields()));
   }
 
   /** Ends the proposal for this member, whether it was carried out or not. */
@@ -336,8 +336,9 @@ final class Register implements AutoCloseable {
 
   /** Call it before these members' new codes leave. From then on someone may know them. */
   void handing(List<Holder> members) throws IOException {
-    append("handing", members.stream().map(Change::none).toList());
-    file.updateBackup();
+    if (!members.isEmpty()) {
+      file.onBothDisks(() -> append("handing", members.stream().map(Change::none).toList()));
+    }
   }
 
   /** Undoes {@link #handing}, for a code that is certain not to have left after all. */

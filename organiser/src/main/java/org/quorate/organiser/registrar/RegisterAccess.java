@@ -79,7 +79,7 @@ final class RegisterAccess implements AutoCloseable {
     }
   }
 
-  void updateBackup() throws IOException {
+  private void updateBackup() throws IOException {
     if (!writing) {
       turns.backup.update(tables, unsent, wrote);
       wrote = false;
@@ -147,6 +147,22 @@ final class RegisterAccess implements AutoCloseable {
     } else {
       stamp.renew();
     }
+  }
+
+  /**
+   * The same, for changes that the board could not give back. The backup takes them before the
+   * transaction ends, and if it cannot, they are not made.
+   */
+  void onBothDisks(Database.Work changes) throws IOException {
+    boolean isWhole = !writing;
+    atOnce(
+        () -> {
+          changes.run();
+          if (isWhole) {
+            turns.backup.require(tables, unsent);
+          }
+        });
+    wrote = !isWhole;
   }
 
   @Override

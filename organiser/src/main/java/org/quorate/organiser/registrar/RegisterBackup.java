@@ -19,6 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.LockFile;
+import org.quorate.base.Ownership;
 import org.quorate.base.Require;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.HexFields;
@@ -121,52 +122,61 @@ public final class RegisterBackup {
 
   /**
    * A link at {@code out} stays, and the file that it names is replaced. It is the {@link
-   * LatestBackup} from then on.
+   * LatestBackup} from then on, unless the register's owner could not write to it. Returns whether
+   * it is.
    */
-  public static void make(Path path, Path out, Consumer<String> tell) throws IOException {
-    make(path, out, null, tell);
+  public static boolean make(Path path, Path out, Consumer<String> tell) throws IOException {
+    return make(path, out, null, tell);
   }
 
   /**
    * Gives a register from a snapshot the later changes. Only that takes its passphrase. Call it in
    * a turn.
    */
-  static void catchUp(Path register, Consumer<String> tell) throws IOException {
-    Copy own = Copy.at(register);
-    try {
-      Path path = LatestBackup.of(register).filter(Files::isRegularFile).orElse(null);
-      Copy latest = path == null ? null : Copy.at(path);
-      if (latest == null || !latest.sealing.equals(own.sealing) || own.hasAllOf(latest)) {
-        return;
-      }
-    } catch (IOException unusable) {
-      tell.accept("the earlier backup was not compared: " + unusable.getMessage());
-      return;
+  static void catchUp(Path register, LatestBackup latest, Consumer<String> tell)
+      throws IOException {
+    String trouble =
+        latest.visitUpToNewest(
+            disk -> {
+              Copy own = Copy.at(register);
+              boolean isBehind =
+                  disk.get(
+                      () -> {
+                        Copy other = Files.isRegularFile(disk.path) ? Copy.at(disk.path) : own;
+                        return other.sealing.equals(own.sealing) && !own.hasAllOf(other);
+                      });
+              if (isBehind) {
+                try (RegisterTables tables = RegisterTables.open(register, RegisterKey.NONE)) {
+                  latest.restore(tables, disk);
+                }
+                RegisterFiles.eraseRollbackFile(register);
+              }
+            });
+    if (!trouble.isEmpty()) {
+      tell.accept(
+          "keep the earlier backup, which may have changes that this file lacks: " + trouble);
     }
-    try (RegisterTables tables = RegisterTables.open(register, RegisterKey.NONE)) {
-      String trouble = new LatestBackup(register, tell).restore(tables);
-      if (!trouble.isEmpty()) {
-        tell.accept("keep the earlier backup: " + trouble);
-      }
-    }
-    RegisterFiles.eraseRollbackFile(register);
   }
 
   /** The latest backup, if it is within reach and the register has all of it. Call it in a turn. */
   static Optional<Copy> replaceable(Path register) throws IOException {
-    Path path = LatestBackup.of(register).filter(Files::isRegularFile).orElse(null);
+    Path path = LatestBackup.of(register).orElse(null);
     if (path == null) {
       return Optional.empty();
     }
     Copy source = Copy.at(register);
-    Copy old = Copy.at(path);
-    return old.sealing.equals(source.sealing) && source.hasAllOf(old)
-        ? Optional.of(old)
-        : Optional.empty();
+    return new BackupDisk(path)
+        .get(
+            () -> {
+              Copy old = Files.isRegularFile(path) ? Copy.at(path) : null;
+              return old != null && old.sealing.equals(source.sealing) && source.hasAllOf(old)
+                  ? Optional.of(old)
+                  : Optional.empty();
+            });
   }
 
   /** {@code older} is what {@link #replaceable} gave, before the register got a new passphrase. */
-  static void make(Path path, Path out, @Nullable Copy older, Consumer<String> tell)
+  static boolean make(Path path, Path out, @Nullable Copy older, Consumer<String> tell)
       throws IOException {
     RegisterFiles.requireRegister(path);
     Path folder = out.toAbsolutePath().resolveSibling("");
@@ -180,20 +190,29 @@ public final class RegisterBackup {
             || Files.isSameFile(path, target))) {
       throw new FileAlreadyExistsException(out.toString());
     }
+    // A change that was made before the copy is named would be in no latest backup.
     try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
-      catchUp(path, tell);
+      LatestBackup latest = new LatestBackup(path, tell);
+      catchUp(path, latest, tell);
+      copy(path, target, replaces, older);
+      boolean isHers = Ownership.ownerMayChange(path, target);
+      if (isHers) {
+        latest.name(target.toRealPath());
+      }
+      return isHers;
     }
-    try (var _ = RegisterLock.BACKUPS.await(path, RegisterLock.PATIENCE, tell);
-        var _ = lockIfUsed(target);
+  }
+
+  private static void copy(Path path, Path target, boolean replaces, @Nullable Copy older)
+      throws IOException {
+    try (var _ = lockIfUsed(target);
         SecretDraft draft = SecretDraft.openCopy(target, path)) {
-      try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
-        Copy source = Copy.at(path);
-        if (replaces && !Copy.at(target).equals(older)) {
-          requireOlderCopy(Copy.at(target), source);
-        }
-        try (InputStream in = Files.newInputStream(path)) {
-          in.transferTo(draft.stream());
-        }
+      Copy source = Copy.at(path);
+      if (replaces && !Copy.at(target).equals(older)) {
+        requireOlderCopy(Copy.at(target), source);
+      }
+      try (InputStream in = Files.newInputStream(path)) {
+        in.transferTo(draft.stream());
       }
       // What a kill left beside an earlier backup would be played back into the new one.
       RegisterFiles.eraseRollbackFile(target);
@@ -203,7 +222,6 @@ public final class RegisterBackup {
       } else {
         draft.commitIf(sound);
       }
-      LatestBackup.name(path, target);
     }
   }
 
@@ -250,14 +268,14 @@ public final class RegisterBackup {
     return String.join("", file.list(query, row -> row.getString(1)));
   }
 
-  private static String sealingOf(Database file) throws IOException {
+  static String sealingOf(Database file) throws IOException {
     return file.number("PRAGMA user_version")
         + text(file, "SELECT hex(keys) || hex(line) FROM head");
   }
 
-  static boolean isStoredLike(Path copy, Database register) throws IOException {
+  static boolean hasSealing(Path copy, String sealing) throws IOException {
     try (Database file = new Database(copy)) {
-      return sealingOf(file).equals(sealingOf(register));
+      return sealingOf(file).equals(sealing);
     }
   }
 

@@ -84,7 +84,7 @@ public final class RegisterFiles {
             draft -> TextRegister.convert(path, null, draft, passphrase, tell));
         return;
       }
-      RegisterBackup.catchUp(path, tell);
+      RegisterBackup.catchUp(path, new LatestBackup(path, tell), tell);
       try {
         backup = RegisterBackup.replaceable(path);
       } catch (IOException unreadable) {

@@ -14,8 +14,6 @@ import org.quorate.election.KeyFile;
 enum RegisterLock {
   /** Held from a change of codes' first look at the board to its end, so that no two overlap. */
   AMENDMENTS(".amendments.lock"),
-  /** Lasts while a backup checks its copy. */
-  BACKUPS(".backups.lock"),
   /** For reading and writing the file. It is never held during output or a wait for the board. */
   FILE(".lock");
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.quorate.base.Checksum;
+import org.quorate.base.Futures;
 import org.quorate.election.Passphrase;
 import org.quorate.organiser.Database;
 
@@ -309,22 +310,37 @@ final class RegisterTables implements AutoCloseable {
     changeRows(journal, kind, fields);
   }
 
+  List<byte[]> sealedLinesAfter(long number) throws IOException {
+    return database.list(
+        "SELECT line FROM journal WHERE number > ? ORDER BY number",
+        row -> row.getBytes(1),
+        number);
+  }
+
   /**
-   * Applies the further lines of a copy under the same key. Their bytes stay, so that copies can be
-   * compared with no passphrase.
+   * In one transaction, applies the further lines of a copy under the same key, and erases these
+   * spares. The lines' bytes stay, so that copies can be compared with no passphrase.
    */
-  void takeLinesOf(RegisterTables ahead) throws IOException {
+  void take(List<byte[]> lines, BitSet sent) throws IOException {
+    if (lines.isEmpty() && sent.isEmpty()) {
+      return;
+    }
     // What a line does to a row follows from that line alone.
     ChangeJournal reader = new ChangeJournal();
-    for (byte[] sealed :
-        ahead.database.list(
-            "SELECT line FROM journal WHERE number > ? ORDER BY number",
-            row -> row.getBytes(1),
-            journalLength())) {
-      List<String> line = ahead.opened(sealed);
-      append(sealed);
-      changeRows(reader, line.getFirst(), line.subList(1, line.size()));
-    }
+    database.transaction(
+        () -> {
+          for (byte[] sealed : lines) {
+            List<String> line = opened(sealed);
+            append(sealed);
+            changeRows(reader, line.getFirst(), line.subList(1, line.size()));
+          }
+          for (int spare : sent.stream().toArray()) {
+            eraseSpare(spare);
+          }
+          if (Thread.currentThread().isInterrupted()) {
+            throw Futures.interrupted();
+          }
+        });
   }
 
   private void changeRows(ChangeJournal journal, String kind, List<String> fields)

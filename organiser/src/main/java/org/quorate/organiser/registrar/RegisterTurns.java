@@ -109,7 +109,7 @@ public final class RegisterTurns {
       }
       tables = connect();
       if (last == null || !last.fileState.equals(fileState(tables))) {
-        var _ = backup.restore(tables);
+        backup.restore(tables);
         last = new Kept(List.of(), replay(tables), tables.spares());
         generation.incrementAndGet();
       }

@@ -86,7 +86,7 @@ class FrozenRegistrarTest {
   private static List<String> rowsOf(Path file) throws IOException {
     try (Database register = new Database(file)) {
       register.run("CREATE VIRTUAL TABLE temp.words USING fts5vocab(main, terms, instance)");
-      return register.signer.list(
+      return register.list(
           "SELECT line FROM head UNION ALL SELECT line FROM spares UNION ALL SELECT line FROM members"
               + " UNION ALL SELECT line FROM journal UNION ALL SELECT term || ' ' || doc FROM words",
           row -> row.getString(1));

@@ -3,24 +3,28 @@ package org.quorate.organiser.registrar;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.Database;
 
 class LatestBackupTest {
@@ -64,13 +68,50 @@ class LatestBackupTest {
   }
 
   @Test
-  void oneThatIsAwayIsNamedAndCatchesUp() throws IOException {
+  void whileItIsAwayNoChangeIsMadeAndLookupsGoOn() throws IOException {
+    List<Object> before = content(roll.secret(1));
     Path away = Files.move(backup, dir.resolve("away"));
-    roll.correct(CORRECTED);
-    assertHolds("is in no backup", roll.notes);
-    Files.move(away, backup);
-    assertHolds(CORRECTED.email(), roll.desk(1).lookUp("M2"));
+    assertRefused("needs the backup", () -> roll.correct(CORRECTED));
+    assertRefused("needs the backup", () -> roll.amend(Amender.Action.REPLACE, M1));
+    assertRefused("needs the backup", () -> roll.amend(Amender.Action.REVOKE, M1));
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      assertRefused("needs the backup", () -> desk.replace(roll.member("M1")));
+      assertHolds("has not voted", roll.desk(1).lookUp("M2"));
+      assertHolds("changes are refused", roll.notes);
+      assertEquals(before, content(roll.secret(1)));
+      assertEquals(0, roll.board.amendments());
+      Files.move(away, backup);
+      desk.mailed(desk.replace(roll.member("M1")));
+    }
     assertEquals(content(roll.secret(1)), content(backup));
+  }
+
+  @Test
+  void aCodeWaitsIfItGoesAwayDuringThePost() throws IOException {
+    roll.board.afterPost = () -> backup.toFile().delete();
+    assertRefused("needs the backup", () -> roll.amend(Amender.Action.REPLACE, M1));
+    assertEquals(List.of(), roll.handed);
+    RegisterBackup.make(roll.secret(1), dir.resolve("another"), _ -> {});
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertTrue(roll.board.canVote(roll.handed.getFirst().holder().index()));
+    assertEquals(1, roll.board.amendments());
+  }
+
+  /** SQLite opens the pipe as the backup's rollback file, and waits for a writer. */
+  @Test
+  @Timeout(120)
+  void aDiskThatHangsRefusesAChangeAndHoldsUpNothing() throws Exception {
+    Path pipe = Path.of(backup + "-journal");
+    assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
+    LatestBackup latest = new LatestBackup(roll.secret(1), Duration.ofMillis(200), roll.notes::add);
+    try (RegisterTables own = RegisterTables.open(roll.secret(1), RegisterKey.NONE)) {
+      latest.restore(own);
+      assertRefused("does not answer", () -> latest.require(own, own.spares()));
+    } finally {
+      try (var _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+        Files.delete(pipe);
+      }
+    }
   }
 
   @Test
@@ -90,13 +131,14 @@ class LatestBackupTest {
 
   @Test
   void oneWithOtherChangesIsLeftAlone() throws IOException {
+    byte[] earlier = Files.readAllBytes(backup);
+    roll.correct(CORRECTED);
+    Files.write(backup, earlier);
     try (Register other = new RegisterTurns(backup, roll.manifest, _ -> {}).open()) {
-      roll.correct(CORRECTED);
       other.correct(List.of(roll.member("M1").withEmail("only@example.net")));
     }
     List<Object> before = content(backup);
-    roll.amend(Amender.Action.REPLACE, M1);
-    assertHolds("has other changes", roll.notes);
+    assertRefused("has other changes", () -> roll.amend(Amender.Action.REPLACE, M1));
     assertEquals(before, content(backup));
   }
 
@@ -153,7 +195,6 @@ class LatestBackupTest {
 
   @Test
   @EnabledIfSystemProperty(named = "user.name", matches = "root")
-  @KnownBug(id = "B1428", failsWith = "she cannot write beside the latest backup")
   void rootsOwnCopyDoesNotTakeThePlaceOfHers(@TempDir Path hers) throws IOException {
     Path secret = Files.copy(roll.secret(1), hers.resolve("roll.secret"));
     for (Path path : List.of(hers, secret)) {
@@ -200,7 +241,22 @@ class LatestBackupTest {
       copy.correct(List.of(roll.member("M1").withEmail("trial@example.net")));
     }
     assertEquals(before, content(backup));
-    assertHolds("is in no backup", roll.notes);
+    assertHolds("moved or copied", roll.notes);
+  }
+
+  @Test
+  void aSnapshotFollowsBackupsThatTakeTurns() throws IOException {
+    Path note = Path.of(roll.secret(1) + ".backed-up");
+    RegisterBackup.make(roll.secret(1), dir.resolve("second"), _ -> {});
+    byte[] snapshot = Files.readAllBytes(roll.secret(1));
+    byte[] itsNote = Files.readAllBytes(note);
+    RegisterBackup.make(roll.secret(1), dir.resolve("third"), _ -> {});
+    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+    roll.correct(CORRECTED);
+    Files.write(roll.secret(1), snapshot);
+    Files.write(note, itsNote);
+    RegisterBackup.make(roll.secret(1), dir.resolve("second"), _ -> {});
+    assertEquals(CORRECTED.email(), roll.member("M2").email());
   }
 
   @Test
@@ -210,7 +266,6 @@ class LatestBackupTest {
   }
 
   @Test
-  @KnownBug(id = "B1426", failsWith = "the correction is lost")
   void aSnapshotFindsABackupThatWasMadeSinceUnderAnotherName() throws IOException {
     Path note = Path.of(roll.secret(1) + ".backed-up");
     byte[] snapshot = Files.readAllBytes(roll.secret(1));

@@ -60,6 +60,7 @@ public final class MemoryBoard implements Network {
 
   private final List<byte[]> log = new ArrayList<>();
   final byte[] head;
+  private long restores;
 
   /** No answer comes before this. */
   volatile CompletableFuture<Boolean> connected = CompletableFuture.completedFuture(true);
@@ -85,7 +86,9 @@ public final class MemoryBoard implements Network {
     states.voted().set(index);
   }
 
+  /** As a restore from an early copy does. */
   synchronized void loseAmendments() {
+    restores++;
     log.clear();
     states.revoked().clear();
     states.activated().clear();
@@ -115,7 +118,9 @@ public final class MemoryBoard implements Network {
   private synchronized Response answer(Request request) {
     return switch (request.path()) {
       case "/checkpoint" -> Response.ok(head);
-      case CredentialStates.PATH -> Response.ok(shown.encode(parties.folder().definition()));
+      case CredentialStates.PATH ->
+          Response.ok(shown.encode(parties.folder().definition()))
+              .withHeader(CredentialStates.RESTORED, Long.toString(restores));
       case LogMarks.PATH -> LogMarks.encode(log.size());
       case "/amendments" -> post(request.body());
       case String path ->

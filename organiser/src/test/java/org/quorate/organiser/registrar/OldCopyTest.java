@@ -14,7 +14,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 
 /** What the board gives back to a register that lacks the latest changes. */
 class OldCopyTest {
@@ -72,7 +71,6 @@ class OldCopyTest {
   }
 
   @Test
-  @KnownBug(id = "B1429", failsWith = "two members hold one code")
   void aNewcomersCodeGoesToNobodyElseThoughTheBoardHasLostHerToo() throws IOException {
     roll.amend(
         Amender.Action.ADD,

@@ -43,6 +43,11 @@ public final class Committee {
     restoredRound = round;
   }
 
+  /** The round of the latest restore, or 0. */
+  public long restoredRound() {
+    return restoredRound;
+  }
+
   public Membership members() {
     return members;
   }
