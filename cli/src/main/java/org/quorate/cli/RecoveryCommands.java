@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.RollRecovery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -42,14 +43,29 @@ final class RecoveryCommands {
             "If this file is a backup: a member whom you have taken off the roll since. The list revokes the code that she has in the copy.")
     private List<String> revoked = new ArrayList<>();
 
+    @Option(
+        names = "--replaced",
+        paramLabel = "ID",
+        description =
+            "If this file is a backup: a member who has got a new code since. The list replaces the code that she has in the copy.")
+    private List<String> replaced = new ArrayList<>();
+
+    @Option(
+        names = "--request",
+        paramLabel = "FILE",
+        description = "If this file is a backup, and there are two registrars: the other's list.")
+    private @Nullable Path request;
+
     @Override
     int run(HelpDesk desk) throws IOException {
       try (PublicRecord copy = PublicRecord.at(from)) {
-        RollRecovery.Exported list = new RollRecovery(desk).export(copy, revoked, out);
+        RollRecovery.Exported list =
+            new RollRecovery(desk)
+                .export(copy, new RollRecovery.Recalled(revoked, replaced, request), out);
         System.out.printf(
             "Amendments: %d. Give %s to every replica's operator.%n", list.amendments(), out);
         System.out.printf(
-            "%s If you have made one since, this file is a backup, and a restore would lose that change: export again from the newest, or name in --revoked each member who was taken off the roll.%n",
+            "%s If you have made one since, this file is a backup, and a restore would lose that change: export again from the newest, or name in --revoked each member who was taken off the roll, and in --replaced each who got a new code.%n",
             list.latest()
                 .map(
                     id ->
@@ -57,6 +73,11 @@ final class RecoveryCommands {
                             + DisplayText.quoted(id)
                             + ".")
                 .orElse("This file has seen no change logged."));
+        for (Holder member : list.takenOff()) {
+          System.out.printf(
+              "This list takes %s off the roll. If she is still a member, export again without her in --revoked.%n",
+              member.describe());
+        }
         for (String id : list.interrupted()) {
           System.out.printf(
               "The change for %s was interrupted. The restore may complete it, and her old code then stops working. Repeat it once the board runs, so that she gets any new one.%n",

@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
@@ -234,14 +233,14 @@ class RestoredRollTest extends RestoreFixture {
     small.stop("a1", "a2", "a3");
     String third = codesIn(roll(0, 1, "replace", "01", SITE)).getFirst();
     loseDisks();
-    export(0, 0, "copy", "list", "--revoked=01");
+    assertHolds("leave her out", export(1, 0, "copy", "list", "--revoked=01"));
+    assertHolds("takes \"01\"", export(0, 0, "copy", "list", "--revoked=01"));
     restoreAll(3, list("list"), "--registrar-file-lost");
     small.vote(5, second);
     assertNotEquals(third, codesIn(roll(0, 0, "replace", "02", SITE)).getFirst());
   }
 
   @Test
-  @KnownBug(id = "B1427", failsWith = "Restored 1 entr")
   void aReplacementThatOnlyTheFirstRegistrarHasIsPutBack() throws Exception {
     open(2, 10, "");
     mirror("copy", 1);
@@ -257,5 +256,51 @@ class RestoredRollTest extends RestoreFixture {
     assertHolds(
         "Restored 2 entries",
         restore(0, "r1", list("list-1"), list("list-2"), "--registrar-file-lost"));
+  }
+
+  /** B1304, B1427 and B1429: only she remembers the last changes. */
+  @Test
+  void aReplacementThatSheRemembersIsMadeAgainAndNoLostCodeVotes() throws Exception {
+    open(1, 10, "");
+    Files.copy(secret(1), secret(0));
+    String kept = codesIn(roll(0, 1, "replace", "02", SITE)).getFirst();
+    roll(0, 1, "revoke", "03");
+    mirror("copy", 3);
+    small.stop("a1", "a2", "a3");
+    String newcomers = codesIn(roll(0, 1, "add", "N1", "--name=Newcomer", SITE)).getFirst();
+    String lost = codesIn(roll(0, 1, "replace", "01", SITE)).getFirst();
+    loseDisks();
+    assertHolds("a restore keeps it", export(1, 0, "copy", "list", "--revoked=02"));
+    assertHolds("off the roll already", export(1, 0, "copy", "list", "--revoked=03"));
+    export(0, 0, "copy", "list", "--replaced=01");
+    export(0, 0, "copy", "list", "--replaced=01");
+    restoreAll(4, list("list"));
+    small.vote(5, firstCode(0));
+    small.vote(0, kept);
+    for (String id : List.of("01", "04")) {
+      String code = codesIn(roll(0, 0, "replace", id, SITE)).getFirst();
+      assertFalse(List.of(newcomers, lost).contains(code), "two members hold one code");
+      small.vote(0, code);
+    }
+    assertEquals(3, small.states().activated().cardinality());
+  }
+
+  @Test
+  void twoRegistrarsOnBackupsMakeAReplacementAgain() throws Exception {
+    open(2, 10, "");
+    mirror("copy", 1);
+    small.stop("a1", "a2", "a3");
+    loseDisks();
+    export(0, 1, "copy", "list-1", "--replaced=01", "--revoked=02");
+    assertHolds("registrar 1's list", export(1, 2, "copy", "list-2", "--replaced=01"));
+    Object[] recalled = {"--replaced=01", "--request", dir.resolve("list-1")};
+    assertHolds("was taken off the roll", export(1, 2, "copy", "list-2", recalled));
+    export(0, 2, "copy", "list-2", recalled);
+    restoreAll(3, list("list-1"), list("list-2"));
+    assertEquals(2, small.states().revoked().cardinality());
+    Object[] replace = {"replace", "01", SITE, "--request", dir.resolve("request")};
+    roll(3, 1, replace);
+    assertEquals(1, codesIn(roll(0, 2, replace)).size());
+    assertEquals(1, codesIn(roll(0, 1, replace)).size());
   }
 }

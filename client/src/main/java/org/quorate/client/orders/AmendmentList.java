@@ -27,18 +27,30 @@ import org.quorate.tlog.TreeHead;
  *
  * @param registrar from 1
  * @param copy the certified head of the copy that the board is to be restored from, if it is
- * @param marks the {@link LogMarks} when she made it. A list with none has version 1
+ * @param marks the {@link LogMarks} when she made it
  */
 public record AmendmentList(
     int registrar, Optional<TreeHead> copy, List<Long> marks, List<Signed> amendments) {
   private static final String UNMARKED = "quorate/amendments/1";
   private static final String MARKED = "quorate/amendments/2";
+  private static final String WITH_OTHERS = "quorate/amendments/3";
+  private static final List<String> LABELS = List.of(UNMARKED, MARKED, WITH_OTHERS);
 
   /** Over 13 million amendments. */
   private static final int MAX_BYTES = 1 << 30;
 
-  /** {@code logged} is false while she has not learned what became of it. */
-  public record Signed(Amendment amendment, boolean logged, byte[] signature) {}
+  /**
+   * An amendment with her signature.
+   *
+   * @param logged false while she has not learned what became of it
+   * @param others the other registrar's signature, if she has seen it
+   */
+  public record Signed(
+      Amendment amendment, boolean logged, byte[] signature, Optional<byte[]> others) {
+    public Signed(Amendment amendment, boolean logged, byte[] signature) {
+      this(amendment, logged, signature, Optional.empty());
+    }
+  }
 
   public AmendmentList(int registrar, Optional<TreeHead> copy, List<Signed> amendments) {
     this(registrar, copy, List.of(), amendments);
@@ -55,7 +67,7 @@ public record AmendmentList(
 
   /** Whether a file begins as a list does. */
   public static boolean begins(byte[] start) {
-    return begins(start, UNMARKED) || begins(start, MARKED);
+    return LABELS.stream().anyMatch(label -> begins(start, label));
   }
 
   private static boolean begins(byte[] start, String label) {
@@ -67,10 +79,13 @@ public record AmendmentList(
   }
 
   public byte[] encode(Manifest manifest, MemberKey key) {
-    String label = marks.isEmpty() ? UNMARKED : MARKED;
+    String label =
+        amendments.stream().anyMatch(one -> one.others.isPresent())
+            ? WITH_OTHERS
+            : marks.isEmpty() ? UNMARKED : MARKED;
     ByteWriter out = new ByteWriter().raw(magic(label)).u8(registrar).flag(copy.isPresent());
     copy.ifPresent(head -> out.u64(head.size()).raw(head.root().bytes()));
-    if (!marks.isEmpty()) {
+    if (!label.equals(UNMARKED)) {
       out.countedList(marks, (mark, to) -> to.u64(mark));
     }
     out.countedList(
@@ -78,16 +93,19 @@ public record AmendmentList(
         (one, to) ->
             to.u32(one.amendment.revoke() + 1L)
                 .u32(one.amendment.activate() + 1L)
-                .u8((one.logged ? 1 : 0) + (one.amendment.cancels() ? 2 : 0))
-                .raw(one.signature));
+                .u8(
+                    (one.logged ? 1 : 0)
+                        + (one.amendment.cancels() ? 2 : 0)
+                        + (one.others.isPresent() ? 4 : 0))
+                .raw(one.signature)
+                .raw(one.others.stream().toList()));
     return out.raw(key.signing().signRepeatably(label, manifest.statement(out.bytes()))).bytes();
   }
 
   /** Throws IllegalArgumentException unless a registrar of this election signed these bytes. */
   public static AmendmentList decode(Manifest manifest, PublicFiles roll, byte[] bytes) {
     Require.that(begins(bytes), "it is not a list of amendments of a known version");
-    boolean marked = begins(bytes, MARKED);
-    String label = marked ? MARKED : UNMARKED;
+    String label = LABELS.stream().filter(one -> begins(bytes, one)).findAny().orElseThrow();
     return ByteReader.whole(
         bytes,
         in -> {
@@ -101,26 +119,42 @@ public record AmendmentList(
                   ? Optional.of(new TreeHead(in.u64(), Hash.of(in.bytes32())))
                   : Optional.empty();
           List<Long> marks =
-              marked
+              !label.equals(UNMARKED)
                   ? in.countedList(manifest.definition().replicas().size(), ByteReader::u64)
                   : List.of();
-          Require.that(marked != marks.isEmpty(), "it lacks the replicas' marks");
+          Require.that(!label.equals(MARKED) || !marks.isEmpty(), "it lacks the replicas' marks");
           List<Signed> amendments = in.countedList(bytes.length, AmendmentList::readOne);
           byte[] statement = manifest.statement(bytes, bytes.length - in.remaining());
           Require.that(
               VerifyingKey.decode(roll.rollKey(manifest.definition().registrarIndex(registrar)))
                   .verifies(label, statement, in.raw(Sizes.SIGNATURE)),
               "it is damaged, or is not signed by this election's registrar");
+          Require.that(
+              label.equals(WITH_OTHERS)
+                      == amendments.stream().anyMatch(one -> one.others.isPresent())
+                  && (!label.equals(WITH_OTHERS) || manifest.definition().registrars() == 2),
+              "its signatures do not fit its version");
+          for (Signed one : amendments) {
+            one.others.ifPresent(
+                theirs -> one.amendment.verify(manifest, roll, otherThan(registrar), theirs));
+          }
           return new AmendmentList(registrar, copy, marks, amendments);
         });
+  }
+
+  public static int otherThan(int registrar) {
+    return 3 - registrar;
   }
 
   private static Signed readOne(ByteReader in) {
     int revoke = in.u32() - 1;
     int activate = in.u32() - 1;
-    int flags = in.oneOf(List.of(0, 1, 2, 3));
+    int flags = in.oneOf(List.of(0, 1, 2, 3, 4, 5, 6, 7));
     return new Signed(
-        new Amendment(revoke, activate, flags >= 2), flags % 2 == 1, in.raw(Sizes.SIGNATURE));
+        new Amendment(revoke, activate, (flags & 2) != 0),
+        (flags & 1) != 0,
+        in.raw(Sizes.SIGNATURE),
+        flags >= 4 ? Optional.of(in.raw(Sizes.SIGNATURE)) : Optional.empty());
   }
 
   public static AmendmentList read(Path file, Manifest manifest, PublicFiles roll)

@@ -73,7 +73,7 @@ public final class LostAmendments {
             .toList();
   }
 
-  private static boolean isInEffect(Amendment one, CredentialStates log) {
+  public static boolean isInEffect(Amendment one, CredentialStates log) {
     return (one.revoke() == NONE || log.revoked().get(one.revoke()))
         && (one.activate() == NONE || log.activated().get(one.activate()));
   }

@@ -32,9 +32,12 @@ public final class SignedAmendments {
             .sorted(Comparator.comparingInt(AmendmentList::registrar).reversed())
             .toList()) {
       for (AmendmentList.Signed one : list.amendments()) {
-        signatures
-            .computeIfAbsent(one.amendment(), _ -> new TreeMap<>())
-            .put(list.registrar(), one.signature());
+        SortedMap<Integer, byte[]> onIt =
+            signatures.computeIfAbsent(one.amendment(), _ -> new TreeMap<>());
+        onIt.put(list.registrar(), one.signature());
+        one.others()
+            .ifPresent(
+                theirs -> onIt.putIfAbsent(AmendmentList.otherThan(list.registrar()), theirs));
         if (one.logged()) {
           logged.add(one.amendment());
         }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,9 @@ final class ChangeJournal {
 
   /** The same in an election whose log cannot say so. See {@link CancelledLetters}. */
   static final String VOIDING = "voiding";
+
+  /** An amendment with both registrars' signatures, in hex. */
+  static final String ENTRY = "entry";
 
   static final String DOUBTED = "doubted";
   static final String SETTLED = "settled";
@@ -107,6 +111,11 @@ final class ChangeJournal {
 
   private int followed;
 
+  private final Map<Amendment, byte[]> entries = new HashMap<>();
+
+  /** The spares of replacements that a lost file had made, and that an export made again. */
+  private final Set<Integer> recalled = new HashSet<>();
+
   static List<String> fields(Change change) {
     List<String> fields = new ArrayList<>(change.holder().fields(true));
     fields.add(String.valueOf(change.activate()));
@@ -123,6 +132,10 @@ final class ChangeJournal {
       case RENAMED ->
           rename(Holder.read(fields.subList(1, fields.size() - 1)), fields.getFirst(), standing);
       case RENAMING -> renaming.put(fields.get(0), fields.get(1));
+      case ENTRY -> {
+        byte[] entry = HexFormat.of().parseHex(fields.getFirst());
+        entries.put(Amendment.claimed(entry), entry);
+      }
       case CARRIED -> carried.add(fields.getFirst());
       case SETTLED -> {
         doubted.remove(fields.getFirst());
@@ -159,6 +172,12 @@ final class ChangeJournal {
       case "withdrawn" -> {
         withdrawn.put(change.amendment(), new Withdrawn(change, idToBe(id)));
         return applyChange("refused", fields, standing);
+      }
+      case "recalled" -> {
+        followed++;
+        changedElsewhere.add(id);
+        recalled.add(spare);
+        return applyChange("promised", fields, standing);
       }
       case "resumed" -> promise(change);
       case "followed" -> {
@@ -217,6 +236,7 @@ final class ChangeJournal {
         renaming.remove(id);
         setPromised(change, false);
         copied.remove(change.activate());
+        recalled.remove(spare);
         cancelling.remove(spare);
         voiding.remove(spare);
       }
@@ -324,6 +344,14 @@ final class ChangeJournal {
 
   boolean wasActivatedElsewhere(int spare) {
     return activatedElsewhere.contains(spare);
+  }
+
+  boolean isRecalled(int spare) {
+    return recalled.contains(spare);
+  }
+
+  Map<Amendment, byte[]> entries() {
+    return Collections.unmodifiableMap(entries);
   }
 
   boolean isAddition(int index) {

@@ -163,6 +163,9 @@ final class ChangePlan {
           () -> {
             register.voidLetters(cancels && !logCancels ? changes : List.of());
             register.begin(changes);
+            if (requests != null) {
+              register.keep(changes.stream().map(this::entry).toList());
+            }
             register.correct(corrected);
             register.settle(addressed);
             if (idChange != null) {
@@ -496,6 +499,16 @@ final class ChangePlan {
     return action == Action.ADD
         || (request != null
             ? request.amendment().activate() == holder.index()
-            : register.journal().isHeld(holder.index()) || pendingSpares.contains(holder.index()));
+            : (register.journal().isHeld(holder.index()) && !needsAnotherRequest(holder))
+                || pendingSpares.contains(holder.index()));
+  }
+
+  /**
+   * The second registrar hands out her half of a code only for a request, and an export writes
+   * none.
+   */
+  private boolean needsAnotherRequest(Holder holder) {
+    return desk.board().manifest().definition().registrars() == 2
+        && register.journal().isRecalled(holder.index());
   }
 }

@@ -5,14 +5,19 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.reading.CredentialStates;
@@ -82,6 +87,9 @@ record ChangePoster(HelpDesk desk) {
 
   /** Records what the board shows of the changes that were interrupted, or left to another. */
   void settle(Register register, CredentialStates states) throws IOException {
+    if (desk.board().manifest().definition().registrars() == 2 && !states.closed()) {
+      keepEntries(register, states);
+    }
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();
     List<Change> spareTaken = new ArrayList<>();
@@ -102,6 +110,38 @@ record ChangePoster(HelpDesk desk) {
     register.logged(logged);
     register.refused(refused);
     new MissedChanges(desk, register, states).follow();
+  }
+
+  /** Each of two registrars keeps every amendment's entry, before she counts it as logged. */
+  private void keepEntries(Register register, CredentialStates states) throws IOException {
+    keep(
+        register,
+        states.activated(),
+        Amendment::activate,
+        spare -> () -> desk.board().activation(spare, desk.patience()));
+    keep(
+        register,
+        states.revoked(),
+        Amendment::revoke,
+        code -> () -> desk.board().revocation(code, desk.patience()));
+  }
+
+  private static void keep(
+      Register register,
+      BitSet codes,
+      Function<Amendment, Integer> codeOf,
+      IntFunction<Callable<byte[]>> entryOf)
+      throws IOException {
+    Set<Integer> kept =
+        register.journal().entries().keySet().stream().map(codeOf).collect(Collectors.toSet());
+    List<byte[]> entries = new ArrayList<>();
+    for (Future<byte[]> answer :
+        askAll(
+            register,
+            codes.stream().filter(code -> !kept.contains(code)).mapToObj(entryOf).toList())) {
+      entries.add(shown(answer));
+    }
+    register.keep(entries);
   }
 
   static <T> T shown(Future<T> answer) throws IOException {

@@ -388,8 +388,7 @@ final class Register implements AutoCloseable {
 
   /** Records another copy's change of her code, and returns her as she then stands. */
   Holder follow(Holder member, int activate, boolean cancels) throws IOException {
-    Holder placed =
-        moves(new Change(member, activate)) ? member.placedAt(activate, banding) : member;
+    Holder placed = placedFor(member, activate);
     file.atOnce(
         () -> {
           refused(journal().pending(member.id()).stream().toList());
@@ -400,6 +399,32 @@ final class Register implements AutoCloseable {
           erase(List.of(member.index(), activate));
         });
     return placed.at(activate);
+  }
+
+  /**
+   * Begins again a replacement that a lost file had made, and in which it may have given her
+   * another address.
+   */
+  void recall(Holder member, int activate, boolean cancels) throws IOException {
+    List<Change> change = List.of(new Change(placedFor(member, activate), activate));
+    append(ChangeJournal.CANCELLING, cancels ? change : List.of());
+    append("recalled", change);
+  }
+
+  private Holder placedFor(Holder member, int activate) {
+    return moves(new Change(member, activate)) ? member.placedAt(activate, banding) : member;
+  }
+
+  /** With the other registrar's signature in it, this file alone can put the change back. */
+  void keep(List<byte[]> entries) throws IOException {
+    if (!entries.isEmpty()) {
+      file.atOnce(
+          () -> {
+            for (byte[] entry : entries) {
+              appendLine(ChangeJournal.ENTRY, List.of(HexFormat.of().formatHex(entry)));
+            }
+          });
+    }
   }
 
   private void append(String kind, List<Change> changes) throws IOException {

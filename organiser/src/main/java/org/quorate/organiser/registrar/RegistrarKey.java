@@ -46,16 +46,19 @@ final class RegistrarKey {
   /** Every amendment that she has signed and not seen refused. */
   AmendmentList list(Optional<TreeHead> copy) {
     List<AmendmentList.Signed> all = new ArrayList<>();
-    for (Change change : file.journal().logged()) {
-      all.add(new AmendmentList.Signed(change.amendment(), true, signature(change)));
-    }
-    for (Change change : file.journal().pending().values()) {
-      all.add(new AmendmentList.Signed(change.amendment(), false, signature(change)));
-    }
-    for (ChangeJournal.Withdrawn one : file.journal().withdrawn()) {
-      all.add(new AmendmentList.Signed(one.change().amendment(), false, signature(one.change())));
-    }
+    file.journal().logged().forEach(change -> all.add(signed(change, true)));
+    file.journal().pending().values().forEach(change -> all.add(signed(change, false)));
+    file.journal().withdrawn().forEach(one -> all.add(signed(one.change(), false)));
     return new AmendmentList(number(), copy, all);
+  }
+
+  private AmendmentList.Signed signed(Change change, boolean logged) {
+    return new AmendmentList.Signed(
+        change.amendment(),
+        logged,
+        signature(change),
+        Optional.ofNullable(file.journal().entries().get(change.amendment()))
+            .map(entry -> Amendment.signatureIn(entry, AmendmentList.otherThan(number()))));
   }
 
   byte[] sign(AmendmentList list) {

@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
-import org.quorate.base.Require;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.orders.LogMarks;
@@ -25,10 +25,13 @@ import org.quorate.client.orders.LostAmendments.Fate;
 import org.quorate.client.orders.SignedAmendments;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.CredentialStates;
+import org.quorate.client.reading.Entries;
 import org.quorate.client.reading.HeadTracker;
 import org.quorate.client.reading.PublicRecord;
+import org.quorate.client.reading.Tail;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.tlog.TreeHead;
 
@@ -36,6 +39,8 @@ import org.quorate.tlog.TreeHead;
 public record RollRecovery(HelpDesk desk) {
   /** How long a board that should be down gets to show that it is not. */
   private static final Duration PROBE = Duration.ofSeconds(3);
+
+  private static final int THREADS = 4;
 
   /**
    * What a repost did.
@@ -51,20 +56,32 @@ public record RollRecovery(HelpDesk desk) {
    * @param latest the id in the last change that her file saw logged. Only she knows of any later
    * @param interrupted the ids of members whose changes a restore may complete, though no new code
    *     has gone out
+   * @param takenOff each member whom it revokes on her word
    */
-  public record Exported(int amendments, Optional<String> latest, List<String> interrupted) {}
+  public record Exported(
+      int amendments, Optional<String> latest, List<String> interrupted, List<Holder> takenOff) {}
+
+  /**
+   * What a registrar knows, and her backup does not.
+   *
+   * @param revoked ids of members whom she has taken off the roll since
+   * @param replaced ids of members who have got new codes since
+   * @param othersList the other registrar's export
+   */
+  public record Recalled(List<String> revoked, List<String> replaced, @Nullable Path othersList) {
+    boolean isEmpty() {
+      return revoked.isEmpty() && replaced.isEmpty() && othersList == null;
+    }
+  }
 
   /**
    * Writes her list for a restore from this copy. It is good only for as long as the board stands
    * still.
-   *
-   * @param revoked ids of members whose codes she has revoked since this file was backed up
    */
-  public Exported export(PublicRecord copy, Collection<String> revoked, Path out)
-      throws IOException {
+  public Exported export(PublicRecord copy, Recalled recalled, Path out) throws IOException {
     CertifiedLog log = new HeadTracker(copy, manifest(), _ -> {}).refresh();
     TreeHead head = log.head().head();
-    RecalledRevocations recalled = new RecalledRevocations(manifest(), revoked, copy, log);
+    List<Amendment> inCopy = recalled.isEmpty() ? List.of() : amendmentsIn(copy, log);
     try (Register register = desk.openToAmend()) {
       // This waits for the connections, so that a board is not taken for stopped while they are
       // made.
@@ -73,16 +90,58 @@ public record RollRecovery(HelpDesk desk) {
         throw new IllegalStateException(
             "the board can still take amendments, and a list would lack the later ones. Run this once its operators are ready to restore it. If they have restored it already, use `quorate roll repost`.");
       }
+      OthersList other =
+          recalled.othersList == null ? null : OthersList.read(desk, register, recalled.othersList);
+      List<String> revoked = ids(recalled.revoked);
+      List<AmendmentList.Signed> revocations =
+          new RecalledChanges(
+                  register,
+                  Stream.concat(inCopy.stream(), other == null ? Stream.of() : other.signedByBoth())
+                      .toList(),
+                  other == null ? List.of() : other.amendments(false),
+                  head.size())
+              .make(revoked, ids(recalled.replaced));
       AmendmentList list =
-          register.signer.list(Optional.of(head)).withMarks(marks).and(recalled.signedBy(register));
+          register.signer.list(Optional.of(head)).withMarks(marks).and(revocations);
+      if (other != null) {
+        list = list.and(other.signLost(desk, register, list, Set.copyOf(inCopy)::contains));
+      }
       write(register, list, out);
       return new Exported(
           list.amendments().size(),
           register.journal().logged().reversed().stream()
               .findFirst()
               .map(change -> change.holder().id()),
-          List.copyOf(register.journal().pending().keySet()));
+          List.copyOf(register.journal().pending().keySet()),
+          revoked.stream().map(id -> HelpDesk.require(register, id)).toList());
     }
+  }
+
+  private static List<String> ids(List<String> typed) {
+    return typed.stream().map(id -> Holder.named(id, "", "").id()).distinct().toList();
+  }
+
+  /**
+   * It reads the whole copy. Its tail is not certified, so the registrars' signatures are checked
+   * there.
+   */
+  private List<Amendment> amendmentsIn(PublicRecord copy, CertifiedLog log) throws IOException {
+    List<Amendment> all = new ArrayList<>();
+    log.read(
+        0,
+        log.size(),
+        THREADS,
+        Entries::entries,
+        entries ->
+            entries.stream()
+                .filter(Format.AMENDMENT::begins)
+                .map(Amendment::claimed)
+                .forEach(all::add));
+    ElectionFolder folder = ElectionFolder.open(desk.election());
+    Tail.in(copy, log.size()).stream()
+        .filter(Format.AMENDMENT::begins)
+        .forEach(entry -> all.add(Amendment.decode(manifest(), folder, entry)));
+    return all;
   }
 
   /** With too few the list is still worth having, in case her file is lost. */
@@ -140,14 +199,20 @@ public record RollRecovery(HelpDesk desk) {
       if (states.closed()) {
         throw new IllegalStateException("the election has closed, so its roll cannot be amended.");
       }
-      List<AmendmentList> lists = new ArrayList<>(List.of(register.signer.list(Optional.empty())));
+      List<AmendmentList> lists = List.of(register.signer.list(Optional.empty()));
       if (request != null && register.signer.number() == 1) {
         write(register, lists.getFirst(), request);
         return new Reposted(true, 0, 0);
       }
       if (request != null) {
-        lists.add(AmendmentList.read(request, manifest(), ElectionFolder.open(desk.election())));
-        Require.that(lists.getLast().registrar() == 1, request + " is not from registrar 1.");
+        OthersList other = OthersList.read(desk, register, request);
+        AmendmentList own = lists.getFirst();
+        lists =
+            List.of(
+                own.and(
+                    other.signLost(
+                        desk, register, own, one -> LostAmendments.isInEffect(one, states))),
+                other.list());
       }
       Set<Integer> vouchedFor =
           otherPeople.stream()

@@ -125,7 +125,10 @@ public final class MemoryBoard implements Network {
       case "/amendments" -> post(request.body());
       case String path ->
           log.stream()
-              .filter(entry -> path.equals("/spares/" + Amendment.claimed(entry).activate()))
+              .filter(
+                  entry ->
+                      path.equals("/spares/" + Amendment.claimed(entry).activate())
+                          || path.equals("/members/" + Amendment.claimed(entry).revoke()))
               .map(entry -> Response.ok(new Proven(entry, receipt(entry)).encode()))
               .findFirst()
               .orElse(Response.text(404, "none"));

@@ -56,7 +56,7 @@ public record RegistrarsLists(List<Path> files, boolean lost, Consumer<String> s
     boolean unsigned = wanted.removeIf(chain -> !chain.steps().stream().allMatch(signed::isWhole));
     Require.that(
         lost || (!unsigned && signed.accountFor(states)),
-        "a list of amendments is from an old copy of its registrar's file, since it lacks some that were logged. She must run `quorate roll export` with the newest."
+        "a list of amendments is from an old copy of its registrar's file, since it lacks some that were logged. She must run `quorate roll export` with the newest, or with the other registrar's list as --request."
             + IF_LOST);
     if (unsigned) {
       // An addition may be of a person whose revocation cannot be put back.
@@ -67,7 +67,7 @@ public record RegistrarsLists(List<Path> files, boolean lost, Consumer<String> s
     putBack(history.stream().filter(steps::contains).toList(), signed, log);
     if (signed.unanswered(states) > 0) {
       say.accept(
-          "Requests that only one registrar's list has: %d. They are not put back. If the other has carried one out, her list is from a backup: restore again with a list from her newest file, or have both name that member in `roll export --revoked`."
+          "Requests that only one registrar's list has: %d. They are not put back. If the other has carried one out, her list is from a backup: restore again with a list from her newest file, or have her name that member in `roll export --revoked` or `--replaced`."
               .formatted(signed.unanswered(states)));
     }
     if (wanted.size() < missing.chains().size()) {
