@@ -187,7 +187,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     DeskRefusal.unless(
         wanted.email().isEmpty() || wanted.email().equals(seen.email()) || isBare(wanted.email()),
         Reason.BAD_EMAIL);
-    boolean moves = wanted.needsMove(live.banding);
+    boolean moves = wanted.needsMoveFrom(seen, live.banding);
     Optional<Reason> obstacle = obstacle(seen);
     if (moves && obstacle.isPresent()) {
       throw new DeskRefusal(obstacle.get());

@@ -376,7 +376,7 @@ final class ChangePlan {
       if (action == Action.ADD) {
         admit(holder, like);
       }
-      holder.at(code).requireNoMove(banding);
+      holder.at(code).requireNoMoveFrom(earlier, banding);
       corrected.add(holder);
       notes.addAll(holder.changesFrom(earlier));
     }
@@ -412,10 +412,11 @@ final class ChangePlan {
     if (action == Action.REVOKE) {
       return Amendment.NONE;
     }
-    if (!mayMove) {
-      holder.requireNoMove(banding);
+    boolean stays = !mayMove && holder.hasCode();
+    if (stays) {
+      holder.requireNoMoveFrom(HelpDesk.require(register, holder.id()), banding);
     }
-    int band = holder.band(banding);
+    int band = stays ? banding.bandAt(holder.index()) : holder.band(banding);
     int spare = requests == null ? nextOf(spares, band) : asked;
     if (spare == Amendment.NONE || !spares.get(spare)) {
       String who = DisplayText.quoted(holder.id());

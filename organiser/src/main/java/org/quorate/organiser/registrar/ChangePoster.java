@@ -59,17 +59,6 @@ record ChangePoster(HelpDesk desk) {
                     Amendment.revocationLimit(definition, section)));
   }
 
-  /** A sentence to add if her section is a part of her postal address, and has not followed it. */
-  private static String mixedAddress(Register register, Change refused) {
-    String heading = register.banding.columns().section();
-    Details now = register.find(refused.holder().id()).orElse(refused.holder()).details();
-    boolean isPostal = !heading.isEmpty() && now.withoutPostal().get(heading).isEmpty();
-    return isPostal && !now.get(heading).equals(refused.holder().details().get(heading))
-        ? " Her %s stays %s, with any new street or town, so check the address on a letter to her."
-            .formatted(DisplayText.quoted(heading), DisplayText.quoted(now.get(heading)))
-        : "";
-  }
-
   /** Why the log can no longer revoke her code, if it cannot. */
   static Optional<String> bar(Holder holder, CredentialStates states) {
     String who = DisplayText.quoted(holder.id());
@@ -200,11 +189,8 @@ record ChangePoster(HelpDesk desk) {
     }
     for (Change change : overLimit) {
       refusals.add(
-          "%s keeps her code: %s%s"
-              .formatted(
-                  DisplayText.quoted(change.holder().id()),
-                  limitFor(change.holder()),
-                  mixedAddress(register, change)));
+          "%s keeps her code: %s"
+              .formatted(DisplayText.quoted(change.holder().id()), limitFor(change.holder())));
     }
     register.refused(neverPosted);
     for (Change change : neverPosted) {

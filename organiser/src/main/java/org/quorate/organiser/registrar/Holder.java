@@ -182,12 +182,19 @@ public record Holder(
   }
 
   /** Whether her cells name another section or weight than her code has. */
-  public boolean needsMove(Banding banding) {
+  boolean needsMove(Banding banding) {
     int band = band(banding);
     return hasCode() && band != banding.bandAt(index);
   }
 
-  /** The same, with the section and the weight that the other's cells name. */
+  /**
+   * Whether they have come to do so. After a refused move, her address may name another already.
+   */
+  public boolean needsMoveFrom(Holder earlier, Banding banding) {
+    return !equals(placedAs(earlier, banding)) && needsMove(banding);
+  }
+
+  /** This member, with the section and the weight that the other's cells name. */
   Holder placedAs(Holder other, Banding banding) {
     List<String> cells = new ArrayList<>(details.cells());
     for (String heading : List.of(banding.columns().section(), banding.columns().weight())) {
@@ -205,12 +212,26 @@ public record Holder(
     return placedAs(new Holder(index, id, name, email, language, place), banding);
   }
 
+  /**
+   * What holds of these details while her move waits. A new postal address holds whole, even if her
+   * section is a part of it.
+   */
+  Holder untilMovedFrom(Holder earlier, Banding banding) {
+    Holder waiting = placedAs(earlier, banding);
+    if (!waiting.details.postalWords().equals(earlier.details.postalWords())) {
+      details
+          .postalHeadings()
+          .forEach(one -> waiting.details.cells().set(details.indexOf(one), details.get(one)));
+    }
+    return waiting;
+  }
+
   boolean isStoredLike(Holder other) {
     return CheckedLines.areStoredAlike(fields(true), other.fields(true));
   }
 
-  void requireNoMove(Banding banding) {
-    if (needsMove(banding)) {
+  void requireNoMoveFrom(Holder earlier, Banding banding) {
+    if (needsMoveFrom(earlier, banding)) {
       throw new IllegalArgumentException(
           "the code of %s is for %s. To move her, use `quorate roll replace --move`."
               .formatted(shown(id), banding.describe(banding.bandAt(index))));

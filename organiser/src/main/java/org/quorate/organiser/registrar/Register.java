@@ -181,9 +181,18 @@ final class Register implements AutoCloseable {
    * Refuses new details that name another section or weight than her code, or a newcomer's, has.
    */
   void requireSameBand(Holder member) {
+    Holder earlier =
+        addition(member.id())
+            .map(Change::holder)
+            .or(() -> row(member.id()).filter(Holder::hasCode))
+            .orElse(null);
+    if (earlier == null) {
+      var _ = member.band(banding);
+      return;
+    }
     member
         .at(addition(member.id()).map(Change::activate).orElse(member.index()))
-        .requireNoMove(banding);
+        .requireNoMoveFrom(earlier, banding);
   }
 
   /** All who have this one of {@link Likeness#termsOf}. */
@@ -273,7 +282,7 @@ final class Register implements AutoCloseable {
         boolean isMoving = isMoving(member.id());
         changes.add(
             Change.none(
-                (isMoving ? member.placedAs(earlier, banding) : member).at(earlier.index())));
+                (isMoving ? member.untilMovedFrom(earlier, banding) : member).at(earlier.index())));
         if (isUnsent(earlier.index())
             && !journal().isHeld(earlier.index())
             && !member.hasAddressesOf(earlier)) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 
 class LateCodesTest {
   @Test
@@ -32,5 +33,16 @@ class LateCodesTest {
       assertEquals(Map.of(), register.journal().pending());
       register.forEachMember(member -> assertTrue(roll.board.canVote(member.index())));
     }
+  }
+
+  @Test
+  @KnownBug(id = "B1542", failsWith = "her old code is revoked, and her new one is too late")
+  void aChangeThatIsLoggedAfterTheDeadlineLeavesHerOldCode(@TempDir Path dir) throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
+    int old = roll.member("M1").index();
+    roll.board.afterPost = () -> roll.now = roll.manifest.definition().closes();
+    roll.now = roll.manifest.definition().closes().minusSeconds(1);
+    roll.amend(Amender.Action.REPLACE, OpenRoll.id("M1"));
+    assertTrue(roll.board.canVote(old), "her old code is revoked, and her new one is too late");
   }
 }

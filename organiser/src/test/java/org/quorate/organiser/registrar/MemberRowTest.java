@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.Progress;
+import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.SteadyList;
 
@@ -84,15 +85,27 @@ class MemberRowTest {
   }
 
   @Test
-  void aRefusedMoveSaysThatHerAddressKeepsItsState() throws IOException {
+  void aRefusedMoveLeavesHerWholeNewAddressAndHerSection() throws IOException {
     OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "State");
+    Banding banding = Banding.of(roll.manifest.definition());
     roll.board.posts = MemoryBoard.Posts.OVER_LIMIT;
     Holder moved = M1.with(Map.of("Street", "2 Oak St", "Town", "Dayton", "State", "South"));
-    assertHolds(
-        "\"State\" stays \"North\"",
-        roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE)
-            .run(List.of(moved), _ -> {})
-            .refusals());
+    Amender mover = roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE);
+    Holder before = roll.member("M1");
+    mover.run(List.of(M1.with(Map.of("State", "South"))), _ -> {});
+    assertEquals(before, roll.member("M1"));
+    assertHolds("keeps her code", mover.run(List.of(moved), _ -> {}).refusals());
+    assertEquals(List.of("2 Oak St", "Dayton", "South"), roll.member("M1").details().cells());
+
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    roll.correct(M1.with(Map.of("Street", "3 Oak St")));
+    roll.amend(Amender.Action.REPLACE, M1);
+    Holder sentTo = roll.handed.getLast().holder();
+    assertEquals(List.of("3 Oak St", "Dayton", "South"), sentTo.details().cells());
+    assertEquals(0, banding.sectionAt(sentTo.index()));
+    assertRefused("To move her", () -> roll.correct(moved.withId("M2")));
+    mover.run(List.of(moved), _ -> {});
+    assertEquals(1, banding.sectionAt(roll.member("M1").index()));
   }
 
   @Test

@@ -14,6 +14,9 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 
 /** What the board gives back to a register that lacks the latest changes. */
 class OldCopyTest {
@@ -80,5 +83,36 @@ class OldCopyTest {
     Files.write(roll.secret(1), old);
     roll.amend(Amender.Action.REPLACE, M1);
     assertFalse(roll.member("M1").index() == hers, "two members hold one code");
+  }
+
+  /** Newcomers get so many of the North's six spares, and then an old copy gives out three. */
+  private void assertNoCodeIsShared(Path dir, int lost, int restores) throws IOException {
+    roll = new OpenRoll(dir, 1, 6, 6);
+    old = Files.readAllBytes(roll.secret(1));
+    for (int i = 1; i <= lost; i++) {
+      roll.amend(Amender.Action.ADD, OpenRoll.id("N" + i).with(Map.of("Branch", "North")));
+    }
+    for (int i = 0; i < restores; i++) {
+      roll.board.loseAmendments();
+    }
+    Files.write(roll.secret(1), old);
+    roll.amend(Amender.Action.REPLACE, M1, OpenRoll.id("M2"), OpenRoll.id("M3"));
+    assertEquals(
+        lost + 3L,
+        roll.handed.stream().map(Amender.NewCode::code).distinct().count(),
+        "two members hold one code");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noLostCodeGoesOutAgainWhileAsManySparesAreUnused(int restores, @TempDir Path dir)
+      throws IOException {
+    assertNoCodeIsShared(dir, 2, restores);
+  }
+
+  @Test
+  @KnownBug(id = "B1540", failsWith = "two members hold one code")
+  void noLostCodeGoesOutAgainThoughTheSparesRunOut(@TempDir Path dir) throws IOException {
+    assertNoCodeIsShared(dir, 4, 1);
   }
 }
