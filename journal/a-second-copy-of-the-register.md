@@ -17,7 +17,8 @@ Both are used.
 | A setting that names a mirror | Those who follow the manual would have no mirror by default. |
 | **Apply each line to the latest backup** | Chosen. The backup stays a whole register, by the code that writes the original. Only this one was built. |
 
-A backup that is out of reach does not stop a change, since a registrar may take its disk away. That leaves [B1200](bugs/B1200.md).
+At first a backup that was out of reach did not stop a change, since a registrar may take its disk away. That lost corrections, and let one code go to two members. It now does ([B1543](bugs/B1543.md)).
+The backup is written first, inside the register's transaction. A check before the write would pass a full disk, and one after it could only say that the change was half made.
 
 Following the board opened a leak that the old refusal had hidden. The lost copy may have replaced her code because her mailbox was stolen, and the old copy still has that address.
 So a member whose change was followed is mailed no code until the registrar gives her address again.

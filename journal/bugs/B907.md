@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** `TimeToVote` is asked before each post, and a post's repeats end at the deadline. A change that was never posted is withdrawn, and its member is named. The replicas have no such rule, since `roll repost` must be able to put back a revocation during the grace period. So an entry that the board was given in time is still logged, as the registrar asked.
 - **Test:** `LateCodesTest`.
 - **Cost:** A command that is running when the deadline is extended may stop at the old one.
-- **Since:** Such an entry is reported as too late ([B1206](B1206.md)).
+- **See also:** [B1542](B1542.md), for such an entry.
