@@ -13,11 +13,13 @@ Models, as testers, left these leads after release 0.6.0. Each was seen once, or
 | With only the board off, `status` says that the count has no authorities | Fixed. `StatusProbeTest.countersThatLackOnlyTheBoardAreNotBlamedWhileItIsOff` covers it. |
 | One replaced code in a section of one makes counters wait for `authority confirm` | Read. It is meant: all of that section's first codes are then withdrawn, and the wait loses nothing. |
 | The board dies between a confirmed change and the authorities' saving of its head | Read. `restore` goes by [the replicas' marks](bugs/B968.md), which need no authority. |
+| A restarted monitor forgets a certified head that no replica explains | Fixed with [B934](bugs/B934.md): it saves every such head. |
+| With all replicas off, a counter's later head waits, which the manual called a fork | Read. The monitor says "may have", and the manual says so only of a head that waits while they are up. |
 | An outage begins after `close` has heard enough authorities | Fixed with [B965](bugs/B965.md). `WaitForMembersTest.afterAnOutageMembersGetTheirNextTries` covers it. |
 
 ## Commands that sign or post
 
-Each case ran once on the real programs, with two authorities and one replica. Every command's word matched what had happened.
+Each case ran once on the real programs, with two authorities and one replica. No command's word contradicted what had happened.
 
 | command | read-only or full disk | SIGTERM | as root, with a strict umask |
 |---|---|---|---|
@@ -26,7 +28,7 @@ Each case ran once on the real programs, with two authorities and one replica. E
 | `notice add-server` | Sends nothing, and says so | The same | Not run |
 | `close` | Closes: it writes nothing | While it waits: "has changed nothing" | It writes nothing |
 | `replica restore` | Fails before it retires anything | Not run | The folder is its parent's owner's. Its lock file was root's, which is [B1016](bugs/B1016.md) |
-| `authority confirm`, `replica start-late` | Run only where they had nothing to do. They write nothing | Not run | They write nothing |
+| `authority confirm`, `replica start-late` | They write nothing. For a node that freezes, see [B1630](bugs/B1630.md) | At the question: "has changed nothing" | They write nothing |
 
 ## Pages that disagreed
 

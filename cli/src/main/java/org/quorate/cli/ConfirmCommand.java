@@ -37,8 +37,7 @@ final class ConfirmCommand implements Callable<Integer> {
       }
       operator.confirmation.require(
           "Open this authority's sums, although " + SafeText.spelled(doubt.get()) + "?");
-      sending.accept("Sending your word. It may take effect even if you stop now.");
-      counter.confirm();
+      sending.send(counter::confirm);
     }
     System.out.println("Confirmed. Follow the opening with `quorate status`.");
     return 0;

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import java.io.IOException;
 import java.io.PrintStream;
 import java.util.function.Consumer;
 
@@ -8,6 +9,10 @@ import java.util.function.Consumer;
  * shows it whatever ends the process. After a signal this says on which side of it the command was.
  */
 final class FinalStep implements Consumer<String>, AutoCloseable {
+  interface Word {
+    void send() throws IOException;
+  }
+
   private final PrintStream err;
   private final Thread onSignal = new Thread(this::stop, "final-step");
   private boolean taken;
@@ -30,6 +35,19 @@ final class FinalStep implements Consumer<String>, AutoCloseable {
     }
     taken = true;
     err.println(announcement);
+  }
+
+  /** Sends the operator's word to her own node, which may act on it though its answer is lost. */
+  void send(Word word) throws IOException {
+    accept("Sending your word. It may take effect even if you stop now.");
+    try {
+      word.send();
+    } catch (IOException e) {
+      throw new IOException(
+          "your word may or may not have been taken, so run this again. The error: "
+              + Failures.describe(e),
+          e);
+    }
   }
 
   synchronized void stop() {

@@ -38,8 +38,7 @@ final class StartLateCommand implements Callable<Integer> {
       LateStart.requireNoLog(absent.survey(manifest, network));
       operator.confirmation.require(
           "Has this election's board never taken a ballot or an amendment, on any disks?");
-      sending.accept("Sending your word. It may take effect even if you stop now.");
-      start.grant();
+      sending.send(start::grant);
     }
     System.out.printf(
         "This replica may begin the log until it stops. The board starts once %d replicas may.%n",

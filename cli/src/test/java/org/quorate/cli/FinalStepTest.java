@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import org.junit.jupiter.api.Test;
 
@@ -21,6 +22,19 @@ class FinalStepTest {
       assertThrows(IllegalStateException.class, () -> step.accept("Sending."));
     }
     assertEquals("quorate: stopped. This command has changed nothing.\n", said.toString(UTF_8));
+  }
+
+  @Test
+  void aWordWhoseAnswerIsLostIsNotSaidToHaveFailed() {
+    try (FinalStep step = new FinalStep(err)) {
+      FinalStep.Word unanswered =
+          () -> {
+            throw new IOException("no answer");
+          };
+      String text = assertThrows(IOException.class, () -> step.send(unanswered)).getMessage();
+      assertTrue(text.contains("may or may not") && text.endsWith("no answer"), text);
+    }
+    assertTrue(said.toString(UTF_8).startsWith("Sending your word."));
   }
 
   @Test
