@@ -24,10 +24,10 @@ Each case ran once on the real programs, with two authorities and one replica. N
 | command | read-only or full disk | SIGTERM | as root, with a strict umask |
 |---|---|---|---|
 | `election extend` | Signs nothing, and says so | After its announcement: "may still take effect" | [B971](bugs/B971.md) |
-| `election extend --withdraw` | The running counter takes it | The same | Not run |
-| `notice add-server` | Sends nothing, and says so | The same | Not run |
+| `election extend --withdraw` | The running counter takes it | The same | Every file is its folder's owner's |
+| `notice add-server` | Sends nothing, and says so | The same | The same |
 | `close` | Closes: it writes nothing | While it waits: "has changed nothing" | It writes nothing |
-| `replica restore` | Fails before it retires anything | Not run | The folder is its parent's owner's. Its lock file was root's, which is [B1016](bugs/B1016.md) |
+| `replica restore` | Fails before it retires anything | At three steps: it says which side it was on, and a further run finishes | The folder is its parent's owner's. Its lock file was root's, which is [B1016](bugs/B1016.md) |
 | `authority confirm`, `replica start-late` | They write nothing. For a node that freezes, see [B1630](bugs/B1630.md) | At the question: "has changed nothing" | They write nothing |
 
 ## Pages that disagreed

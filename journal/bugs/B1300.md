@@ -13,9 +13,12 @@ Take two runs in which all nodes lose power, and the registrar is then away. In 
 The nodes have the same bytes and get the same messages, so they act alike. In the second, members must be able to vote, since a board is promised to resume by itself. So the code votes in the first.
 Confirming a revocation only once authorities have saved it would change what the registrar is told, and not whether the code votes.
 
-## A second late start: not built
+A model reviewed those two runs. They hold only while the registrar is away.
 
-`start-late` could demand a list from each registrar, as `restore` does. Every rightful late start would then wait for her, with voting already open, and the documented command would be refused.
-Operators would also need a way to go on without her, which would be the same word that they give now.
+## A second late start: any fix refuses the documented first one too
 
-This page was model-reviewed. The two runs hold, but only while the registrar is away. The reason against asking her at a late start is one of cost, so that half has a fix left to try.
+Take a rightful late start, and one after every node's machine was rebuilt from its keys and the election folder. The nodes, and the operators' commands, have the same bytes in both.
+The registrar has no address, so nothing can ask her even when she is there. So `start-late`, as the manual gives it, either works in both or is refused in both.
+
+The one fix is therefore to demand a list from each registrar, as `restore` does. It was not built. It would break every operator's documented command, and hold each rightful late start for her with voting already open.
+Operators would still need a way to go on without her, which would be the word that they give now. And a false word would still lose any ballots, of which she knows nothing.
