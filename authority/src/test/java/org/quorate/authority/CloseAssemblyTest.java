@@ -1,6 +1,7 @@
 package org.quorate.authority;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.time.Instant;
@@ -12,11 +13,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.quorate.client.orders.SignatureList;
 import org.quorate.election.OperatorHold;
+import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.Stance;
+import org.quorate.protocol.entries.Stances;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
 
@@ -134,6 +137,29 @@ class CloseAssemblyTest extends OneAuthority {
         "a waiver of her last signing",
         () -> waivers.stream().anyMatch(one -> held.orLater(one).waives()));
     assertEquals(LATER, waivers.getFirst().deadline());
+  }
+
+  /** Anyone can fetch from a worker what the counter told it while it waited. */
+  @Test
+  void whatItToldTheBoardDoesNotUndoAWithdrawal() {
+    List<Stance> told = new CopyOnWriteArrayList<>();
+    network.handlers.put(
+        fixture.definition.replica(1).workers().getFirst().address(),
+        request -> {
+          if (request.path().equals(SignatureList.STANCES)) {
+            told.add(Stance.decode(fixture.manifest, request.body()));
+          }
+          return board.handle(request);
+        });
+    assertEquals(200, hold(LATER));
+    eventually("a stance at the worker", () -> !told.isEmpty());
+    assertEquals(200, hold(OperatorHold.NONE));
+
+    Response answer =
+        ask(Request.post(SignatureList.STORED_STANCES, Stances.encode(List.copyOf(told))));
+
+    assertNull(holdsUntil());
+    assertEquals(422, answer.status());
   }
 
   /** The command's own stance is lost if the board is down when she signs that time again. */

@@ -179,8 +179,11 @@ class OwnHoldTest extends OneAuthority {
   /** As another counter shows what the operator signed, so many seconds after the opening. */
   private void hearOfLater(int date, boolean waives) {
     var secrets = fixture.authority(1).secrets();
+    Instant signedAt = Fixture.OPENS.plusSeconds(date);
+    Stances hers = new Stances();
+    Stance signing = hers.follow(fixture.manifest, 1, secrets, LATER, false, signedAt);
     Stance stance =
-        Stance.sign(fixture.manifest, 1, secrets, LATER, Fixture.OPENS.plusSeconds(date), waives);
+        waives ? hers.follow(fixture.manifest, 1, secrets, LATER, true, signedAt) : signing;
     assertEquals(
         200,
         ask(Request.post(SignatureList.PATH, fixture.election.extension(1, LATER).encode()))

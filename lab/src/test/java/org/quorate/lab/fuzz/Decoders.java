@@ -140,8 +140,9 @@ final class Decoders extends Samples {
         input -> Extension.decode(manifest, input));
     Stance stance = Stance.sign(manifest, 1, election.secrets(1), time, time, true);
     canonical("stance", stance, Stance::encode, input -> Stance.decode(manifest, input));
+    Stance stored = new Stances().follow(manifest, 1, election.secrets(1), time, false, time);
     canonical(
-        "stances", List.of(stance), Stances::encode, input -> Stances.decode(manifest, input));
+        "stances", List.of(stored), Stances::encode, input -> Stances.decode(manifest, input));
     canonical(
         "held-signatures",
         new HeldSignatures(later, List.of(stance), due),

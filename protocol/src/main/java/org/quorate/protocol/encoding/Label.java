@@ -55,6 +55,7 @@ public enum Label {
   EXTENSION,
   HOLD,
   STANCE,
+  STORED_STANCE,
   AMENDMENT,
   NOTICE,
   PAPER_COUNTS,

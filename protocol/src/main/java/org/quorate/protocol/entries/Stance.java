@@ -11,7 +11,8 @@ import org.quorate.protocol.encoding.Label;
 /**
  * An authority's word on whether it waives a later deadline that it has signed. Its {@link
  * CloseSignature} counts only if it waives each. A stance is never logged. Counters store those
- * that follow an operator's hold, so that it outlasts her machine.
+ * that follow an operator's hold, so that it outlasts her machine. {@link Stances} signs those
+ * under a label of their own, so nothing that the board was told can pass for her word.
  *
  * @param signedAt when its operator last signed that deadline, as far as the signer of this knows
  */
@@ -19,7 +20,19 @@ public record Stance(
     int authority, Instant deadline, Instant signedAt, boolean waives, byte[] signature) {
   private static final int VERSION = 1;
 
+  /** One for the board. */
   public static Stance sign(
+      Manifest manifest,
+      int authority,
+      AuthoritySigner signer,
+      Instant deadline,
+      Instant signedAt,
+      boolean waives) {
+    return sign(Label.STANCE, manifest, authority, signer, deadline, signedAt, waives);
+  }
+
+  static Stance sign(
+      Label label,
       Manifest manifest,
       int authority,
       AuthoritySigner signer,
@@ -28,11 +41,15 @@ public record Stance(
       boolean waives) {
     byte[] statement =
         new Stance(authority, deadline, signedAt, waives, new byte[0]).statement(manifest);
-    return new Stance(authority, deadline, signedAt, waives, signer.sign(Label.STANCE, statement));
+    return new Stance(authority, deadline, signedAt, waives, signer.sign(label, statement));
   }
 
-  /** Reads one, and checks that its authority signed it for this election. */
+  /** Reads one, and checks that its authority signed it for this election's board. */
   public static Stance decode(Manifest manifest, byte[] bytes) {
+    return decode(Label.STANCE, manifest, bytes);
+  }
+
+  static Stance decode(Label label, Manifest manifest, byte[] bytes) {
     Stance read =
         ByteReader.whole(
             "stance",
@@ -46,8 +63,7 @@ public record Stance(
                   in.flag(),
                   FieldCodec.signature(in));
             });
-    Signers.verify(
-        manifest, read.authority, Label.STANCE, read.statement(manifest), read.signature);
+    Signers.verify(manifest, read.authority, label, read.statement(manifest), read.signature);
     return read;
   }
 

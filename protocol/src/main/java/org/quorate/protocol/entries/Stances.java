@@ -11,6 +11,7 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.protocol.definition.AuthoritySigner;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.encoding.Label;
 
 /** The latest {@link Stance} of each authority on each deadline. Thread-safe. */
 public final class Stances {
@@ -48,7 +49,7 @@ public final class Stances {
   }
 
   /**
-   * Signs and adds a stance that follows the one held. A waiver takes that one's date and no
+   * Signs and adds a stored stance that follows the one held. A waiver takes that one's date and no
    * clock's, so it cancels no signing that its author has not seen. Any other is dated {@code
    * earliest} or later.
    */
@@ -61,7 +62,8 @@ public final class Stances {
       Instant earliest) {
     Instant last = of(authority, deadline).map(Stance::signedAt).orElse(Instant.EPOCH);
     Instant date = waives ? last : Collections.max(List.of(earliest, last.plusMillis(1)));
-    Stance next = Stance.sign(manifest, authority, signer, deadline, date, waives);
+    Stance next =
+        Stance.sign(Label.STORED_STANCE, manifest, authority, signer, deadline, date, waives);
     addAll(List.of(next));
     return next;
   }
@@ -75,13 +77,17 @@ public final class Stances {
         .bytes();
   }
 
-  /** Throws IllegalArgumentException unless each is an authority's, for this election. */
+  /**
+   * Throws IllegalArgumentException unless each is an authority's stored stance, for this election.
+   */
   public static List<Stance> decode(Manifest manifest, byte[] bytes) {
     return ByteReader.whole(
         "stances",
         bytes,
         in ->
             in.countedList(
-                MAX_LISTED, each -> Stance.decode(manifest, each.countedBytes(bytes.length))));
+                MAX_LISTED,
+                each ->
+                    Stance.decode(Label.STORED_STANCE, manifest, each.countedBytes(bytes.length))));
   }
 }
