@@ -17,7 +17,7 @@ The decisions of all methods but one come down to a *level*: the tied stand at i
 | Scores | Each option gets the points that it lacks. |
 | Boxes | The same, and marks that must go somewhere go where they fit. An exact tie or share may need less weight, so weights are tried from the envelopes' downwards. |
 | Borda | Points move between pairs of options, which is a maximum flow. |
-| Schulze | We know no formula. A search changes one pair at a time, with fixed seeds. |
+| Schulze | We know no formula. A local search changes one pair at a time, with fixed seeds. A branch and bound takes turns with it. |
 
 We drew small elections, so that paper often decides: 2 to 12 options, under 80 online ballots, up to 9 papers, and weights up to 999,999,999. Stand-ins were found for all of them.
 
@@ -30,4 +30,10 @@ We drew small elections, so that paper often decides: 2 to 12 options, under 80 
 
 The first search kept one worsening step in 30. It stuck in dead ends: one election in 97 took 2.9 million steps. With fewer kinds of step it failed once in 341. Keeping one step in 3 mended that.
 
-The search is not proven always to succeed. If it fails, nothing is signed. Falling back on the real papers would publish them, which no later release could undo.
+Those figures are the local search's alone, which could give up ([B1243](bugs/B1243.md)). Falling back on the real papers would publish them. So we bred hard elections, by changing one ballot at a time and keeping what slowed a search.
+
+| search | outcome, on busy cores |
+|---|---|
+| Local alone | One election of five options took 5.4 s, though one table in 32 fits. |
+| Branch and bound alone | That one took 1 ms, and all 22 that were bred against the other took under 2 s. But the test's 1,000 random elections did not end in 200 s. |
+| **Both in turn** | Taken. Every bred election took under 0.8 s, and the whole test 40 s. |

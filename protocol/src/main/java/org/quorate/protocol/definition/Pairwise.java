@@ -17,17 +17,19 @@ public final class Pairwise {
    * back. A path is a chain of pairwise wins, and is as strong as its weakest.
    */
   static BiPredicate<Integer, Integer> schulze(List<List<Long>> table) {
-    long[][] path = strongestPaths(table.size(), (a, b) -> table.get(a).get(b));
+    long[][] path =
+        strongestPaths(
+            table.size(),
+            (a, b) -> table.get(a).get(b) > table.get(b).get(a) ? table.get(a).get(b) : 0);
     return (a, b) -> path[a][b] > path[b][a];
   }
 
-  /** From each option to each other. */
-  public static long[][] strongestPaths(int options, ToLongBiFunction<Integer, Integer> table) {
+  /** From each option to each other. {@code link} is the strength of a pairwise win, or 0. */
+  public static long[][] strongestPaths(int options, ToLongBiFunction<Integer, Integer> link) {
     long[][] path = new long[options][options];
     for (int a = 0; a < options; a++) {
       for (int b = 0; b < options; b++) {
-        long preferring = table.applyAsLong(a, b);
-        path[a][b] = preferring > table.applyAsLong(b, a) ? preferring : 0;
+        path[a][b] = link.applyAsLong(a, b);
       }
     }
     for (int via = 0; via < options; via++) {

@@ -1,110 +1,219 @@
 package org.quorate.protocol.paper;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.quorate.protocol.definition.Pairwise;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionCount.Decision;
 
 /**
- * One attempt at stand-ins for Schulze's rule, which has no formula for them. It starts from papers
- * that favour the elected, and changes one pair at a time. Its seed is no secret.
+ * Finds stand-ins for Schulze's rule, which has no formula for them, by branch and bound. Each pair
+ * has a range of totals. It splits one range at a time, and goes back when the bounds on the
+ * strongest paths rule a decision out. So it misses no table. Its seeds are no secret.
  */
 final class SchulzeSearch {
-  private static final List<Decision> WORST_FIRST =
-      List.of(Decision.LOST, Decision.TIED, Decision.CARRIED);
+  private enum Ending {
+    FOUND,
+    NONE,
+    OUT_OF_STEPS
+  }
 
-  private static final int STEPS_FOR_A_CELL = 50;
-
-  /** One in so many steps that lose a unit of distance is kept, to get out of a dead end. */
-  private static final double ODDS_OF_A_STEP_BACK = 3;
+  private static final int FIRST_STEPS = 200;
 
   private final QuestionCount online;
   private final List<Decision> decisions;
   private final long weight;
+  private final long voting;
   private final int options;
-  private final PairTable paper;
   private final Random random;
 
-  SchulzeSearch(QuestionCount online, List<Decision> decisions, long weight, long seed) {
+  /** The most that may prefer a to b. The rest prefer b, so this bounds both from both sides. */
+  private final long[][] most;
+
+  /** How often each pair has been a dead end. Those are split first. */
+  private final long[][] failures;
+
+  private long stepsLeft;
+
+  private SchulzeSearch(QuestionCount online, List<Decision> decisions, long weight) {
     this.online = online;
     this.decisions = decisions;
     this.weight = weight;
+    voting = online.voting() + weight;
     options = decisions.size();
-    paper = new PairTable(options, weight);
-    random = new Random(seed);
+    most = new long[options][options];
+    failures = new long[options][options];
+    random = new Random(weight);
+  }
+
+  /**
+   * Empty only if no table of these weights gives the decisions. An early choice can hide a dead
+   * end, so the weights take turns to start again, with ever more steps. Each turn begins with a
+   * guess.
+   */
+  static Optional<PaperVotes> find(
+      QuestionCount online, List<Decision> decisions, LongStream weights) {
+    Queue<SchulzeSearch> open =
+        new ArrayDeque<>(
+            weights.mapToObj(weight -> new SchulzeSearch(online, decisions, weight)).toList());
+    for (long turn = 0; !open.isEmpty(); turn++) {
+      SchulzeSearch search = open.remove();
+      Optional<PaperVotes> guess = new SchulzeWalk(online, decisions, search.weight, turn).run();
+      if (guess.isPresent()) {
+        return guess;
+      }
+      Ending ending = search.start(FIRST_STEPS + turn / 10);
+      if (ending == Ending.FOUND) {
+        return Optional.of(search.votes());
+      }
+      if (ending == Ending.OUT_OF_STEPS) {
+        open.add(search);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Ending start(long steps) {
+    stepsLeft = steps;
     for (int a = 0; a < options; a++) {
-      for (int b = 0; b < a; b++) {
-        int lead = WORST_FIRST.indexOf(decisions.get(a)) - WORST_FIRST.indexOf(decisions.get(b));
-        setTotal(a, b, (1 + Integer.signum(lead)) * voting() / 2);
-      }
+      List<Long> row = online.table().get(a);
+      Arrays.setAll(most[a], b -> row.get(b) + weight);
     }
+    return mayDecide() ? split() : Ending.NONE;
   }
 
-  /** Where it ends, which need not give the decisions. */
-  PaperVotes run() {
-    int distance = distance();
-    for (int left = STEPS_FOR_A_CELL * options * options; left > 0 && distance > 0; left--) {
-      int a = random.nextInt(options);
-      int b = otherThan(a);
-      long before = paper.get(a, b);
-      setTotal(a, b, anyTotal(a, b));
-      int now = paper.get(a, b) == before ? distance : distance();
-      if (random.nextDouble() < StrictMath.pow(ODDS_OF_A_STEP_BACK, distance - now)) {
-        distance = now;
-      } else {
-        paper.set(a, b, before);
-      }
+  private Ending split() {
+    int pair = nextPair();
+    if (pair < 0) {
+      return Ending.FOUND;
     }
-    return paper.votes(online.rule());
+    if (stepsLeft-- == 0) {
+      return Ending.OUT_OF_STEPS;
+    }
+    int a = pair / options;
+    int b = pair % options;
+    long cut = anyCut(a, b);
+    Ending above = within(b, a, voting - cut);
+    return above == Ending.NONE ? within(a, b, cut - 1) : above;
   }
 
-  /** A tie needs a level pair, or two of the very same strength. */
-  private long anyTotal(int a, int b) {
-    int other = random.nextInt(options);
+  private Ending within(int a, int b, long bound) {
+    long before = most[a][b];
+    most[a][b] = bound;
+    Ending ending = Ending.NONE;
+    if (mayDecide()) {
+      ending = split();
+    } else {
+      failures[a][b]++;
+    }
+    if (ending == Ending.NONE) {
+      most[a][b] = before;
+    }
+    return ending;
+  }
+
+  /** A pair whose total is still open, as its cell's number, or -1. */
+  private int nextPair() {
+    int best = -1;
+    double highest = -1;
+    for (int a = 0; a < options; a++) {
+      for (int b = 0; b < options; b++) {
+        double urgency = (1 + failures[a][b]) * random.nextDouble();
+        if (a != b && least(a, b) < most[a][b] && urgency > highest) {
+          highest = urgency;
+          best = a * options + b;
+        }
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Where the upper part of its range begins. A tie needs a level pair, or two of the very same
+   * strength.
+   */
+  private long anyCut(int a, int b) {
+    long[] cuts =
+        LongStream.concat(
+                LongStream.of(voting / 2), Arrays.stream(most).flatMapToLong(Arrays::stream))
+            .flatMap(bound -> LongStream.of(bound, bound + 1, voting - bound, voting - bound + 1))
+            .filter(cut -> cut > least(a, b) && cut <= most[a][b])
+            .toArray();
     return switch (random.nextInt(5)) {
-      case 0 -> voting();
-      case 1 -> voting() / 2;
-      case 2 -> online.table().get(a).get(b) + random.nextLong(weight + 1);
-      default -> total(other, otherThan(other));
+      case 0 -> (least(a, b) + most[a][b] + 1) / 2;
+      case 1, 2 -> most[a][b];
+      default -> cuts[random.nextInt(cuts.length)];
     };
   }
 
-  /** How many wins and defeats the options are from their decisions. */
-  private int distance() {
-    long[][] path = Pairwise.strongestPaths(options, this::total);
+  /** False if no table within the ranges gives the decisions. With one table left, it is exact. */
+  private boolean mayDecide() {
+    long[][] high = Pairwise.strongestPaths(options, (a, b) -> link(most[a][b]));
+    long[][] low = Pairwise.strongestPaths(options, (a, b) -> link(least(a, b)));
     int places = online.rule().choose();
-    int distance = 0;
     for (int a = 0; a < options; a++) {
-      int toWin = options - places;
-      int toLose = places;
+      int mayBeat = 0;
+      int mayLose = 0;
+      int mustBeat = 0;
+      int mustLose = 0;
       for (int b = 0; b < options; b++) {
-        toWin -= path[a][b] > path[b][a] ? 1 : 0;
-        toLose -= path[b][a] > path[a][b] ? 1 : 0;
+        if (a == b) {
+          continue;
+        }
+        int lead = rank(a) - rank(b);
+        boolean beats = high[a][b] > low[b][a];
+        boolean loses = low[b][a] > high[a][b];
+        // Beating is transitive. So none beats an option with a better decision, and each of the
+        // elected beats each that lost.
+        if ((lead > 0 && loses) || (lead == 2 && !beats)) {
+          return false;
+        }
+        mayBeat += beats && lead >= 0 ? 1 : 0;
+        mayLose += high[b][a] > low[a][b] && lead <= 0 ? 1 : 0;
+        mustBeat += low[a][b] > high[b][a] ? 1 : 0;
+        mustLose += loses ? 1 : 0;
       }
-      distance +=
+      boolean isPossible =
           switch (decisions.get(a)) {
-            case CARRIED -> Math.max(0, toWin);
-            case TIED -> Math.max(0, 1 - Math.min(toWin, toLose));
-            default -> Math.max(0, toLose);
+            case CARRIED -> mayBeat >= options - places;
+            case TIED -> mustBeat < options - places && mustLose < places;
+            default -> mayLose >= places;
           };
+      if (!isPossible) {
+        return false;
+      }
     }
-    return distance;
+    return true;
   }
 
-  private int otherThan(int option) {
-    return (option + random.nextInt(1, options)) % options;
+  private int rank(int option) {
+    return switch (decisions.get(option)) {
+      case CARRIED -> 2;
+      case TIED -> 1;
+      default -> 0;
+    };
   }
 
-  private long voting() {
-    return online.voting() + weight;
+  private long least(int a, int b) {
+    return voting - most[b][a];
   }
 
-  private long total(int a, int b) {
-    return online.table().get(a).get(b) + paper.get(a, b);
+  private long link(long preferring) {
+    return preferring > voting - preferring ? preferring : 0;
   }
 
-  private void setTotal(int a, int b, long wanted) {
-    paper.set(a, b, wanted - online.table().get(a).get(b));
+  private PaperVotes votes() {
+    PairTable paper = new PairTable(options, weight);
+    for (int a = 0; a < options; a++) {
+      for (int b = 0; b < a; b++) {
+        paper.set(a, b, most[a][b] - online.table().get(a).get(b));
+      }
+    }
+    return paper.votes(online.rule());
   }
 }

@@ -15,9 +15,6 @@ import org.quorate.protocol.definition.QuestionRule;
  * figures alone, so they show nothing more.
  */
 public final class StandInVotes {
-  /** Minutes of work for the largest ranking. See journal/withheld-paper-figures.md. */
-  private static final int SCHULZE_ATTEMPTS = 50_000;
-
   private StandInVotes() {}
 
   /**
@@ -49,9 +46,7 @@ public final class StandInVotes {
       case VOTES -> weights.mapToObj(weight -> new StandInMarks(online, decisions, weight).votes());
       case SCORE -> Stream.of(scores(online, levels, cast));
       case BORDA -> weights.limit(2).mapToObj(weight -> bordaPairs(online, levels, weight));
-      case SCHULZE ->
-          LongStream.range(0, SCHULZE_ATTEMPTS)
-              .mapToObj(seed -> new SchulzeSearch(online, decisions, cast - seed % 2, seed).run());
+      case SCHULZE -> SchulzeSearch.find(online, decisions, weights.limit(2)).stream();
     };
   }
 

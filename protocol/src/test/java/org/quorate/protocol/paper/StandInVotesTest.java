@@ -5,10 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.protocol.definition.BallotLayout;
@@ -59,6 +63,32 @@ class StandInVotesTest {
       }
     }
     assertTrue(ties > 50, "paper made or changed only " + ties + " ties");
+  }
+
+  /** B1243. Guesses alone took thousands of turns to make all five tie. */
+  @Test
+  void schulzeHasStandInsForJustTheDecisionsThatSomeTableGives() {
+    QuestionRule rule =
+        QuestionRule.counted(CountingMethod.SCHULZE, List.of("A", "B", "C", "D", "E"), 1, 0);
+    PaperVotes online =
+        PaperVotes.of(rule, 35, new long[] {19, 21, 18, 13, 14, 22, 16, 17, 16, 21});
+    Set<List<Decision>> possible = new HashSet<>(Set.of(online.decide(rule, true).decisions()));
+    for (long table = 0; table < 1 << 10; table++) {
+      long bits = table;
+      long[] pairs = LongStream.range(0, 10).map(pair -> (bits >> pair) & 1).toArray();
+      possible.add(online.plus(1, PaperVotes.of(rule, 1, pairs)).decide(rule, true).decisions());
+    }
+    assertTrue(possible.contains(Collections.nCopies(5, Decision.TIED)));
+    List<Decision> kinds = List.of(Decision.CARRIED, Decision.TIED, Decision.LOST);
+    for (int number = 0; number < 243; number++) {
+      int digits = number;
+      List<Decision> wanted =
+          IntStream.of(1, 3, 9, 27, 81).mapToObj(place -> kinds.get(digits / place % 3)).toList();
+      assertEquals(
+          possible.contains(wanted),
+          StandInVotes.of(rule, true, online, 1, wanted).isPresent(),
+          wanted.toString());
+    }
   }
 
   private <T> T oneOf(List<T> all) {
