@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
       RegisterCommands.BackUp.class,
       HelpDeskCommands.Waiting.class,
       HelpDeskCommands.LookUp.class,
+      PaperCommand.Cancelled.class,
       RecoveryCommands.Export.class,
       RecoveryCommands.Repost.class
     },
@@ -180,7 +181,11 @@ final class RollCommand {
 
   static void report(MemberList.Checked list) {
     System.err.println(list.columns());
-    list.warnings().forEach(warning -> System.err.println("warning: " + warning));
+    list.warnings().forEach(RollCommand::warn);
     System.out.println(list.members() + " members");
+  }
+
+  static void warn(String warning) {
+    System.err.println("warning: " + warning);
   }
 }
