@@ -5,14 +5,19 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.client.orders.AmendmentPost;
 import org.quorate.client.reading.CredentialStates;
@@ -54,17 +59,6 @@ record ChangePoster(HelpDesk desk) {
                     Amendment.revocationLimit(definition, section)));
   }
 
-  /** A sentence to add if her section is a part of her postal address, and has not followed it. */
-  private static String mixedAddress(Register register, Change refused) {
-    String heading = register.banding.columns().section();
-    Details now = register.find(refused.holder().id()).orElse(refused.holder()).details();
-    boolean isPostal = !heading.isEmpty() && now.withoutPostal().get(heading).isEmpty();
-    return isPostal && !now.get(heading).equals(refused.holder().details().get(heading))
-        ? " Her %s stays %s, with any new street or town, so check the address on a letter to her."
-            .formatted(DisplayText.quoted(heading), DisplayText.quoted(now.get(heading)))
-        : "";
-  }
-
   /** Why the log can no longer revoke her code, if it cannot. */
   static Optional<String> bar(Holder holder, CredentialStates states) {
     String who = DisplayText.quoted(holder.id());
@@ -82,6 +76,9 @@ record ChangePoster(HelpDesk desk) {
 
   /** Records what the board shows of the changes that were interrupted, or left to another. */
   void settle(Register register, CredentialStates states) throws IOException {
+    if (desk.board().manifest().definition().registrars() == 2 && !states.closed()) {
+      keepEntries(register, states);
+    }
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();
     List<Change> spareTaken = new ArrayList<>();
@@ -104,6 +101,38 @@ record ChangePoster(HelpDesk desk) {
     new MissedChanges(desk, register, states).follow();
   }
 
+  /** Each of two registrars keeps every amendment's entry, before she counts it as logged. */
+  private void keepEntries(Register register, CredentialStates states) throws IOException {
+    keep(
+        register,
+        states.activated(),
+        Amendment::activate,
+        spare -> () -> desk.board().activation(spare, desk.patience()));
+    keep(
+        register,
+        states.revoked(),
+        Amendment::revoke,
+        code -> () -> desk.board().revocation(code, desk.patience()));
+  }
+
+  private static void keep(
+      Register register,
+      BitSet codes,
+      Function<Amendment, Integer> codeOf,
+      IntFunction<Callable<byte[]>> entryOf)
+      throws IOException {
+    Set<Integer> kept =
+        register.journal().entries().keySet().stream().map(codeOf).collect(Collectors.toSet());
+    List<byte[]> entries = new ArrayList<>();
+    for (Future<byte[]> answer :
+        askAll(
+            register,
+            codes.stream().filter(code -> !kept.contains(code)).mapToObj(entryOf).toList())) {
+      entries.add(shown(answer));
+    }
+    register.keep(entries);
+  }
+
   static <T> T shown(Future<T> answer) throws IOException {
     if (answer.state() != Future.State.SUCCESS) {
       throw new IOException(
@@ -114,8 +143,8 @@ record ChangePoster(HelpDesk desk) {
   }
 
   private Callable<Boolean> isOwn(Register register, Change change) {
-    byte[] own = register.signature(change);
-    int registrar = register.number();
+    byte[] own = register.signer.signature(change);
+    int registrar = register.signer.number();
     return () ->
         Arrays.equals(
             own,
@@ -160,11 +189,8 @@ record ChangePoster(HelpDesk desk) {
     }
     for (Change change : overLimit) {
       refusals.add(
-          "%s keeps her code: %s%s"
-              .formatted(
-                  DisplayText.quoted(change.holder().id()),
-                  limitFor(change.holder()),
-                  mixedAddress(register, change)));
+          "%s keeps her code: %s"
+              .formatted(DisplayText.quoted(change.holder().id()), limitFor(change.holder())));
     }
     register.refused(neverPosted);
     for (Change change : neverPosted) {
@@ -180,7 +206,7 @@ record ChangePoster(HelpDesk desk) {
     }
     if (!refused.isEmpty() || !cutShort.isEmpty()) {
       CredentialStates now =
-          register.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
+          register.file.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
       settle(register, now);
       for (Change change : cutShort) {
         if (register.journal().pending(change.holder().id()).isPresent()) {
@@ -222,7 +248,7 @@ record ChangePoster(HelpDesk desk) {
 
   static <T> List<Future<T>> askAll(Register register, List<Callable<T>> questions)
       throws IOException {
-    return questions.isEmpty() ? List.of() : register.aside(() -> askAll(questions));
+    return questions.isEmpty() ? List.of() : register.file.aside(() -> askAll(questions));
   }
 
   /** Asks several questions at a time, and no more once one has gone unanswered. */
