@@ -1,4 +1,5 @@
 // Starts whichever page this is. The page's own HTML pins the election id.
+import { peekLink } from "./device/address.ts";
 import { isTooOld, ownAddress } from "./device/browser.ts";
 import { mayBeCached, reloadIfReplaced } from "./device/fresh-page.ts";
 import { wordFiles } from "./device/language-choice.ts";
@@ -25,7 +26,7 @@ async function ownFile(address: string): Promise<Response> {
 
 async function start(): Promise<void> {
   const { page = "vote", election = "", relay } = document.documentElement.dataset;
-  if (mayBeCached()) void reloadIfReplaced(location.hash);
+  if (mayBeCached()) void reloadIfReplaced(peekLink());
   const tab = new TabMemory(election);
   const prefix = relay || "https://";
   const bytes = ownFile(ownAddress("manifest")).then(

@@ -92,11 +92,15 @@ async function firstDevice(member: number): Promise<Page> {
   return page;
 }
 
+async function typeIndex(second: Page, member: number): Promise<void> {
+  await second.getByLabel("The first 7").fill(at(cluster.codes, member).slice(0, 8));
+  await press(second, "Continue");
+}
+
 async function secondDevice(member: number): Promise<Page> {
   const page = await newDevice(browser, PHONE);
   await page.goto(checker.address);
-  await page.getByLabel("The first 7").fill(at(cluster.codes, member).slice(0, 8));
-  await press(page, "Continue");
+  await typeIndex(page, member);
   return page;
 }
 
@@ -119,7 +123,6 @@ async function typeKey(second: Page, key: string): Promise<void> {
 }
 
 async function failsFor(second: Page, why: string): Promise<void> {
-  await press(second, "No, I did not");
   await heading(second, "The check has failed");
   await second.getByText(why).waitFor();
 }
@@ -210,32 +213,62 @@ test("after a test she can change her answers, and cast with no check", async ()
   await press(first, "Test");
   await square(first, "disclosure");
   await press(first, "Change my answers");
+  await first.getByText("still waiting for this square").waitFor();
+  await press(first, "Change my answers");
   await press(first, "Review my answers");
   await press(first, "Cast my ballot");
   await heading(first, "Your ballot is cast");
 });
 
-async function goBack(first: Page, andThen: string): Promise<void> {
-  for (const name of ["Change my answers", "Review my answers", andThen]) await press(first, name);
+async function checkAnew(first: Page, leaveBy: string): Promise<string> {
+  for (const name of [leaveBy, "Review my answers", "Check this device"]) await press(first, name);
+  return square(first, "mark");
 }
+
+const CHOICES = [undefined, "I will test it", "I will cast it"];
+
+const choose = (second: Page, choice: string | undefined) =>
+  choice ? press(second, choice) : heading(second, "Test it, or cast it?");
 
 test("an honest device passes, whatever she had chosen when she went back", async () => {
   const [first, second] = [await firstDevice(7), await secondDevice(7)];
   await follow(second, await square(first, "mark"));
-  for (const choice of [undefined, "I will test it", "I will cast it"]) {
-    await (choice ? press(second, choice) : heading(second, "Test it, or cast it?"));
-    await goBack(first, "Check this device");
-    await follow(second, await square(first, "mark"));
-    await heading(second, "Did you choose to go back?");
-    await second.reload();
-    await press(second, "Yes, it was my own idea");
+  for (const choice of CHOICES) {
+    await choose(second, choice);
+    await (choice ? press(first, "Change my answers") : first.goBack());
+    await first.getByText("test it before you change your answers").waitFor();
+    if (choice === undefined) await scan(first, "device-settle");
+    if (choice !== "I will test it") await press(second, "I will test it");
+    await press(first, "Test");
+    await follow(second, await square(first, "disclosure"));
+    await (choice ? first.goBack() : press(first, "Change my answers"));
+    await press(first, "Back to the square");
+    await typeKey(second, await keyOf(first));
+    await heading(second, "These answers were sealed");
+    await press(first, "Change my answers");
+    await follow(second, await checkAnew(first, "Change my answers"));
   }
   await press(second, "I will cast it");
-  await goBack(first, "Cast my ballot");
-  await heading(second, "Did you choose to go back?");
-  await scan(second, "checker-why");
-  await press(second, "Yes, it was my own idea");
-  await heading(second, "Your ballot was not checked");
+  await press(first, "Change my answers");
+  await press(first, "Back to the square");
+  await castMark(first);
+  await heading(second, "That ballot was cast");
+});
+
+test("a dropped mark fails with no question to her, and starting again does not excuse a test", async () => {
+  const first = await firstDevice(0);
+  for (const choice of CHOICES) {
+    const second = await secondDevice(0);
+    await follow(second, await square(first, "mark"));
+    await choose(second, choice);
+    if (choice === "I will test it") {
+      await press(second, "Start again");
+      await typeIndex(second, 0);
+    }
+    await press(first, "Change my answers");
+    await follow(second, await checkAnew(first, "I have not scanned it"));
+    await failsFor(second, "neither tested nor cast");
+  }
 });
 
 test("a slip in her seven characters is noticed, and only she can mend it", async () => {
@@ -244,8 +277,7 @@ test("a slip in her seven characters is noticed, and only she can mend it", asyn
   await follow(second, await square(first, "mark"));
   for (const member of [1, 6]) {
     await heading(second, "Type the 7 characters again");
-    await second.getByLabel("The first 7").fill(at(cluster.codes, member).slice(0, 8));
-    await press(second, "Continue");
+    await typeIndex(second, member);
   }
   await heading(second, "Test it, or cast it?");
 });

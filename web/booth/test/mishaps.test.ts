@@ -8,6 +8,7 @@ import { type Network, NO_REPLY } from "../src/client/network.ts";
 import { checkReceipt } from "../src/client/receipt-check.ts";
 import { at } from "../src/protocol/bytes.ts";
 import { CROWDED_HOURS_GAP } from "../src/protocol/casting-limits.ts";
+import { MAX_PASTED_RECEIPT } from "../src/ui/pasted.ts";
 import { watchBallots } from "./support/ballots.ts";
 import {
   answer,
@@ -20,7 +21,6 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
-import { knownBug } from "./support/known-bug.ts";
 import { askIfNeedBe } from "./support/look-up.ts";
 import { manifestOf, nodeNetwork } from "./support/member.ts";
 import { eventually, freeAddresses, quorate } from "./support/programs.ts";
@@ -129,22 +129,28 @@ test("one who is offline is told so", async () => {
   await page.getByText("This device is offline").waitFor();
 });
 
-test("a verdict goes when the receipt is changed, and a second receipt is not passed over", async () => {
+test("a verdict goes when the receipt is changed, and two copies of one get one verdict", async () => {
   const page = await newDevice(browser);
   await page.goto(`${cluster.site}receipt.html`);
   await check(page, voter.receipt);
   await page.getByLabel("Or paste the receipt").fill("something else");
   assert.equal(await findings(page), "");
   await check(page, voter.receipt + voter.receipt);
-  assert.match(await findings(page), /Only the first was checked/);
+  assert.equal((await findings(page)).match(/in the public record/g)?.length, 1);
 });
 
-knownBug("B1421", /Only the first was checked/, "a damaged second receipt is found", async () => {
+test("each of several receipts gets its own verdict, and none is passed over in silence", async () => {
   const page = await newDevice(browser);
   await page.goto(`${cluster.site}receipt.html`);
-  await check(page, voter.receipt + voter.receipt.replace(/^index \d+$/m, ""));
-  const found = await findings(page);
-  assert.match(found, /not a valid receipt/, found);
+  const withIndex = (line: string) => voter.receipt.replace(/^index \d+$/m, line);
+  await check(page, withIndex("") + voter.receipt + withIndex("index 0") + withIndex(""));
+  const [, ...verdicts] = (await findings(page)).split(/Receipt \d of 4\s+/);
+  assert.deepEqual(
+    verdicts.map((text) => /^This is not a valid|^Your ballot is in/.exec(text)?.[0] ?? text),
+    ["This is not a valid", "Your ballot is in", "This is not a valid", "This is not a valid"],
+  );
+  await check(page, voter.receipt + "\n".padStart(MAX_PASTED_RECEIPT) + withIndex(""));
+  assert.match(await findings(page), /only its start was read/);
 });
 
 test("a receipt is confirmed on a link too thin for a whole bundle", async () => {

@@ -1,22 +1,23 @@
 // Firefox saves a picture of a page that is among its top sites, whatever that page shows just then.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import puppeteer, { type Page } from "puppeteer-core";
 import { findBrowser, PATIENCE } from "./support/browser.ts";
-import { knownBug } from "./support/known-bug.ts";
+import { Cluster } from "./support/cluster.ts";
 import { eventually, ROOT } from "./support/programs.ts";
+import { see } from "./support/puppet.ts";
 import { serve } from "./support/static-site.ts";
 
 /** Firefox takes its picture a second after a page has loaded. */
 const STAY = 5000;
 
 /** A new profile, and a host of the voting page that sends no `Cache-Control`. */
-async function siteAndProfile({ isPinned = false } = {}) {
+async function siteAndProfile(pinned: string[] = []) {
   const folder = mkdtempSync(join(tmpdir(), "quorate-thumbnails-"));
   const userDataDir = join(folder, "profile");
   writeFileSync(join(folder, "index.html"), readFileSync(`${ROOT}web/booth/static/page.html`));
@@ -35,7 +36,7 @@ async function siteAndProfile({ isPinned = false } = {}) {
       executablePath: findBrowser("FIREFOX"),
       extraPrefsFirefox: {
         "browser.pagethumbnails.capturing_disabled": false,
-        ...(isPinned && { "browser.newtabpage.pinned": JSON.stringify([{ url: address }]) }),
+        "browser.newtabpage.pinned": JSON.stringify(pinned.map((url) => ({ url }))),
       },
       userDataDir,
       timeout: PATIENCE,
@@ -69,14 +70,35 @@ test("Firefox saves no picture of the voting page, though it does of another", a
   assert.equal(hasPicture(address), false);
 });
 
-knownBug("B1420", /a picture was saved/, "nor does it if the site is pinned", async () => {
-  const { address, hasPicture, inFirefox, tidy } = await siteAndProfile({ isPinned: true });
-  await inFirefox(async (page) => {
-    const end = Date.now() + PATIENCE;
-    while (Date.now() < end) {
+test("nor does it if the site is pinned, even by an address that the page gave itself", async (t) => {
+  const cluster = new Cluster();
+  t.after(() => cluster.close());
+  await cluster.setUp({ title: "Pinned", questions: ["Agreed?"], members: 2, authorities: 2 });
+  writeFileSync(cluster.path("site", "control.html"), "<main>Control</main>");
+  const [own, control] = [[cluster.site, `${cluster.site}#~1`], `${cluster.site}control.html`];
+  const { userDataDir, hasPicture, inFirefox, tidy } = await siteAndProfile([...own, control]);
+  t.after(tidy);
+  const folder = join(userDataDir, "thumbnails");
+  const pictures = () => (existsSync(folder) ? readdirSync(folder) : []);
+  await inFirefox(async (other) => {
+    for (const address of own) {
+      const page = await other.browser().newPage();
+      page.setDefaultTimeout(PATIENCE);
       await page.goto(address);
+      await see(page, "Enter your voting code");
+      await other.bringToFront();
       await sleep(STAY);
-      assert.equal(hasPicture(address), false, "a picture was saved");
+      // On a slow machine the page is pictured before it has started.
+      for (const name of pictures()) rmSync(join(folder, name));
+      const left = JSON.stringify(await page.evaluate("location.href"));
+      await page.bringToFront();
+      await sleep(STAY);
+      assert.deepEqual(pictures(), [], address);
+      // She may have pinned that one meanwhile.
+      await page.waitForFunction(`location.href !== ${left}`);
     }
-  }).finally(tidy);
+    await other.bringToFront();
+    await other.goto(control);
+    await eventually("a picture of the control", async () => hasPicture(control));
+  });
 });

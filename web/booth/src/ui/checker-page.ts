@@ -5,6 +5,7 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { LoggedMark } from "../client/device-check.ts";
 import { sleep } from "../client/timing.ts";
+import { peekLink, takeLink } from "../device/address.ts";
 import { permitted, storageKey } from "../device/storage.ts";
 import type { TabMemory } from "../device/tab-memory.ts";
 import type { Bytes } from "../protocol/bytes.ts";
@@ -29,8 +30,6 @@ interface Check {
   readonly mark?: string;
   /** The index that came with the mark. Hers is only ever the one that she types. */
   readonly claimed?: number;
-  /** The mark came in place of an unsettled one, and she has yet to say why. */
-  readonly dropped?: boolean;
   readonly chosen?: "test" | "cast";
   /** The mark's disclosure, which waits for its key. */
   readonly encrypted?: string;
@@ -54,7 +53,7 @@ export class CheckerPage {
   }
 
   start(): void {
-    if (this.check === undefined && location.hash !== "") {
+    if (this.check === undefined && peekLink() !== "") {
       permitted(() => localStorage.setItem(this.key, takeLink()));
       this.show("checker.title", notice("warn", t("checker.passed")));
       return;
@@ -89,7 +88,9 @@ export class CheckerPage {
     const hex = "mark" in link ? link.mark : link.encrypted;
     if ([this.lastHeard, check.mark, check.encrypted].includes(hex)) return true;
     this.lastHeard = hex;
-    if ("mark" in link) this.go({ member, ...link, dropped: check.mark !== undefined });
+    // A device would escape a test by dropping its mark, so nothing excuses that.
+    if ("mark" in link && check.mark !== undefined) this.fail("checker.dropped");
+    else if ("mark" in link) this.go({ member, ...link });
     else if (check.chosen !== "test") this.fail("checker.early");
     else if (check.encrypted !== undefined) this.fail("checker.unopened");
     else this.go({ ...check, encrypted: hex });
@@ -101,8 +102,6 @@ export class CheckerPage {
     if (check === undefined) this.askIndex();
     else if (check.mark === undefined)
       this.show("checker.scan.title", ...this.scanning("checker.scan"));
-    else if (check.dropped)
-      this.askWhy("checker.dropped", () => this.go({ ...check, dropped: false }));
     else if (check.claimed !== check.member) this.askIndexAgain(check);
     else if (check.encrypted !== undefined)
       this.askKey(check.member, hexToBytes(check.mark), hexToBytes(check.encrypted));
@@ -126,7 +125,7 @@ export class CheckerPage {
       if (member === undefined) return false;
       permitted(() => localStorage.removeItem(this.key));
       this.lastHeard = "";
-      this.go({ member });
+      this.go(this.check?.member === member ? this.check : { member });
       return true;
     };
     this.show(
@@ -188,7 +187,15 @@ export class CheckerPage {
 
   private async find(check: Check): Promise<void> {
     const offline = h("p", { class: "notice warn", role: "status" });
-    this.show("checker.cast.title", offline, h("p", {}, t("checker.cast")), this.restart());
+    this.show(
+      "checker.cast.title",
+      offline,
+      h("p", {}, t("checker.cast")),
+      hint(t("checker.instead")),
+      this.restart(
+        button(t("checker.will.test"), () => this.go({ ...check, chosen: "test" }), true),
+      ),
+    );
     const client = await this.site.client;
     for (let gap = FIRST_GAP; this.check === check; gap = Math.min(LONGEST_GAP, 1.2 * gap)) {
       setText(offline, withConnection("").trim());
@@ -204,25 +211,10 @@ export class CheckerPage {
       const body = [h("p", {}, t("checker.found")), this.restart()];
       this.screen.show({ title: "checker.found.title", mark: "tick", body });
     } else if (logged === "other") {
-      this.askWhy("checker.other", () =>
-        this.show("checker.unchecked.title", h("p", {}, t("checker.unchecked")), this.restart()),
-      );
+      this.fail("checker.other");
     } else if (logged === "closed") {
       this.show("late.title", notice("bad", t("closed.text")), this.restart());
     } else this.show("revoked.title", notice("bad", t(`revoked.${logged}`)), this.restart());
-  }
-
-  /** A device escapes a test by dropping its mark. Only she knows whether that was her own doing. */
-  private askWhy(what: Key, excuse: () => void): void {
-    this.show(
-      "checker.why.title",
-      notice("warn", t(what)),
-      h("p", {}, t("checker.why")),
-      actions(
-        button(t("checker.why.no"), () => this.fail(what)),
-        button(t("checker.why.yes"), excuse, true),
-      ),
-    );
   }
 
   private async watchHours(): Promise<void> {
@@ -239,8 +231,10 @@ export class CheckerPage {
     );
   }
 
-  private restart(): HTMLElement {
-    return actions(button(t("checker.restart"), () => this.go(undefined), true));
+  /** A test that she has chosen is still due when her characters are typed again. */
+  private restart(beside?: HTMLElement): HTMLElement {
+    const again = () => (this.check?.chosen === "test" ? this.askIndex() : this.go(undefined));
+    return actions(beside, button(t("checker.restart"), again, true));
   }
 
   private keep(check: Check | undefined): void {
@@ -258,13 +252,6 @@ export class CheckerPage {
       this.screen.showFailure("error.load");
     });
   }
-}
-
-/** Out of the address, so that a reload does not hear it again. */
-function takeLink(): string {
-  const { hash, pathname, search } = location;
-  history.replaceState(history.state, "", pathname + search);
-  return hash;
 }
 
 /** `take` returns whether what she typed was of use. */

@@ -20,22 +20,25 @@ export interface Checked {
   readonly answers: boolean[];
   /** The same, in words. */
   readonly list: HTMLElement;
-  /** She has gone back from an earlier check, whose mark the second device may still hold. */
-  readonly isRepeat: boolean;
 }
 
 type Stage =
-  | { readonly name: "waiting" | "failed" }
+  | { readonly name: "waiting" | "testing" | "failed" }
   | { readonly name: "mark"; readonly bytes: Bytes }
   | { readonly name: "disclosure"; readonly bytes: Bytes; readonly key: string };
+
+/**
+ * What stands in the square's place: her "answers" before Cast, since she may have made them up for
+ * a test, or what the second device must see before her "leaving" to change them.
+ */
+type Front = "square" | "answers" | "leaving";
 
 export class MarkViews {
   private stage: Stage = { name: "waiting" };
   /** She has pressed Cast, so her answers stand. */
   private isFinal = false;
   private wasLost = false;
-  /** Her answers stand in the mark's place, since she may have made them up for a test. */
-  private isReviewing = false;
+  private front: Front = "square";
 
   constructor(
     private readonly checked: Checked,
@@ -45,11 +48,14 @@ export class MarkViews {
 
   /** It changes when the view does. */
   get name(): string {
-    return JSON.stringify([this.stage, this.isReviewing]);
+    return JSON.stringify([this.stage, this.front]);
   }
 
-  get canChange(): boolean {
-    return !this.isFinal;
+  /** She wants to change her answers. The second device fails any mark that is left unsettled. */
+  goBack(): void {
+    if (this.isFinal || this.stage.name === "testing") return;
+    if ("bytes" in this.stage) this.turnTo("leaving");
+    else this.form.change();
   }
 
   begin(): void {
@@ -60,7 +66,8 @@ export class MarkViews {
   view(): View {
     const { stage } = this;
     const view = (...body: Child[]): View => ({ title: "device.title", step: "review", body });
-    const change = this.canChange && button(t("review.back"), this.form.change, true);
+    const change = !this.isFinal && button(t("review.back"), () => this.goBack(), true);
+    const back = button(t("device.back"), () => this.turnTo("square"), true);
     const next = () =>
       actions(
         button(t("code.continue"), () => this.begin()),
@@ -68,10 +75,15 @@ export class MarkViews {
       );
     switch (stage.name) {
       case "waiting":
+      case "testing":
         return { ...view(h("p", {}, t("wait.sealing"))), mark: "spinner" };
       case "failed":
         return view(notice("bad", withConnection(t("device.failed"))), next());
       case "disclosure":
+        if (this.front === "leaving") {
+          const leave = button(t("review.back"), this.form.change);
+          return view(notice("warn", t("device.finish")), actions(leave, back));
+        }
         return view(
           h("p", {}, t("device.disclosure")),
           ...this.square(disclosureLink(stage.bytes)),
@@ -81,20 +93,23 @@ export class MarkViews {
         );
       case "mark": {
         const cast = button(t("review.cast"), () => this.cast());
-        if (this.isReviewing) {
-          const back = button(t("device.back"), () => this.review(false), true);
+        const test = button(t("device.test"), () => this.test(stage.bytes));
+        if (this.front === "leaving") {
+          const leave = button(t("device.unscanned"), this.form.change, true);
+          return view(notice("warn", t("device.settle")), actions(test, leave, back));
+        }
+        if (this.front === "answers") {
           const body = [hint(t("review.hint")), this.checked.list, actions(cast, change, back)];
           return { ...view(...body), title: "review.title" };
         }
         return view(
           this.wasLost && notice("warn", t("device.lost")),
-          this.checked.isRepeat && notice("warn", t("device.anew")),
           h("p", {}, t("device.mark")),
           ...this.square(markLink(stage.bytes, this.source.member)),
           hint(t("device.choose")),
           actions(
-            button(t("device.test"), () => this.test(stage.bytes)),
-            this.isFinal ? cast : button(t("device.cast"), () => this.review(true), true),
+            test,
+            this.isFinal ? cast : button(t("device.cast"), () => this.turnTo("answers"), true),
             change,
           ),
         );
@@ -113,7 +128,7 @@ export class MarkViews {
   }
 
   private test(mark: Bytes): void {
-    this.go({ name: "waiting" });
+    this.go({ name: "testing" });
     this.source.test((disclosure) => {
       if (disclosure === undefined) return this.go({ name: "failed" });
       const key = drawDisclosureKey();
@@ -129,11 +144,11 @@ export class MarkViews {
   private go(stage: Stage): void {
     this.wasLost = this.stage.name !== "waiting";
     this.stage = stage;
-    this.review(false);
+    this.turnTo("square");
   }
 
-  private review(isReviewing: boolean): void {
-    this.isReviewing = isReviewing;
+  private turnTo(front: Front): void {
+    this.front = front;
     this.form.draw();
   }
 }

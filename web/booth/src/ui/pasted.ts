@@ -68,19 +68,32 @@ export const hasWordsAbove = (pasted: string) =>
 export const isEncodedMail = (pasted: string) =>
   /^content-transfer-encoding: *(base64|quoted-printable)/im.test(pasted);
 
-export const hasSeveralReceipts = (pasted: string) => pasted.split(RECEIPT_HEADER).length > 2;
+/** With the link that a mail program adds to a receipt's first line, which has an @. */
+const INVISIBLE = /\p{Cf}|<mailto:[^<>]*>/gu;
+
+export type FoundReceipt =
+  { proof: string } | { lacks: "header" | "index" | "head" | "signatures" };
+
+/** Every different receipt in a text, and every damaged one, in order. There is at least one entry. */
+export function findReceipts(pasted: string): FoundReceipt[] {
+  const [, ...rests] = pasted
+    .slice(0, MAX_PASTED_RECEIPT)
+    .replace(INVISIBLE, "")
+    .split(RECEIPT_HEADER);
+  if (rests.length === 0) return [{ lacks: "header" }];
+  const all = rests.map((rest) => findReceipt(RECEIPT_HEADER + rest));
+  return [...new Map(all.map((one, i) => ["proof" in one ? one.proof : i, one])).values()];
+}
 
 /**
  * The first receipt in a text, as it was written, whatever became of its line ends, indents, quoting
  * and dashes. Or else the first of its parts that is missing or damaged. It finds just what
  * `quorate receipt check` finds.
  */
-export function findReceipt(
-  pasted: string,
-): { proof: string } | { lacks: "header" | "index" | "head" | "signatures" } {
+export function findReceipt(pasted: string): FoundReceipt {
   const words = pasted
     .slice(0, MAX_PASTED_RECEIPT)
-    .replace(/\p{Cf}|<mailto:[^<>]*>/gu, "")
+    .replace(INVISIBLE, "")
     .replace(/[\s\u0085>]+/g, " ")
     .replace(NAME, (name) => name.replaceAll(" ", ""));
   if (!words.includes(RECEIPT_HEADER)) return { lacks: "header" };

@@ -3,8 +3,8 @@ import { permitted, storageKey } from "../device/storage.ts";
 import { actions, form, h, hint, notice, submit } from "./dom.ts";
 import { CHANGES_LANGUAGE } from "./language.ts";
 import {
-  findReceipt,
-  hasSeveralReceipts,
+  type FoundReceipt,
+  findReceipts,
   hasWordsAbove,
   isEncodedMail,
   MAX_PASTED_RECEIPT,
@@ -18,7 +18,17 @@ const SLOW_CHECK = 4000;
 
 async function findings(site: Site, text: string): Promise<HTMLElement[]> {
   if (text.trim() === "") return [notice("warn", t("check.nothing"))];
-  const found = findReceipt(text);
+  const receipts = findReceipts(text);
+  const all: HTMLElement[] = [];
+  for (const [i, found] of receipts.entries()) {
+    const place = { number: i + 1, count: receipts.length };
+    if (place.count > 1) all.push(h("h2", {}, t("check.which", place)));
+    all.push(...(await findingsOn(site, found, text)));
+  }
+  return all;
+}
+
+async function findingsOn(site: Site, found: FoundReceipt, text: string): Promise<HTMLElement[]> {
   if ("lacks" in found && isEncodedMail(text)) return [notice("warn", t("check.mail"))];
   if ("lacks" in found) return [notice("bad", t(`check.lacks.${found.lacks}`))];
   const finding = await (await site.client).checkReceipt(found.proof);
@@ -65,13 +75,14 @@ export function receiptPage(site: Site, screen: Screen): void {
   let latest = 0;
   const check = async () => {
     const text = file.files?.[0]?.slice(0, MAX_PASTED_RECEIPT).text() ?? pasted.value;
+    const isCut = (file.files?.[0]?.size ?? pasted.value.length) > MAX_PASTED_RECEIPT;
     const turn = ++latest;
     const working = hint(t("check.working"));
     outcome.replaceChildren(working);
     setTimeout(() => working.append(` ${t("check.slow")}`), SLOW_CHECK);
     const all = async () => [
+      ...(isCut ? [notice("warn", t("check.long"))] : []),
       ...(await findings(site, await text)),
-      ...(hasSeveralReceipts(await text) ? [notice("warn", t("check.several"))] : []),
     ];
     const found = await all().catch((error: unknown) => {
       console.error(error);
@@ -98,10 +109,10 @@ export function receiptPage(site: Site, screen: Screen): void {
   pasted.value = permitted(() => sessionStorage.getItem(key)) ?? "";
   permitted(() => sessionStorage.removeItem(key));
   window.addEventListener(CHANGES_LANGUAGE, () => {
-    // Only the receipt, which is public. The text around it may hold her code.
-    const found = findReceipt(pasted.value);
-    if (pasted.isConnected && "proof" in found) {
-      permitted(() => sessionStorage.setItem(key, found.proof));
+    // Only the receipts, which are public. The text around them may hold her code.
+    const proofs = findReceipts(pasted.value).flatMap((one) => ("proof" in one ? one.proof : []));
+    if (pasted.isConnected && proofs.length > 0) {
+      permitted(() => sessionStorage.setItem(key, proofs.join("\n")));
     }
   });
   // One server may lag behind the board, so the deadline comes from a quorum of replicas.

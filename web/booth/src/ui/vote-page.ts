@@ -1,5 +1,6 @@
 // From her code to her receipt, and who may use this tab on the way.
 import type { Delay } from "../client/visit.ts";
+import { hasLink, takeLink } from "../device/address.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
 import { reloadIfReplaced } from "../device/fresh-page.ts";
 import { hasEnded } from "../device/known-ending.ts";
@@ -34,9 +35,6 @@ const WHY_HIDDEN = {
   idle: { ballot: "leave.idle", other: "leave.idle.receipt" },
   left: { ballot: "leave.elsewhere", other: undefined },
 } as const;
-
-/** A link that was cut off just after its "#" is a link too, and may be another member's. */
-const hasLink = () => location.href.includes("#");
 
 const hasUncast = ({ answered, made }: Visit) => answered === true && made === undefined;
 
@@ -163,8 +161,7 @@ export class VotePage {
   }
 
   private followLink(): void {
-    const code = location.hash;
-    history.replaceState(entryFor({ page: "vote" }), "", location.pathname + location.search);
+    const code = takeLink(entryFor({ page: "vote" }));
     for (const one of possibleCodes(code)) this.linked.add(plain(one));
     const mistyped = this.enter(code);
     if (mistyped === undefined) return;

@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.terminal.CheckLink;
 import org.quorate.client.terminal.Dialogue;
@@ -35,6 +34,7 @@ class TerminalCheckerTest {
   private final String next = new CheckLink.Mark(Point.BASE.add(Point.BASE), 7).fragment();
   private final List<Integer> lookedUp = new ArrayList<>();
   private final StringWriter screen = new StringWriter();
+  private Verdict verdict = new Verdict.Closed(1);
 
   @BeforeAll
   static void setUp(@TempDir Path dir) throws IOException {
@@ -49,21 +49,30 @@ class TerminalCheckerTest {
   }
 
   @Test
-  void aDroppedMarkFailsUnlessSheSaysThatSheWentBack() {
+  void aDroppedMarkFailsWhateverSheSays() {
     for (String choice : List.of("test", "cast")) {
-      assertEquals(CLOSED, endOf(start(7), mark, choice, next, "yes", "cast", ""));
-      assertEquals(
-          "the check has failed: the last mark was neither tested nor cast",
-          endOf(start(7), mark, choice, next, "no"));
+      for (String word : List.of("yes", "no")) {
+        assertEquals(
+            "the check has failed: the last mark was neither tested nor cast",
+            endOf(start(7), mark, choice, next, word, "cast", ""));
+      }
     }
   }
 
   @Test
-  @KnownBug(id = "B1431", failsWith = "but was: <voting has closed")
-  void aMarkThatIsDroppedAtATestFailsWhateverSheSays() {
+  void aCastCanBecomeATestButNotTheReverse() {
+    String disclosure = new CheckLink.Disclosure(new byte[49]).fragment();
+    var _ = endOf(start(7), mark, "cast", "Test", "cast", "", disclosure);
+    assertTrue(screen.toString().contains("The key that"), screen::toString);
+    assertEquals(List.of(), lookedUp);
+  }
+
+  @Test
+  void aRevokedCodeIsNoFaultOfTheDevice() {
+    verdict = new Verdict.Revoked(1, false);
     assertEquals(
-        "the check has failed: the last mark was neither tested nor cast",
-        endOf(start(7), mark, "test", next, "yes", "cast", ""));
+        "your code was withdrawn, and no ballot was cast with it",
+        endOf(start(7), mark, "cast", ""));
   }
 
   @Test
@@ -90,9 +99,9 @@ class TerminalCheckerTest {
             parties.manifest,
             member -> {
               lookedUp.add(member);
-              return CompletableFuture.completedFuture(Optional.of(new Verdict.Closed(1)));
+              return CompletableFuture.completedFuture(Optional.of(verdict));
             },
             new Dialogue(keyboard, new PrintWriter(screen), null));
-    return String.valueOf(assertThrows(IllegalStateException.class, checker::run).getMessage());
+    return String.valueOf(assertThrows(Exception.class, checker::run).getMessage());
   }
 }

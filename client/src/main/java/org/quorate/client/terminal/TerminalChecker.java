@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.terminal.CheckLink.Disclosure;
@@ -38,12 +37,17 @@ public record TerminalChecker(
   public void run() throws IOException, InterruptedException {
     var _ = address(manifest.definition());
     int member = askIndex();
-    for (Mark mark = askMark(member); mark != null; mark = settle(member, mark.point())) {
+    while (true) {
+      Mark mark = askMark(member);
       while (member != mark.claimed()) {
         dialogue.say(
             "That mark is for another code than the one that you typed. If you had the characters"
                 + " right, the check has failed: do not vote on that device.");
         member = askIndex();
+      }
+      if (!seeTested(member, mark.point())) {
+        find(member, mark.point());
+        return;
       }
     }
   }
@@ -53,42 +57,38 @@ public record TerminalChecker(
         manifest, dialogue.ask("The first 7 characters of your code, from your letter or mail: "));
   }
 
-  /** Sees the mark tested or cast. Gives the next mark, if there is one. */
-  private @Nullable Mark settle(int member, Point mark) throws IOException, InterruptedException {
+  /**
+   * False once she says that it is cast. She can turn a cast into a test, but never the reverse.
+   */
+  private boolean seeTested(int member, Point mark) throws IOException {
     boolean tests = dialogue.choosesTest("Toss a coin, and then tell the first device too:");
     while (true) {
       String typed =
           dialogue.ask(
               tests
                   ? "The link with #disclosure from the first device: "
-                  : "Press Enter once the first device shows its receipt. ");
+                  : "Press Enter once the first device shows its receipt, or type test instead: ");
       switch (read(typed, member).orElse(null)) {
-        case Mark next when !next.point().equals(mark) -> {
-          requireHerOwnDoing("the last mark was neither tested nor cast");
-          return next;
-        }
-        case Disclosure(byte[] encrypted) when tests -> {
+        case Mark next when !next.point().equals(mark) ->
+            throw failure("the last mark was neither tested nor cast");
+        case Mark _ -> {}
+        case Disclosure(byte[] encrypted) -> {
+          if (!tests) {
+            throw failure("that link is from a test that you had not chosen");
+          }
           showAnswers(member, mark, decrypt(mark, encrypted));
-          return askMark(member);
+          return true;
         }
-        case Disclosure _ -> throw failure("that link is from a test that you had not chosen");
-        case null, default -> {
+        case null -> {
           if (!tests && typed.isBlank()) {
-            find(member, mark);
-            return null;
+            return false;
+          } else if (typed.strip().equalsIgnoreCase("test")) {
+            tests = true;
+          } else {
+            complainOf(typed);
           }
         }
       }
-    }
-  }
-
-  /** A device escapes a test by dropping its mark. Only she knows whose doing that was. */
-  private void requireHerOwnDoing(String what) throws IOException {
-    String question =
-        "That is a new mark. Did you go back by your own choice, and not because the first device"
-            + " led you to? Type yes or no: ";
-    if (!dialogue.ask(question).strip().equalsIgnoreCase("yes")) {
-      throw failure(what);
     }
   }
 
@@ -109,14 +109,18 @@ public record TerminalChecker(
     if (verdict instanceof Verdict.Closed) {
       throw new IllegalStateException("voting has closed, with no ballot for your code");
     }
+    if (verdict instanceof Verdict.Revoked revoked) {
+      throw new IllegalStateException(
+          revoked.replaced()
+              ? "your code was replaced, and no ballot was cast with it. Use the newer one"
+              : "your code was withdrawn, and no ballot was cast with it");
+    }
     if (!(verdict instanceof Verdict.AlreadyVoted logged)) {
       throw failure("the board has no ballot for your code");
     }
     if (!DeviceMark.of(manifest, EscrowBallot.decode(manifest.parameters(), logged.ballot()))
         .equals(mark)) {
-      throw new IllegalStateException(
-          "the board has another ballot for your code. If you chose to go back before you cast, that"
-              + " made a new ballot, which was not checked. Otherwise the check has failed");
+      throw failure("the board has another ballot for your code");
     }
   }
 
@@ -136,19 +140,23 @@ public record TerminalChecker(
   private Mark askMark(int member) throws IOException {
     while (true) {
       String typed = dialogue.ask("The link with #mark from the first device: ");
-      if (read(typed, member).orElse(null) instanceof Mark mark) {
+      CheckLink link = read(typed, member).orElse(null);
+      if (link instanceof Mark mark) {
         return mark;
+      } else if (link == null) {
+        complainOf(typed);
       }
     }
   }
 
   private Optional<CheckLink> read(String typed, int member) {
-    Optional<CheckLink> link =
-        CheckLink.read(typed, manifest.parameters().shape(member).layout().answers());
-    if (link.isEmpty() && !typed.isBlank()) {
+    return CheckLink.read(typed, manifest.parameters().shape(member).layout().answers());
+  }
+
+  private void complainOf(String noLink) {
+    if (!noLink.isBlank()) {
       dialogue.say("That is not a whole link. Copy all of it.");
     }
-    return link;
   }
 
   private static IllegalStateException failure(String why) {
