@@ -30,6 +30,7 @@ In one cold run on three cores, 100,000 envelope codes took 6.0 s to make and 3.
 | How does the mark cross? | A camera in the checker, which needs a decoder. A link, which the suspect device can point at a false checker. | A link whose tab only passes it to the tab that she opened. A false host cannot reach that tab. |
 | How does the disclosure cross? | A plain link, which stayed in the browser's history ([B984](bugs/B984.md)). The blinding alone: with the mark, her answers can then be tried one by one. A square of plain text: a camera offers to copy it or search for it. A key from her code, which her mail holds too. A camera in the checker: the phone's own could still read the square. A key that she types. | The last, since all that crosses in links is kept. Only it was built. |
 | A device that delays the mark until it knows her choice | | She tells the checker her choice first, and it asks only once it has the mark. |
+| She changes her answers after a scan | Fail the honest device ([B1100](bugs/B1100.md)). Ask her on the checker whose idea it was, which a liar can talk her through ([B1431](bugs/B1431.md)). Settle the old mark first. | The last. A liar that drops a mark sends just what an honest device would, so no rule at the checker can part them. If she ignores both pages and drops it, the check fails. |
 | A sealer fails after Cast | Go on with a new session, as usual: the checker would then find another ballot, with no remedy. | The new session stops at its mark too. |
 
 Without the term a sealer does no more arithmetic than before.

@@ -299,6 +299,19 @@ test("a square's text that is pasted short is refused, and taken when it is whol
   await heading(second, "These answers were sealed");
 });
 
+test("where storage is blocked, a link's tab gives her the text to paste", async () => {
+  const [first, second] = [await firstDevice(6), await secondDevice(6)];
+  const tab = await second.context().newPage();
+  await tab.addInitScript(
+    `Object.defineProperty(window, "localStorage", { get() { throw new Error("refused"); } })`,
+  );
+  await tab.goto(await square(first, "mark"));
+  assert.match(await tab.locator("main .notice").innerText(), /blocks storage/);
+  await second.getByLabel("Or paste").fill(await tab.locator("main code").innerText());
+  await press(second, "Continue");
+  await heading(second, "Test it, or cast it?");
+});
+
 test("one slip beside Test casts nothing, and shows her answers without the square", async () => {
   const first = await firstDevice(0);
   const mark = await square(first, "mark");

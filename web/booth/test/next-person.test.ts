@@ -204,3 +204,38 @@ for (const refused of [["indexedDB"], ["indexedDB", "localStorage", "sessionStor
     assert.equal(ballots.size, 1);
   });
 }
+
+test("staying for an earlier member's ballot leaves the next one her buttons", async () => {
+  const page = await (await browser.newContext()).newPage();
+  page.setDefaultTimeout(PATIENCE);
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  const earlier = lastMember;
+  await page.route("**/ballots", (route) =>
+    route.request().postDataBuffer()?.readUInt32BE(2) === earlier
+      ? route.abort()
+      : route.fulfill({ status: 422, headers: { "access-control-allow-origin": "*" } }),
+  );
+  await answer(page, () => true);
+  await press(page, "Cast my ballot");
+  await press(page, "Leave, and check later");
+  await type(page, nextCode());
+  await answer(page, () => true);
+  await press(page, "Cast my ballot");
+  const stayed = page.waitForEvent("dialog").then((dialog) => dialog.dismiss());
+  await page.getByRole("button", { name: "Try again" }).click({ noWaitAfter: true });
+  await stayed;
+  const shown = await page.evaluate(`document.querySelector("h1").textContent`);
+  assert.equal(shown, "Your ballot was not accepted");
+});
+
+test("a page that she has left, and the browser has kept, does not ask before its reload", async () => {
+  const page = await newDevice(browser);
+  await page.route("**/ballots", (route) => route.abort());
+  await page.goto(`${cluster.site}#${nextCode()}`);
+  await answer(page, () => true);
+  await Promise.all([page.waitForRequest("**/ballots"), press(page, "Cast my ballot")]);
+  const asks = `!dispatchEvent(new Event("beforeunload", { cancelable: true }))`;
+  assert.equal(await page.evaluate(asks), true);
+  await page.evaluate(`dispatchEvent(new PageTransitionEvent("pagehide", { persisted: true }))`);
+  assert.equal(await page.evaluate(asks), false);
+});

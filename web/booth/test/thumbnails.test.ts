@@ -70,35 +70,60 @@ test("Firefox saves no picture of the voting page, though it does of another", a
   assert.equal(hasPicture(address), false);
 });
 
+function picturesIn(profile: string): string[] {
+  const folder = join(profile, "thumbnails");
+  const names = existsSync(folder) ? readdirSync(folder) : [];
+  return names.filter((name) => name.endsWith(".png")).map((name) => join(folder, name));
+}
+
+const isRed = (decoder: Page, file: string) =>
+  decoder.evaluate(`(async () => {
+    const picture = await createImageBitmap(new Blob([new Uint8Array([${[...readFileSync(file)]}])]));
+    const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+    canvas.drawImage(picture, -10, -10);
+    return String(canvas.getImageData(0, 0, 1, 1).data) === "255,0,0,255";
+  })()`);
+
 test("nor does it if the site is pinned, even by an address that the page gave itself", async (t) => {
   const cluster = new Cluster();
   t.after(() => cluster.close());
   await cluster.setUp({ title: "Pinned", questions: ["Agreed?"], members: 2, authorities: 2 });
   writeFileSync(cluster.path("site", "control.html"), "<main>Control</main>");
   const [own, control] = [[cluster.site, `${cluster.site}#~1`], `${cluster.site}control.html`];
-  const { userDataDir, hasPicture, inFirefox, tidy } = await siteAndProfile([...own, control]);
+  const { userDataDir, inFirefox, tidy } = await siteAndProfile([...own, control]);
   t.after(tidy);
-  const folder = join(userDataDir, "thumbnails");
-  const pictures = () => (existsSync(folder) ? readdirSync(folder) : []);
   await inFirefox(async (other) => {
-    for (const address of own) {
+    // Red stands for her answers. The new-tab page also pictures pinned sites, but loads its own copy.
+    const paintedTab = async (address: string, shows: string) => {
       const page = await other.browser().newPage();
       page.setDefaultTimeout(PATIENCE);
       await page.goto(address);
-      await see(page, "Enter your voting code");
+      await see(page, shows);
+      await page.evaluate(
+        `document.documentElement.style.background = "red"; document.body.hidden = true`,
+      );
+      return page;
+    };
+    const isPicturedOnReturn = async (page: Page) => {
       await other.bringToFront();
-      await sleep(STAY);
-      // On a slow machine the page is pictured before it has started.
-      for (const name of pictures()) rmSync(join(folder, name));
-      const left = JSON.stringify(await page.evaluate("location.href"));
+      await page.waitForFunction("document.hidden", { polling: 100 });
+      // A recent picture would keep Firefox from taking another.
+      for (const file of picturesIn(userDataDir)) rmSync(file);
       await page.bringToFront();
       await sleep(STAY);
-      assert.deepEqual(pictures(), [], address);
-      // She may have pinned that one meanwhile.
+      const red = await Promise.all(picturesIn(userDataDir).map((file) => isRed(other, file)));
+      return red.includes(true);
+    };
+    for (const address of own) {
+      const page = await paintedTab(address, "Enter your voting code");
+      const left = JSON.stringify(await page.evaluate("location.href"));
+      assert.equal(await isPicturedOnReturn(page), false, `${address} was pictured`);
+      // She may have pinned or bookmarked that one meanwhile.
       await page.waitForFunction(`location.href !== ${left}`);
+      await page.evaluate(`location.assign(${left})`);
+      await page.waitForSelector("body:not([hidden]) form");
     }
-    await other.bringToFront();
-    await other.goto(control);
-    await eventually("a picture of the control", async () => hasPicture(control));
+    const page = await paintedTab(control, "Control");
+    await eventually("a picture of the control", () => isPicturedOnReturn(page));
   });
 });

@@ -4,6 +4,8 @@
 
 const OWN_ENDING = /^#~\d+$/;
 
+const bareAddress = () => location.pathname + location.search;
+
 const newEnding = () =>
   navigator.userAgent.includes("Gecko/") ? `#~${crypto.getRandomValues(new Uint32Array(1))}` : "";
 
@@ -15,10 +17,18 @@ export const peekLink = () => (hasLink() ? location.hash : "");
 /** Out of the address, so that a reload does not follow it again. */
 export function takeLink(entry: unknown = history.state): string {
   const link = peekLink();
-  history.replaceState(entry, "", location.pathname + location.search + newEnding());
+  history.replaceState(entry, "", bareAddress() + newEnding());
   return link;
 }
 
 export function renewAddress(): void {
   if (!hasLink() && !document.hidden && location.hash !== newEnding()) takeLink();
+}
+
+export function watchAddress(): void {
+  document.addEventListener("visibilitychange", renewAddress);
+  // A bookmark with an old ending is a new visit, though the browser takes it for a jump.
+  window.addEventListener("popstate", ({ state }) => {
+    if (!state && OWN_ENDING.test(location.hash)) location.replace(bareAddress());
+  });
 }

@@ -5,7 +5,7 @@
 import { hexToBytes } from "@noble/hashes/utils.js";
 import type { LoggedMark } from "../client/device-check.ts";
 import { sleep } from "../client/timing.ts";
-import { peekLink, takeLink } from "../device/address.ts";
+import { hasLink, peekLink, takeLink } from "../device/address.ts";
 import { permitted, storageKey } from "../device/storage.ts";
 import type { TabMemory } from "../device/tab-memory.ts";
 import type { Bytes } from "../protocol/bytes.ts";
@@ -54,8 +54,7 @@ export class CheckerPage {
 
   start(): void {
     if (this.check === undefined && peekLink() !== "") {
-      permitted(() => localStorage.setItem(this.key, takeLink()));
-      this.show("checker.title", notice("warn", t("checker.passed")));
+      this.passOn(takeLink());
       return;
     }
     const collect = () => {
@@ -67,7 +66,7 @@ export class CheckerPage {
     };
     window.addEventListener("storage", collect);
     document.addEventListener("visibilitychange", collect);
-    window.addEventListener("hashchange", () => this.hear(takeLink()));
+    window.addEventListener("hashchange", () => hasLink() && this.hear(takeLink()));
     const hideAnswers = () => this.answers.isConnected && this.go(this.check);
     window.addEventListener("pagehide", hideAnswers);
     setInterval(() => this.tab.isIdle && hideAnswers(), 1000);
@@ -76,6 +75,16 @@ export class CheckerPage {
     this.go(this.check);
     this.hear(takeLink());
     collect();
+  }
+
+  private passOn(link: string): void {
+    try {
+      localStorage.setItem(this.key, link);
+      this.show("checker.title", notice("warn", t("checker.passed")));
+    } catch {
+      const text = h("p", { dir: "ltr" }, h("code", {}, link));
+      this.show("checker.title", notice("warn", t("checker.unpassed")), text);
+    }
   }
 
   /** Returns whether it is a whole mark or disclosure. */

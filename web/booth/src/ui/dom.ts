@@ -46,11 +46,14 @@ export const submit = (label: string) => h("button", { class: "button" }, label)
 export const actions = (...children: Child[]) => h("div", { class: "actions" }, ...children);
 /** The browser asks her before it closes or reloads the page, whenever this holds. */
 export function askBeforeLeaving(holds: () => boolean): void {
-  window.addEventListener("beforeunload", (event) => {
+  const ask = (event: BeforeUnloadEvent) => {
     if (!holds()) return;
     event.preventDefault();
     event.returnValue = true;
-  });
+  };
+  window.addEventListener("beforeunload", ask);
+  // A page that the browser keeps for Back is blank, and nothing may stop its reload.
+  window.addEventListener("pagehide", () => window.removeEventListener("beforeunload", ask));
 }
 
 export const hint = (text: string) => h("p", { class: "hint" }, text);

@@ -1,6 +1,6 @@
 // The header and footer, and the way between the three pages. They share one document, so that a
 // look at another page costs her no answers.
-import { renewAddress } from "../device/address.ts";
+import { renewAddress, watchAddress } from "../device/address.ts";
 import { signedText } from "./ballot-views.ts";
 import { h } from "./dom.ts";
 import { languageLinks } from "./language.ts";
@@ -75,7 +75,7 @@ export class Frame {
     history.scrollRestoration = "manual";
     history.replaceState(entryFor({ page: first }), "");
     window.addEventListener("popstate", ({ state }) => state && this.open(state.page, true));
-    document.addEventListener("visibilitychange", renewAddress);
+    watchAddress();
     this.open(first, false);
   }
 

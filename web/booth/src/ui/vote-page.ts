@@ -240,13 +240,13 @@ export class VotePage {
       this.forgetMember("code");
       this.tab.replace({});
       this.askCode();
-    } else this.restart({});
+    } else this.restart();
   }
 
   /** A reload leaves nothing of the last member in memory. */
-  private restart(visit: Visit): void {
+  private restart(): void {
     this.blank();
-    this.tab.replace(visit);
+    this.tab.replace({});
     location.reload();
   }
 
@@ -377,7 +377,7 @@ export class VotePage {
     this.state = { name: "outcome", casting };
     this.tab.update({ code: undefined, ...this.present(casting.member) });
     const news = h("div", { role: "status" });
-    const [finish, retry] = [() => this.leave(), () => this.restart(this.tab.visit)];
+    const [finish, retry] = [() => this.leave(), () => location.reload()];
     this.screen.show(outcomeView(this.site, { outcome, pressedCast, news, finish, retry }));
     // A ballot that was taken under an extension must not stand below the first deadline.
     if (this.site.overdue) this.run(this.site.refreshDeadline());
