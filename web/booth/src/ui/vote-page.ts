@@ -1,5 +1,6 @@
 // From her code to her receipt, and who may use this tab on the way.
 import type { Delay } from "../client/visit.ts";
+import { hasLink, takeLink } from "../device/address.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
 import { reloadIfReplaced } from "../device/fresh-page.ts";
 import { hasEnded } from "../device/known-ending.ts";
@@ -34,9 +35,6 @@ const WHY_HIDDEN = {
   idle: { ballot: "leave.idle", other: "leave.idle.receipt" },
   left: { ballot: "leave.elsewhere", other: undefined },
 } as const;
-
-/** A link that was cut off just after its "#" is a link too, and may be another member's. */
-const hasLink = () => location.href.includes("#");
 
 const hasUncast = ({ answered, made }: Visit) => answered === true && made === undefined;
 
@@ -163,8 +161,7 @@ export class VotePage {
   }
 
   private followLink(): void {
-    const code = location.hash;
-    history.replaceState(entryFor({ page: "vote" }), "", location.pathname + location.search);
+    const code = takeLink(entryFor({ page: "vote" }));
     for (const one of possibleCodes(code)) this.linked.add(plain(one));
     const mistyped = this.enter(code);
     if (mistyped === undefined) return;
@@ -243,13 +240,13 @@ export class VotePage {
       this.forgetMember("code");
       this.tab.replace({});
       this.askCode();
-    } else this.restart({});
+    } else this.restart();
   }
 
   /** A reload leaves nothing of the last member in memory. */
-  private restart(visit: Visit): void {
+  private restart(): void {
     this.blank();
-    this.tab.replace(visit);
+    this.tab.replace({});
     location.reload();
   }
 
@@ -380,7 +377,7 @@ export class VotePage {
     this.state = { name: "outcome", casting };
     this.tab.update({ code: undefined, ...this.present(casting.member) });
     const news = h("div", { role: "status" });
-    const [finish, retry] = [() => this.leave(), () => this.restart(this.tab.visit)];
+    const [finish, retry] = [() => this.leave(), () => location.reload()];
     this.screen.show(outcomeView(this.site, { outcome, pressedCast, news, finish, retry }));
     // A ballot that was taken under an extension must not stand below the first deadline.
     if (this.site.overdue) this.run(this.site.refreshDeadline());
