@@ -1,6 +1,6 @@
 import { type Bytes, Invalid } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { type Delivery, readNote, readOpened, UnwrapKey } from "../protocol/relay.ts";
+import { type Delivery, readMasks, readNote, readOpened, UnwrapKey } from "../protocol/relay.ts";
 import { FalseMasks, type Session } from "../protocol/session.ts";
 import type { Question } from "./member/ask.ts";
 import { type Answer, FAILED, type Masks } from "./member/world.ts";
@@ -49,6 +49,14 @@ export class SessionSteps<S extends Session = Session> {
         // A member who was told to come back sends the same open again.
         this.opening ??= this.open(to, step);
         return this.opening;
+      case "fetch": {
+        const key = new UnwrapKey(this.manifest);
+        const read = (reply: Bytes) => {
+          const delivery = readMasks(this.manifest, reply);
+          return delivery ? this.takeNotes(key, delivery) : FAILED;
+        };
+        return { path: "/mask", body: session.maskRequest(to, key.order(step.wanted)), read };
+      }
       case "commit": {
         const read = blaming((reply) => {
           this.response = session.respond(reply);
@@ -60,8 +68,6 @@ export class SessionSteps<S extends Session = Session> {
         const read = blaming((reply) => ({ kind: "sealed", ballot: session.finish(reply) }));
         return { path: pathOf("/respond", step.ahead), body: this.response, read };
       }
-      default:
-        throw new Error(`this version has no ${step.kind}`);
     }
   }
 
@@ -86,7 +92,7 @@ export class SessionSteps<S extends Session = Session> {
     return this.takeNotes(this.key, delivery);
   }
 
-  protected takeNotes(key: UnwrapKey, { notes }: Delivery): Masks {
+  private takeNotes(key: UnwrapKey, { notes }: Delivery): Masks {
     const masks: Masks = { kind: "masks", reports: [], liars: [], unopened: [], standby: [] };
     for (const [j, wrapped] of notes) {
       const opened = key.unwrap(this.session.name, j, wrapped);

@@ -102,6 +102,10 @@ export abstract class Session {
     });
   }
 
+  maskRequest(authority: number, order: Bytes): Bytes {
+    return this.request(Step.mask, authority, this.opened.peek().id, u8(this.sealer), order);
+  }
+
   /** Fills a slot, unless it is filled. Invalid is that authority's lie, and the session goes on. */
   takeMask(authority: number, reply: Bytes): void {
     const { name, fresh } = this.opened.peek();

@@ -7,6 +7,6 @@ import { SessionSteps } from "../session-steps.ts";
 export const ESCROW: Scheme = {
   checkContributions: checkEscrowKeys,
   newSession: (manifest, key) => new SessionSteps(manifest, new EscrowSession(manifest, key)),
-  maskRule: ({ sizes }) => escrowRule(sizes),
+  maskRule: escrowRule,
   repeatsMasks: () => false,
 };

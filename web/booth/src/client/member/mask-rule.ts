@@ -1,4 +1,5 @@
-import type { Ask, Peer, Question } from "./ask.ts";
+import type { Absences } from "./absences.ts";
+import type { Ask } from "./ask.ts";
 import type { Masks } from "./world.ts";
 
 /** Which masks a member may go without. Each version of the ballot has its own rule. */
@@ -19,20 +20,7 @@ export interface Gathering {
   take(ask: Ask, masks: Masks): Next;
 }
 
-/** What she does after a delivery. With helpers, she keeps her session and asks them for what it lacks. */
-export type Next = "commit" | "open-again" | "leave" | Doubt | Helpers;
-
-/** She tries another sealer at once, since only this one says that these are absent. */
-export interface Doubt {
-  readonly absent: number[];
-}
-
-/** The authorities that may fetch the masks which a session lacks. */
-export interface Helpers {
-  /** The authorities whose masks the session lacks. */
-  readonly lacking: number[];
-  /** Her next request for this session, unless she has asked them all. */
-  next(session: number): { helper: Peer; fetch: Question } | undefined;
-}
+/** What she does after a delivery. With absences, she keeps her session and asks helpers for what it lacks. */
+export type Next = "commit" | "open-again" | "leave" | Absences;
 
 export const within = (part: number[], whole: number[]) => part.every((j) => whole.includes(j));

@@ -1,7 +1,8 @@
 import type { Bytes } from "../../protocol/bytes.ts";
+import type { Absences } from "./absences.ts";
 import type { Peer } from "./ask.ts";
 import { Place } from "./errand.ts";
-import type { Gathering, Helpers } from "./mask-rule.ts";
+import type { Gathering } from "./mask-rule.ts";
 
 /** What she has from a sealer so far. */
 export const Stage = {
@@ -23,7 +24,7 @@ export class Sitting extends Place {
   /** Her number for the session, or 0 before she opens one. */
   session = 0;
   /** Whom she can ask, while the stage is someMasks. */
-  helpers: Helpers | undefined;
+  absences: Absences | undefined;
   committed: boolean[] | undefined;
   /** Her ballot, once the stage is seal. It leaves the errand only when she presses Cast. */
   ballot: Bytes = new Uint8Array();

@@ -1,28 +1,18 @@
 import { type Bytes, Reader, unlessInvalid } from "../../protocol/bytes.ts";
 import { FRESH } from "../../protocol/fresh-slot.ts";
 import type { Manifest } from "../../protocol/manifest.ts";
-import { type Delivery, readMasks, UnwrapKey } from "../../protocol/relay.ts";
+import type { Delivery } from "../../protocol/relay.ts";
 import { StandbySession } from "../../protocol/standby/session.ts";
 import { standbyRule } from "../member/standby/rule.ts";
-import { FAILED, type Masks } from "../member/world.ts";
+import type { Masks } from "../member/world.ts";
 import type { Scheme } from "../scheme.ts";
-import { type Exchange, SessionSteps, type Step } from "../session-steps.ts";
+import { SessionSteps } from "../session-steps.ts";
 
 /** A fresh slot's serial, commitment and signature. */
 const FRESH_SLOT_BYTES = 16 + 32 + 64;
 
-/** Adds the standby slots that her sealer fixes, and the masks that helpers fetch. */
+/** Adds the standby slots that her sealer fixes. */
 class StandbySteps extends SessionSteps<StandbySession> {
-  override exchange(to: number, step: Step): Exchange {
-    if (step.kind !== "fetch") return super.exchange(to, step);
-    const key = new UnwrapKey(this.manifest);
-    const read = (reply: Bytes) => {
-      const delivery = readMasks(this.manifest, reply);
-      return delivery ? this.takeNotes(key, delivery) : FAILED;
-    };
-    return { path: "/mask", body: this.session.maskRequest(to, key.order(step.wanted)), read };
-  }
-
   /** Whether she may use the standby slots is for the errand to say, before it commits. */
   protected override takeDelivery(delivery: Delivery): Masks {
     const { standbyProofs } = delivery;

@@ -67,10 +67,6 @@ export class StandbySession extends Session {
     times(this.lanes, (l) => generator("J", i + 1, l)),
   );
 
-  maskRequest(authority: number, order: Bytes): Bytes {
-    return this.request(Step.mask, authority, this.opened.peek().id, u8(this.sealer), order);
-  }
-
   /** Fills the slots that these proofs are for, whatever masks she gets, and gives their authorities. */
   takeStandby(proofs: Bytes): number[] {
     const slots = standbySlots(this.manifest, this.bases, this.lanes, this.key, proofs);

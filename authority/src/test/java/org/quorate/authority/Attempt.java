@@ -80,10 +80,7 @@ public final class Attempt {
   }
 
   public byte[] fetchRequest(int helper, List<Integer> wanted) {
-    return only(((StandbyVoter) voter).requestMasks(in(Map.of(helper, order(wanted)))))
-        .values()
-        .iterator()
-        .next();
+    return only(voter.requestMasks(in(Map.of(helper, order(wanted))))).values().iterator().next();
   }
 
   public Map<Integer, MaskNote> takeFetched(byte[] reply) {

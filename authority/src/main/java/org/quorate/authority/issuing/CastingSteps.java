@@ -25,13 +25,13 @@ import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskIssuer;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
+import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.masking.SealerSession;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.standby.MaskRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -235,7 +235,7 @@ final class CastingSteps implements AutoCloseable {
     }
   }
 
-  /** In versions 1 and 2: masks for a session at any sealer, which she could not get there. */
+  /** Masks for a session at any sealer, which she could not get there. */
   private Wish fetch(Job.Signed job) {
     MaskRequest request = MaskRequest.of(self.parameters(), job.request());
     return new Wish(

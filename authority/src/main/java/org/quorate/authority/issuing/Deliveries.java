@@ -13,7 +13,7 @@ interface Deliveries {
     int needed = self.parameters().authorities() - self.parameters().maxStandby();
     return switch (self.parameters().scheme()) {
       case STANDBY -> new StandbyDeliveries(self, needed, work);
-      case ESCROW -> new EscrowDeliveries(needed);
+      case ESCROW -> new EscrowDeliveries(self.parameters().threshold(), needed);
     };
   }
 

@@ -9,16 +9,16 @@ import org.quorate.protocol.masking.CastingRequest.Step;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.Sealer;
 
-/** Version 3: she gets the notes that have come, and escrows the other slots herself. */
-record EscrowDeliveries(int needed) implements Deliveries {
+/** Version 3: she gets the notes that have come, and fetches or escrows the others herself. */
+record EscrowDeliveries(int threshold, int needed) implements Deliveries {
   @Override
   public DeliveryRule rule() {
-    return new LingerRule(needed);
+    return new LingerRule(threshold, needed);
   }
 
   @Override
   public List<Step> steps() {
-    return List.of(Step.OPEN, Step.COMMIT, Step.RESPOND, Step.TEST);
+    return List.of(Step.OPEN, Step.MASK, Step.COMMIT, Step.RESPOND, Step.TEST);
   }
 
   @Override

@@ -14,7 +14,6 @@ import org.quorate.protocol.masking.Sealer;
 
 /**
  * Versions 1 and 2: the sealer fixes her standby slots, and gives her their entries in the tables.
- * Any server also helps a session elsewhere, by fetching masks.
  */
 record StandbyDeliveries(Authority self, int needed, WorkLoop work) implements Deliveries {
   @Override

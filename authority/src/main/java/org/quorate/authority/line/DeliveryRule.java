@@ -10,13 +10,14 @@ public interface DeliveryRule {
   /**
    * What the rule asks of the detector, the gate and the links.
    *
+   * @param linger how many ms an authority is behind when notes name it, outside a crowd
    * @param silentAfter how many ms an authority is behind when it is named, and gets only probes
    * @param stalledAfter how many ms a member waits for her masks before she is told that they are
    *     not coming
    * @param maxFrames how many frames one server may owe. Further orders wait for an answer
    * @param backlog how many ms of work the line holds before handshakes yield CPU to it
    */
-  record Limits(int silentAfter, int stalledAfter, int maxFrames, int backlog) {}
+  record Limits(int linger, int silentAfter, int stalledAfter, int maxFrames, int backlog) {}
 
   /** What is to become of an order just now. */
   sealed interface Decision {

@@ -21,7 +21,7 @@ final class LingerRuleTest extends RelayFixture {
   private static final int LAG = 200;
 
   LingerRuleTest() {
-    super(new LingerRule(4));
+    super(new LingerRule(4, 4));
   }
 
   @ParameterizedTest
@@ -30,11 +30,45 @@ final class LingerRuleTest extends RelayFixture {
     relay.tick(hadLine, now);
     var _ = relay.place("hers", ALL, Order.Kind.SESSION);
     relay.flush(now);
-    pass(linger, j -> j <= 4);
+    pass(linger, j -> j <= 4, _ -> List.of());
     assertEquals(1, masked);
     assertEquals(List.of(), notes());
     pass(LAG, j -> j <= 4);
+    // Her first notes named nobody, so they were ordered again.
+    answer(j -> j <= 4, _ -> List.of(5, 6, 7));
     assertEquals(List.of(List.of(1, 2, 3, 4)), notes());
+  }
+
+  @Test
+  void anAuthorityThatIsLateOnlyHereIsLeftToHerHelpersSoon() {
+    order();
+    pass(SHORT + LingerRule.AGREEMENT + LAG, j -> j != 7, _ -> List.of());
+    order();
+    answer(j -> j != 7, _ -> List.of());
+    assertEquals(Collections.nCopies(2, ALL.subList(0, 6)), notes());
+  }
+
+  @Test
+  void notesNameAnAuthorityOnlyWhileItHasLatelyBeenALingerBehind() {
+    pass(LAG, _ -> true);
+    pass(SHORT, j -> j != 7);
+    assertEquals(List.of(), detector.reportedTo(2));
+    pass(2 * LAG, j -> j != 7);
+    assertEquals(List.of(7), detector.reportedTo(2));
+    pass(LONG + LAG, _ -> true);
+    assertEquals(List.of(), detector.reportedTo(2));
+  }
+
+  @Test
+  void anAuthorityThatKeepsOnlyFetchesUnansweredHoldsUpNoHelper() {
+    for (int round = 1; round <= 5; round++) {
+      IntStream.range(0, 100).forEach(_ -> relay.place("fetch", List.of(7), Order.Kind.FETCH));
+      for (long end = now + 2 * LONG; now < end; ) {
+        sent.removeIf(frame -> !frame.jobs().isEmpty());
+        pass(50, _ -> true);
+      }
+      assertEquals(100 * round, delivered.size());
+    }
   }
 
   @Test
@@ -42,7 +76,7 @@ final class LingerRuleTest extends RelayFixture {
     pass(LAG, _ -> true);
     pass(SHORT + LAG, j -> j != 7);
     order();
-    answer(j -> j != 7, _ -> List.of());
+    answer(j -> j != 7, _ -> List.of(7));
     assertEquals(List.of(ALL.subList(0, 6)), notes());
 
     pass(LAG, _ -> true);
@@ -57,7 +91,7 @@ final class LingerRuleTest extends RelayFixture {
     pass(LAG, _ -> true);
     order();
     for (long end = now + SHORT + LAG; now < end; now += 50) {
-      answer(j -> j != 7, _ -> List.of());
+      answer(j -> j != 7, _ -> List.of(7));
       List.copyOf(sent).forEach(frame -> relay.failed(frame, false));
       sent.clear();
       relay.tick(false, now);
@@ -70,7 +104,7 @@ final class LingerRuleTest extends RelayFixture {
     detector.setServers(7, IntStream.range(100, 220).boxed().toList());
     order();
     for (; now < SHORT + LAG; now += 50) {
-      answer(j -> j != 7, _ -> List.of());
+      answer(j -> j != 7, _ -> List.of(7));
       for (var probe : List.copyOf(sent)) {
         if (probe.jobs().isEmpty()) {
           sent.remove(probe);
@@ -132,7 +166,7 @@ final class LingerRuleTest extends RelayFixture {
   void aPausedAuthorityIsSentFewFramesAndNoOrderThatWasDelivered() {
     for (; now < 5_000; now++) {
       order();
-      answer(j -> j != 7, _ -> List.of());
+      answer(j -> j != 7, _ -> List.of(7));
       if (now % 50 == 0) {
         relay.tick(false, now);
       }
@@ -148,10 +182,18 @@ final class LingerRuleTest extends RelayFixture {
   void aNoteFromAnAuthorityThatFailedATrialNeitherCountsNorIsDelivered() {
     List.of(2, 3, 4).forEach(j -> detector.gaveBadMask(j, 0));
     order();
-    pass(LONG, j -> j <= 6);
+    pass(LONG, j -> j <= 6, _ -> List.of(2, 3, 4));
     assertEquals(List.of(), notes());
-    answer(_ -> true, _ -> List.of());
+    answer(_ -> true, _ -> List.of(2, 3, 4));
     assertEquals(List.of(List.of(1, 5, 6, 7)), notes());
+  }
+
+  @Test
+  void itIsDeliveredIfTooFewNotesNameItSinceSheWouldOnlyFetchIt() {
+    detector.gaveBadMask(2, 0);
+    order();
+    answer(_ -> true, j -> j == 1 ? List.of(2) : List.of());
+    assertEquals(List.of(ALL), notes());
   }
 
   /** It may have been mended since, and is distrusted for a minute. */
@@ -174,8 +216,9 @@ final class LingerRuleTest extends RelayFixture {
     assertEquals(1, masked);
   }
 
+  /** Those that answer name those that do not. */
   private void pass(int time, IntPredicate answers) {
-    pass(time, answers, _ -> List.of());
+    pass(time, answers, _ -> ALL.stream().filter(j -> !answers.test(j)).toList());
   }
 
   private List<List<Integer>> notes() {

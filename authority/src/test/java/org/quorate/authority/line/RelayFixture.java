@@ -31,7 +31,7 @@ abstract class RelayFixture implements Relay.Effects<Integer, String> {
   }
 
   static DeliveryRule ruleOf(int version) {
-    return version == 2 ? new WitnessRule(4, 4) : new LingerRule(4);
+    return version == 2 ? new WitnessRule(4, 4) : new LingerRule(4, 4);
   }
 
   @Override

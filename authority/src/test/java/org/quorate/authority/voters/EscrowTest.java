@@ -57,11 +57,12 @@ class EscrowTest extends ClientFixture {
   }
 
   @Test
-  void beforeAnyNoteNamesThemThreePausedAuthoritiesCostHerOneMoreOpenAtMost() {
+  void beforeAnyNoteNamesThemThreePausedAuthoritiesCostHerThreeHelpersAtMost() {
     cluster.conduct =
         (call, honest) -> call.isTo(Set.of(2, 4, 6)) ? Cluster.silent() : honest.get();
     assertEquals(Set.of(2, 4, 6), absent(receipt(patientlyAt(1))));
-    assertTrue(count("opens") <= 2);
+    assertEquals(1, count("opens"));
+    assertTrue(hers("/mask").size() <= 3);
   }
 
   /** A proxy in front of a dead server takes each connection, and closes it. */
@@ -98,8 +99,15 @@ class EscrowTest extends ClientFixture {
   }
 
   @Test
-  void noServerFetchesMasksForAnothersSession() {
-    assertEquals(404, status("/mask", attempt(3).openRequest()));
+  void aNoteThatHerSealerKeptBackComesThroughAHelper() {
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/open")
+                ? meddle(honest, real -> Altered.notes(real, real.notes().headMap(7)))
+                : honest.get();
+    assertAllFresh(receipt(patientlyAt(1)));
+    assertEquals(1, count("opens"));
+    assertEquals(1, hers("/mask").size());
   }
 
   /** The honest three answer no order until she has found out the liars. */
@@ -119,9 +127,8 @@ class EscrowTest extends ClientFixture {
         };
     assertEquals(Set.of(5, 6, 7), absent(receipt(patientlyAt(1))));
     var wanted = opens(open -> open.order().wanted());
-    assertEquals(List.of(Parties.ALL, List.of(1, 2, 3, 4)), wanted.subList(0, 2));
-    assertTrue(wanted.size() <= 4, "two at each sealer");
-    assertEquals(2, hers("/open").stream().map(Call::node).distinct().count());
+    assertEquals(List.of(Parties.ALL, List.of(1, 2, 3, 4)), wanted);
+    assertTrue(hers("/open").stream().allMatch(call -> call.node() == 1));
     assertEquals(0, count("lies_caught"));
   }
 

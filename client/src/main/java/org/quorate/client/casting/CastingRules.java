@@ -19,8 +19,7 @@ record CastingRules(
   static CastingRules of(Manifest manifest) {
     return switch (manifest.parameters().scheme()) {
       case STANDBY -> new CastingRules(StandbyRule::new, StandbySteps::new);
-      case ESCROW ->
-          new CastingRules((world, _) -> new EscrowRule(world.sizes()), SessionSteps::new);
+      case ESCROW -> new CastingRules(EscrowRule::new, SessionSteps::new);
     };
   }
 }

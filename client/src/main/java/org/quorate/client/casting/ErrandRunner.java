@@ -197,8 +197,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
               .computeIfAbsent(
                   open.session(), _ -> CastingRules.of(parts.manifest()).session().apply(parts))
               .open(key(open.ahead()), ask.to.number(), open);
-      case Ask.Fetch fetch ->
-          ((StandbySteps) session(fetch.session())).fetch(ask.to.number(), fetch);
+      case Ask.Fetch fetch -> session(fetch.session()).fetch(ask.to.number(), fetch);
       case Ask.Commit commit -> session(commit.session()).commit(commit);
       case Ask.Respond respond -> session(respond.session()).respond(respond);
       case Ask.Post _ ->

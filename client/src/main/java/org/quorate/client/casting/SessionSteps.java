@@ -57,11 +57,11 @@ sealed class SessionSteps permits StandbySteps {
   private final Parameters parameters;
   private final BallotScheme scheme;
   final VoterArithmetic curve;
-  final ClientTotals totals;
+  private final ClientTotals totals;
   private volatile @Nullable VoterSession session;
   private volatile @Nullable Exchange opening;
   private volatile boolean ended;
-  volatile boolean ahead;
+  private volatile boolean ahead;
 
   private volatile byte[] response = {};
 
@@ -105,6 +105,26 @@ sealed class SessionSteps permits StandbySteps {
                           opening = first;
                           return first;
                         }));
+  }
+
+  CompletableFuture<Exchange> fetch(int helper, Ask.Fetch fetch) {
+    totals.count(Event.FETCHES);
+    List<Integer> wanted = fetch.wanted().stream().sorted().toList();
+    return curve
+        .drawKey
+        .run(true, ahead)
+        .thenCompose(
+            unwrap ->
+                step(curve.requestMasks, Map.of(helper, new MaskOrder(wanted, unwrap.wrapKey())))
+                    .thenApply(
+                        signed ->
+                            new Exchange(
+                                Request.post("/mask", Objects.requireNonNull(signed.get(helper))),
+                                reply ->
+                                    masks(
+                                        unwrap,
+                                        delivery(CastingRequest.Step.MASK, reply),
+                                        Set.of()))));
   }
 
   CompletableFuture<Exchange> commit(Ask.Commit commit) {
@@ -167,7 +187,7 @@ sealed class SessionSteps permits StandbySteps {
     return completedFuture(Set.of());
   }
 
-  final CompletableFuture<Answer> masks(UnwrapKey unwrap, Delivery delivery, Set<Integer> fixed) {
+  private CompletableFuture<Answer> masks(UnwrapKey unwrap, Delivery delivery, Set<Integer> fixed) {
     return step(curve.unwrap, new Voter.Wrapped(unwrap, delivery.notes()))
         .thenCompose(
             notes -> {
@@ -197,7 +217,7 @@ sealed class SessionSteps permits StandbySteps {
             });
   }
 
-  final Delivery delivery(CastingRequest.Step step, byte[] reply) {
+  private Delivery delivery(CastingRequest.Step step, byte[] reply) {
     try {
       return Delivery.decode(parameters, step, reply);
     } catch (IllegalArgumentException malformed) {

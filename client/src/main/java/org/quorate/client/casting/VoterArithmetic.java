@@ -82,11 +82,6 @@ final class VoterArithmetic implements AutoCloseable {
     }
   }
 
-  /** The steps that only versions 1 and 2 have. */
-  record Standby(
-      Operation<In<Map<Integer, MaskOrder>>, Step<Map<Integer, byte[]>>> requestMasks,
-      Operation<In<byte[]>, Step<List<Integer>>> takeStandby) {}
-
   private final Voter voter;
   private final RandomGenerator choices;
   private final List<Operation<?, ?>> operations = new ArrayList<>();
@@ -104,7 +99,11 @@ final class VoterArithmetic implements AutoCloseable {
 
   final Operation<In<Voter.Wrapped>, Step<Map<Integer, byte[]>>> unwrap;
   final Operation<In<Map<Integer, byte[]>>, Step<List<Blame>>> takeMasks;
-  final @Nullable Standby standby;
+  final Operation<In<Map<Integer, MaskOrder>>, Step<Map<Integer, byte[]>>> requestMasks;
+
+  /** Only versions 1 and 2 have this step. */
+  final @Nullable Operation<In<byte[]>, Step<List<Integer>>> takeStandby;
+
   final Operation<In<boolean[]>, Step<byte[]>> commit;
   final Operation<In<byte[]>, Step<byte[]>> respond;
   final Operation<In<byte[]>, Step<byte[]>> finish;
@@ -120,10 +119,8 @@ final class VoterArithmetic implements AutoCloseable {
     drawKey = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
     judge = new Operation<>(checks -> checks.stream().map(Supplier::get).toList());
     verify = new Operation<>(VoterArithmetic::verifyAll);
-    standby =
-        voter instanceof StandbyVoter old
-            ? new Standby(new Operation<>(old::requestMasks), new Operation<>(old::takeStandby))
-            : null;
+    requestMasks = new Operation<>(voter::requestMasks);
+    takeStandby = voter instanceof StandbyVoter old ? new Operation<>(old::takeStandby) : null;
     takeMasks = new Operation<>(voter::takeMasks);
     finish = new Operation<>(voter::finish);
     commit = new Operation<>(voter::commit);

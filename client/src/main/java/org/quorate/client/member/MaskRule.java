@@ -1,8 +1,6 @@
 package org.quorate.client.member;
 
-import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Which masks a member may go without. Each version of the ballot has its own rule. */
 @FunctionalInterface
@@ -33,21 +31,7 @@ public interface MaskRule {
 
     record Leave() implements Next {}
 
-    /** She tries another sealer at once, since only this one says that these are absent. */
-    record Doubt(List<Integer> absent) implements Next {}
-
     /** She keeps her session, and asks elsewhere for the masks that it lacks. */
-    record AskOthers(Helpers helpers) implements Next {}
+    record AskOthers(Absences absences) implements Next {}
   }
-
-  /** The authorities that may fetch the masks which a session lacks. */
-  interface Helpers {
-    /** Her next request for this session, or null if she has asked them all. */
-    @Nullable Help next(int session);
-
-    /** The authorities whose masks the session lacks. */
-    Set<Integer> lacking();
-  }
-
-  record Help(Peer helper, Ask.Fetch fetch) {}
 }

@@ -31,7 +31,7 @@ final class Sitting extends Place {
   int session;
 
   /** Whom she can ask, while the stage is SOME_MASKS. */
-  MaskRule.@Nullable Helpers helpers;
+  @Nullable Absences absences;
 
   boolean @Nullable [] committed;
 

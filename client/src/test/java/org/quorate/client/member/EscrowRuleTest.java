@@ -18,9 +18,10 @@ final class EscrowRuleTest {
   private final int sealer = world.open(maker);
 
   @Test
-  void fiveGoodNotesAreEnoughOnNobodysWord() {
+  void sheKeepsASessionOfFiveGoodNotesAndAsksAHelperForTheRest() {
     deliver(Set.of(), Set.of(other(4)), sealer, other(1), other(2), other(3), other(5));
-    assertEquals(1, assertInstanceOf(Ask.Commit.class, latest()).session());
+    world.pass(CastingLimits.LEAST_PATIENCE, maker);
+    assertEquals(new Ask.Fetch(1, Set.of(other(4), other(6))), latest());
   }
 
   @Test
@@ -54,7 +55,7 @@ final class EscrowRuleTest {
   /** Otherwise a sealer could make her commit on a liar's mask for ever. */
   @Test
   void sheLeavesASealerThatBringsAProvenLiarsNoteAgain() {
-    deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3), other(4));
+    deliver(Set.of(), Set.of(), 1, 2, 3, 4, 5, 6, 7);
     world.answer(maker, new Answer.WrongMasks(Set.of(other(1))));
     assertEquals(2, assertInstanceOf(Ask.Open.class, latest()).session());
     deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3), other(4));

@@ -97,7 +97,7 @@ final class StandbyRuleTest {
     for (int session = 1; session <= 7; session++) {
       var next =
           rule.at(4, Set.of()).take(open, new Answer.Masks(notes, Set.of(), Set.of(), Set.of()));
-      var help = assertInstanceOf(MaskRule.Next.AskOthers.class, next).helpers().next(session);
+      var help = assertInstanceOf(MaskRule.Next.AskOthers.class, next).absences().nextHelp(session);
       assertTrue(Set.of(5, 6).contains(Objects.requireNonNull(help).helper().number()), "" + help);
     }
   }

@@ -86,7 +86,7 @@ final class Trace implements World {
 
   private BallotMaker arrive() {
     event("arrive");
-    MaskRule rule = escrow ? new EscrowRule(sizes) : new StandbyRule(this, member);
+    MaskRule rule = escrow ? new EscrowRule(this, member) : new StandbyRule(this, member);
     BallotMaker maker = new BallotMaker(this, standing, member, List.of(), rule);
     int wait = 0;
     for (int reviews = dice.nextInt(6); reviews >= 0; reviews--) {

@@ -157,13 +157,17 @@ final class TracedNodes {
     Set<Integer> liars = new HashSet<>();
     Set<Integer> unopened = new HashSet<>();
     int naming = has(Fault.SLOWNESS, 40) ? 80 : 0;
+    int witnessing = dice.nextBoolean() ? 90 : 0;
     for (int author : sorted(authors)) {
       if (has(Fault.LIES, 5)) {
         liars.add(author);
       } else if (has(Fault.MISSING_MASKS, author == sealer ? 3 : 30)) {
         unopened.add(author);
       } else {
-        reports.put(author, dice.nextInt(100) < naming ? List.of(sealer) : List.of());
+        Set<Integer> named = some(witnessing);
+        named.removeAll(authors);
+        named.addAll(dice.nextInt(100) < naming ? List.of(sealer) : List.of());
+        reports.put(author, sorted(named));
       }
     }
     return new Answer.Masks(reports, liars, unopened, Set.of());

@@ -1,94 +1,132 @@
 package org.quorate.client.member;
 
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
-import org.quorate.base.testing.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.protocol.line.Ticket;
 
-/** Her sealer brings four masks. With its own share, the three in escrow would give her answers. */
+/** Liars want honest shares in escrow: with their own, four would give her answers. */
 final class WithheldMasksTest {
-  private final ScriptedWorld world = new ScriptedWorld();
-  private final BallotMaker maker = world.maker(new Standing(), 0);
-  private final int own = world.open(maker);
-  private final List<Integer> present = after(1, 2, 3);
-  private final List<Integer> absent = after(4, 5, 6);
+  private static final List<Integer> ALL = List.of(1, 2, 3, 4, 5, 6, 7);
 
-  @Test
-  void herSealersWordAloneDoesNotPutThreeSlotsInEscrow() {
-    deliver(absent.subList(0, 2), Set.of());
-    assertInstanceOf(Ask.Hello.class, world.asks.getLast().question);
-    assertTrue(present.contains(world.asks.getLast().to.number()), "she turns to a live one");
-  }
+  /** Her visit, which begins at sealer 1. */
+  private static final class Play {
+    final ScriptedWorld world = new ScriptedWorld();
+    final BallotMaker maker = world.maker(new Standing(OptionalInt.of(1)), 0);
+    final Map<Integer, Set<Integer>> freshBySession = new HashMap<>();
 
-  @Test
-  void norDoNotesThatItHasSpoiled() {
-    deliver(List.of(), Set.copyOf(absent));
-    assertFalse(hasCommitted());
-  }
+    /** Whether this carrier brings her no good note of that author's. */
+    BiPredicate<Integer, Integer> lacks = (_, _) -> false;
 
-  @Test
-  void norDoesItsWordASecondTime() {
-    for (int time = 0; time < 3; time++) {
-      deliver(List.of(), Set.of());
-      assertFalse(hasCommitted());
-      while (!(world.asks.getLast().question instanceof Ask.Hello)
-          || world.asks.getLast().to.number() != own) {
-        assertTrue(world.now() < 600_000, "she never came back to it");
-        world.pass(50, maker);
+    IntFunction<List<Integer>> names = _ -> List.of();
+    IntPredicate ignoresHer = _ -> false;
+    boolean spoils;
+
+    /** The slots that her commit puts in escrow. */
+    List<Integer> escrowed() {
+      maker.cast(new boolean[] {true});
+      for (int next = 0; ; next++) {
+        world.pass(0, maker);
+        while (next == world.asks.size()) {
+          assertTrue(world.now() < 60_000, "no commit after " + next + " requests");
+          world.pass(50, maker);
+        }
+        Ask ask = world.asks.get(next);
+        if (ask.question instanceof Ask.Commit commit) {
+          Set<Integer> fresh = freshBySession.getOrDefault(commit.session(), Set.of());
+          return ALL.stream().filter(j -> !fresh.contains(j)).toList();
+        }
+        if (!ignoresHer.test(ask.to.number())) {
+          maker.answered(ask, answer(ask.to.number(), ask.question));
+        }
       }
-      greet();
+    }
+
+    long fetches() {
+      return world.asks.stream().filter(ask -> ask.question instanceof Ask.Fetch).count();
+    }
+
+    private Answer answer(int carrier, Ask.Question question) {
+      return switch (question) {
+        case Ask.Open open -> notes(carrier, open.session(), j -> !open.without().contains(j));
+        case Ask.Fetch fetch -> notes(carrier, fetch.session(), fetch.wanted()::contains);
+        default -> new Answer.Greeted(new Ticket(carrier, 0, new byte[0]), List.of());
+      };
+    }
+
+    private Answer notes(int carrier, int session, IntPredicate wanted) {
+      Map<Integer, List<Integer>> reports = new HashMap<>();
+      Set<Integer> unopened = new HashSet<>();
+      for (int j : ALL.stream().filter(wanted::test).toList()) {
+        if (!lacks.test(carrier, j)) {
+          reports.put(j, names.apply(j));
+        } else if (spoils) {
+          unopened.add(j);
+        }
+      }
+      freshBySession.computeIfAbsent(session, _ -> new HashSet<>()).addAll(reports.keySet());
+      return new Answer.Masks(reports, Set.of(), unopened, Set.of());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void liarsWhoConfirmEachOtherPutNoSlotInEscrow(int liars, boolean spoils) {
+    List<Integer> victims = ALL.subList(liars, 4);
+    Play play = new Play();
+    play.lacks = (carrier, j) -> carrier <= liars && victims.contains(j);
+    play.names = author -> author <= liars ? victims : List.of();
+    play.spoils = spoils;
+    assertEquals(List.of(), play.escrowed());
+    assertTrue(play.fetches() <= liars, play.fetches() + " fetches");
+  }
+
+  @Test
+  void whateverThreeLiarsDoSheCommitsWithEveryHonestMask() {
+    for (int seed = 0; seed < 2_000; seed++) {
+      SplittableRandom dice = new SplittableRandom(seed);
+      double silence = dice.nextDouble();
+      double withholding = dice.nextDouble();
+      Play play = new Play();
+      play.lacks = (carrier, j) -> Math.min(carrier, j) <= 3 && dice.nextDouble() < withholding;
+      play.names =
+          author ->
+              ALL.stream().filter(j -> Math.min(author, j) <= 3 && dice.nextBoolean()).toList();
+      play.ignoresHer = j -> j <= 3 && dice.nextDouble() < silence;
+      play.spoils = dice.nextBoolean();
+      List<Integer> escrowed = play.escrowed();
+      assertTrue(ALL.subList(0, 3).containsAll(escrowed), "seed " + seed + ": " + escrowed);
     }
   }
 
   @Test
-  void anotherAuthoritysNoteDoes() {
-    deliver(absent, Set.of());
-    assertTrue(hasCommitted());
+  void fourNotesThatNameTheAbsentSpareHerEveryHelper() {
+    Play play = new Play();
+    play.lacks = (_, j) -> j > 4;
+    play.names = _ -> List.of(5, 6, 7);
+    assertEquals(List.of(5, 6, 7), play.escrowed());
+    assertEquals(0, play.fetches());
   }
 
   @Test
-  void soDoesASecondSealer() {
-    deliver(List.of(), Set.of());
-    greet();
-    deliver(List.of(), Set.of());
-    assertTrue(hasCommitted());
-  }
-
-  @Test
-  @KnownBug(id = "B1271", failsWith = "two slots in escrow")
-  void twoLiarsCannotPutTwoSlotsInEscrow() {
-    world.answer(
-        maker, ScriptedWorld.notes(after(0, 1, 2, 3, 4).stream().mapToInt(j -> j).toArray()));
-    assertFalse(hasCommitted(), "two slots in escrow");
-  }
-
-  private void greet() {
-    world.answer(maker, new Answer.Greeted(new Ticket(own, 0, new byte[0]), List.of()));
-  }
-
-  private void deliver(List<Integer> namedByAnother, Set<Integer> unopened) {
-    Map<Integer, List<Integer>> reports = new HashMap<>(Map.of(own, absent));
-    present.forEach(j -> reports.put(j, List.of()));
-    reports.put(present.getFirst(), namedByAnother);
-    if (world.asks.getLast().to.number() != own) {
-      reports.put(own, List.of());
-    }
-    world.answer(maker, new Answer.Masks(reports, Set.of(), unopened, Set.of()));
-  }
-
-  private boolean hasCommitted() {
-    return world.asks.stream().anyMatch(ask -> ask.question instanceof Ask.Commit);
-  }
-
-  private List<Integer> after(int... steps) {
-    return IntStream.of(steps).mapToObj(step -> (own + step - 1) % 7 + 1).toList();
+  void beforeAnyNoteNamesThemThreeHelpersAreEnough() {
+    Play play = new Play();
+    play.lacks = (_, j) -> j > 4;
+    play.ignoresHer = j -> j > 4;
+    assertEquals(List.of(5, 6, 7), play.escrowed());
+    assertEquals(3, play.fetches());
   }
 }

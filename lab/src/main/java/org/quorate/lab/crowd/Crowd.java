@@ -50,7 +50,7 @@ final class Crowd {
     rule =
         has(Variant.VERSION_2)
             ? new WitnessRule(SIZES.threshold(), NEEDED)
-            : new LingerRule(NEEDED);
+            : new LingerRule(SIZES.threshold(), NEEDED);
   }
 
   static CrowdFigures run(Setting setting) {

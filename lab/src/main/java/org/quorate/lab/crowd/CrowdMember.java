@@ -289,7 +289,9 @@ final class CrowdMember implements World {
         standing,
         member,
         List.of(),
-        crowd.has(Variant.VERSION_2) ? new StandbyRule(this, member) : new EscrowRule(sizes()));
+        crowd.has(Variant.VERSION_2)
+            ? new StandbyRule(this, member)
+            : new EscrowRule(this, member));
   }
 
   private void ifAwaited(HeldCall call, Runnable arrival) {
@@ -387,6 +389,11 @@ final class CrowdMember implements World {
     if (ask.question instanceof Ask.Open open && answer instanceof Answer.Masks masks) {
       absentFrom.put(
           open.session(), crowd.has(Variant.VERSION_2) ? masks.standby() : missing(masks));
+    } else if (ask.question instanceof Ask.Fetch fetch && answer instanceof Answer.Masks masks) {
+      absentFrom.computeIfPresent(
+          fetch.session(),
+          (_, before) ->
+              missing(masks).stream().filter(before::contains).collect(Collectors.toSet()));
     } else if (ask.question instanceof Ask.Commit commit) {
       absent = absentFrom.getOrDefault(commit.session(), Set.of());
     }

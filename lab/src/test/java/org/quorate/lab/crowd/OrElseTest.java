@@ -48,14 +48,14 @@ final class OrElseTest {
 
   @ParameterizedTest
   @EnumSource(AuthorityLie.class)
-  void inVersion3OnlyALyingSealerPutsAnHonestSlotInEscrow(AuthorityLie lie) {
+  void inVersion3TheyPutNoHonestSlotInEscrow(AuthorityLie lie) {
     Setting setting = Runs.withThreeLiars(lie);
     setting.deviceLag = 100;
     CrowdFigures run = Crowd.run(setting);
     assertEquals(0, run.lost());
-    boolean dropsNotes = lie == AuthorityLie.DROPS_NOTES || lie == AuthorityLie.FORCES_STANDBY;
-    assertEquals(dropsNotes, run.count(Count.HEALTHY_ABSENT_SLOTS) > 0);
-    assertEquals(0, run.count(Count.FETCHES));
+    assertEquals(0, run.count(Count.HEALTHY_ABSENT_SLOTS));
+    // Three members in seven meet a lie, and each then needs three helpers at most.
+    assertAtMost(9L * run.members() / 7, run.count(Count.FETCHES));
     assertAtMost(180_000, run.waited("all", 1));
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.quorate.group.Entropy;
@@ -85,6 +86,19 @@ public class Voter {
             .decode(Voter::points, Voter::gather));
   }
 
+  /** Step 2: a signed mask request for each order, by recipient. It may be called again. */
+  public List<Step<Map<Integer, byte[]>>> requestMasks(List<In<Map<Integer, MaskOrder>>> orders) {
+    return steps(
+        orders,
+        StagedBatch.of(orders)
+            .each(Voter::maskRequests)
+            .pooled(
+                drafts -> List.copyOf(drafts.values()),
+                drafts -> MemberMessage.all(manifest, Label.REQUEST, drafts),
+                (drafts, signed) -> byAuthority(drafts.keySet(), signed)),
+        Voter::nobody);
+  }
+
   /**
    * Step 2: opens wrapped notes, by authority. One that does not open is left out and blames
    * nobody, since either its author or its carrier may have spoiled it.
@@ -149,6 +163,27 @@ public class Voter {
     SessionName name = new SessionName(session.member(), session.sealer(), opened.reply.session());
     session.advance(new Gathering(name, points.subList(0, points.size() - 1)));
     return name.id().clone();
+  }
+
+  private static Map<Integer, MemberMessage.Draft> maskRequests(In<Map<Integer, MaskOrder>> in) {
+    SessionName name = in.session().peek(Gathering.class).name();
+    Map<Integer, MemberMessage.Draft> drafts = new TreeMap<>();
+    in.value()
+        .forEach(
+            (j, order) -> {
+              byte[] body = new MaskRequest(name.sealer(), order).encode();
+              drafts.put(
+                  j,
+                  CastingRequest.draft(
+                      in.session().key(), CastingRequest.Step.MASK, j, name.id(), body));
+            });
+    return drafts;
+  }
+
+  private static Map<Integer, byte[]> byAuthority(Set<Integer> authorities, List<byte[]> values) {
+    Map<Integer, byte[]> joined = new TreeMap<>();
+    authorities.forEach(j -> joined.put(j, values.get(joined.size())));
+    return joined;
   }
 
   private static List<UnwrapKey.Wrapped> wrappedNotes(In<Wrapped> in) {

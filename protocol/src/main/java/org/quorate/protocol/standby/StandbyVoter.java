@@ -3,28 +3,20 @@ package org.quorate.protocol.standby;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import org.quorate.group.Point;
-import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.batch.StagedBatch;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.masking.Blame;
-import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.Mask;
-import org.quorate.protocol.masking.MaskOrder;
 import org.quorate.protocol.masking.Step;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.masking.VoterSession.Gathering;
-import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.protocol.roll.StandbyProofs;
 
-/** The voter of versions 1 and 2, who also asks helpers for masks and fills slots from tables. */
+/** The voter of versions 1 and 2, who also fills slots from tables. */
 public final class StandbyVoter extends Voter {
   private record Listed(VoterSession session, int authority, byte[] entry) {}
 
@@ -35,19 +27,6 @@ public final class StandbyVoter extends Voter {
   public StandbyVoter(Manifest manifest) {
     super(manifest, new StandbyProver(manifest));
     this.manifest = manifest;
-  }
-
-  /** Step 2: a signed mask request for each order, by recipient. It may be called again. */
-  public List<Step<Map<Integer, byte[]>>> requestMasks(List<In<Map<Integer, MaskOrder>>> orders) {
-    return steps(
-        orders,
-        StagedBatch.of(orders)
-            .each(StandbyVoter::maskRequests)
-            .pooled(
-                drafts -> List.copyOf(drafts.values()),
-                drafts -> MemberMessage.all(manifest, Label.REQUEST, drafts),
-                (drafts, signed) -> byAuthority(drafts.keySet(), signed)),
-        StandbyVoter::nobody);
   }
 
   /**
@@ -62,27 +41,6 @@ public final class StandbyVoter extends Voter {
             .each(this::proven)
             .pooled(listed -> listed, this::derive, StandbyVoter::clear),
         (_, cause) -> List.of(new Blame(0, Blame.Role.REPLICA, cause)));
-  }
-
-  private static Map<Integer, MemberMessage.Draft> maskRequests(In<Map<Integer, MaskOrder>> in) {
-    SessionName name = in.session().peek(Gathering.class).name();
-    Map<Integer, MemberMessage.Draft> drafts = new TreeMap<>();
-    in.value()
-        .forEach(
-            (j, order) -> {
-              byte[] body = new MaskRequest(name.sealer(), order).encode();
-              drafts.put(
-                  j,
-                  CastingRequest.draft(
-                      in.session().key(), CastingRequest.Step.MASK, j, name.id(), body));
-            });
-    return drafts;
-  }
-
-  private static Map<Integer, byte[]> byAuthority(Set<Integer> authorities, List<byte[]> values) {
-    Map<Integer, byte[]> joined = new TreeMap<>();
-    authorities.forEach(j -> joined.put(j, values.get(joined.size())));
-    return joined;
   }
 
   /** The entries that she asked for, each proven to be at exactly (j, i). */

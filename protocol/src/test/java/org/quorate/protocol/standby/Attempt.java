@@ -18,6 +18,7 @@ import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.masking.Step;

@@ -23,6 +23,7 @@ import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskOrder;
 import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.WrapKey;

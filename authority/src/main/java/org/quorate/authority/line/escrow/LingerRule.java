@@ -1,13 +1,15 @@
 package org.quorate.authority.line.escrow;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.quorate.authority.line.DeliveryRule;
 import org.quorate.authority.line.Detector;
 import org.quorate.authority.line.Order;
 
 /**
- * A missing note becomes an escrow slot, which costs CPU and no secrecy. So once an order has
- * enough notes, it waits for each of the others only until that authority is a linger behind.
+ * A missing note becomes an escrow slot, if t authorities lack it. So once an order has enough
+ * notes, it waits for each of the others only until that authority is a linger behind. Notes name
+ * whom their authors would not wait for, so as a rule they bring her that word.
  *
  * <p>The {@link Detector} measures that against the authorities that a ballot needs, and allows
  * more while those are slow themselves, so load leaves nobody out. It counts an authority's oldest
@@ -16,7 +18,7 @@ import org.quorate.authority.line.Order;
  *
  * @param needed how many authorities' masks a ballot takes
  */
-public record LingerRule(int needed) implements DeliveryRule {
+public record LingerRule(int threshold, int needed) implements DeliveryRule {
   /**
    * The linger, in ms. One who is reviewing gets no more, since she may press Cast at any moment.
    */
@@ -25,11 +27,15 @@ public record LingerRule(int needed) implements DeliveryRule {
   /** The linger at a server that has lately had a line, and so has no CPU to spare for escrow. */
   public static final int LONG = 1_000;
 
+  /** How much longer the others may take to find an authority late too, and to say so. */
+  public static final int AGREEMENT = 250;
+
   /** A line of this much work keeps the cores busy, and is hidden by most members' review. */
   private static final int BACKLOG = 4_000;
 
   /** No order waits for an authority past the long linger, so it is sent none past it either. */
-  private static final Limits LIMITS = new Limits(LONG, Detector.MOST_SPREAD + 500, 128, BACKLOG);
+  private static final Limits LIMITS =
+      new Limits(SHORT, LONG, Detector.MOST_SPREAD + 500, 128, BACKLOG);
 
   @Override
   public Limits limits() {
@@ -55,20 +61,37 @@ public record LingerRule(int needed) implements DeliveryRule {
       }
     }
     if (!order.isForSession()) {
-      return nearest > detector.allowing(LONG)
+      boolean isTrial = order.kind == Order.Kind.TRIAL;
+      return nearest > (isTrial ? detector.allowing(LONG) : detector.linger(now))
           ? new Decision.Deliver(order.withheld())
           : Decision.WAIT;
     }
     if (good >= needed) {
-      int linger = detector.isCrowded(now) ? LONG : SHORT;
-      return nearest > detector.allowing(linger)
-          ? new Decision.Deliver(
-              order.wanted.stream().filter(j -> detector.givesBadMasks(j, now)).toList())
-          : Decision.WAIT;
+      return nearest > detector.linger(now) ? withWitnesses(order, detector, now) : Decision.WAIT;
     }
     // An authority that failed a trial may be honest by now, and she checks its note herself.
     boolean lastResort = notes >= needed && nearest > detector.allowing(LONG);
     boolean hopeless = notes + owed < needed;
     return lastResort || hopeless ? new Decision.Deliver(List.of()) : Decision.WAIT;
+  }
+
+  /** Notes that name the absent cost far less than her asking helpers. */
+  private Decision withWitnesses(Order<?> order, Detector<?> detector, long now) {
+    List<Integer> distrusted = new ArrayList<>();
+    boolean repeats = false;
+    for (int j : order.wanted) {
+      if (order.timesNamed(j) >= threshold) {
+        if (detector.givesBadMasks(j, now)) {
+          distrusted.add(j);
+        }
+      } else if (!order.isAnsweredBy(j) && !order.isRepeat()) {
+        if (detector.isAgreedSilent(j)) {
+          repeats = true;
+        } else if (detector.behind(j) <= detector.linger(now) + AGREEMENT) {
+          return Decision.WAIT;
+        }
+      }
+    }
+    return repeats ? new Decision.Repeat() : new Decision.Deliver(distrusted);
   }
 }

@@ -17,7 +17,8 @@ import org.quorate.authority.line.Order;
  */
 public record WitnessRule(int threshold, int needed) implements DeliveryRule {
   /** Handshakes yield to any line, since a server that falls behind can cost standby slots. */
-  private static final Limits LIMITS = new Limits(SILENT, SILENT + AGREEMENT, Integer.MAX_VALUE, 0);
+  private static final Limits LIMITS =
+      new Limits(SILENT, SILENT, SILENT + AGREEMENT, Integer.MAX_VALUE, 0);
 
   /** How far behind an authority is when orders stop waiting for it, once enough notes name it. */
   private static final int FAR_BEHIND = SILENT / 3;

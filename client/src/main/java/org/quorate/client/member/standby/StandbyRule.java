@@ -1,15 +1,10 @@
 package org.quorate.client.member.standby;
 
-import java.util.HashSet;
 import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import org.quorate.client.member.Absences;
 import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.MaskRule;
-import org.quorate.client.member.Peer;
 import org.quorate.client.member.Turns;
 import org.quorate.client.member.World;
 
@@ -19,41 +14,30 @@ import org.quorate.client.member.World;
  */
 public final class StandbyRule implements MaskRule {
   private final World world;
-  private final World.Sizes sizes;
   private final int member;
   private final Turns helpers;
 
   public StandbyRule(World world, int member) {
     this.world = world;
-    this.sizes = world.sizes();
     this.member = member;
-    helpers = new Turns(sizes.authorities(), world.random());
+    helpers = new Turns(world.sizes().authorities(), world.random());
   }
 
   @Override
   public Gathering at(int sealer, Set<Integer> liars) {
-    return new AtSealer(sealer, liars);
+    return new AtSealer(sealer, new Absences(world, member, helpers, liars));
   }
 
-  private final class AtSealer implements Gathering, Helpers {
+  private static final class AtSealer implements Gathering {
     private final int sealer;
-    private final Set<Integer> liars;
-
-    /** The authorities whose masks the session still lacks. */
-    private final Set<Integer> lacking = new HashSet<>();
-
-    /** Those that she has asked to fetch them. */
-    private final Set<Integer> askedToHelp = new HashSet<>();
+    private final Absences absences;
 
     /** Those that the sealer has fixed for the session to go without, or that the next one will. */
     private Set<Integer> standby = Set.of();
 
-    private Absences absences;
-
-    AtSealer(int sealer, Set<Integer> liars) {
+    AtSealer(int sealer, Absences absences) {
       this.sealer = sealer;
-      this.liars = liars;
-      absences = new Absences(sizes.threshold(), liars);
+      this.absences = absences;
     }
 
     @Override
@@ -63,7 +47,7 @@ public final class StandbyRule implements MaskRule {
 
     @Override
     public void startAfresh() {
-      absences = new Absences(sizes.threshold(), liars);
+      absences.forgetWitnesses();
       standby = Set.of();
     }
 
@@ -73,21 +57,16 @@ public final class StandbyRule implements MaskRule {
       if (ask.question instanceof Ask.Open open) {
         named = open.without();
         standby = masks.standby();
-        askedToHelp.clear();
-        authorities().forEach(lacking::add);
       }
-      lacking.removeAll(masks.reports().keySet());
-      masks.reports().forEach((author, all) -> all.forEach(j -> absences.says(author, j)));
-      Set<Integer> asked = ask.question instanceof Ask.Fetch fetch ? fetch.wanted() : lacking;
-      asked.stream().filter(lacking::contains).forEach(j -> absences.says(ask.to.number(), j));
-
+      absences.take(ask, masks);
+      Set<Integer> lacking = absences.lacking();
       if (!standby.containsAll(named)
           || !lacking.containsAll(standby)
           || lacking.contains(sealer)) {
         // The sealer has left out a mask that she could have had, or its own.
         return new Next.Leave();
-      } else if (!unexcused().isEmpty()) {
-        return new Next.AskOthers(this);
+      } else if (!absences.areAllExcused()) {
+        return new Next.AskOthers(absences);
       } else if (lacking.equals(standby)) {
         return new Next.Commit();
       }
@@ -98,41 +77,6 @@ public final class StandbyRule implements MaskRule {
     @Override
     public boolean isSealerNamed() {
       return absences.excuses(sealer);
-    }
-
-    /** An authority whose mask she lacks may be dead, so she asks it only when no other is left. */
-    @Override
-    public @Nullable Help next(int session) {
-      Set<Integer> wanted = unexcused();
-      IntPredicate canHelp =
-          j -> !askedToHelp.contains(j) && wanted.stream().anyMatch(k -> !absences.hasSaid(j, k));
-      if (authorities().noneMatch(canHelp)) {
-        return null;
-      }
-      IntPredicate isLive = canHelp.and(j -> !lacking.contains(j));
-      IntPredicate isUnexcused = canHelp.and(wanted::contains);
-      int helper =
-          helpers.next(
-              authorities().anyMatch(isLive)
-                  ? isLive
-                  : authorities().anyMatch(isUnexcused) ? isUnexcused : canHelp);
-      askedToHelp.add(helper);
-      return new Help(
-          Peer.server(helper, helpers.index(member, world.servers(helper))),
-          new Ask.Fetch(session, wanted));
-    }
-
-    @Override
-    public Set<Integer> lacking() {
-      return lacking;
-    }
-
-    private Set<Integer> unexcused() {
-      return lacking.stream().filter(j -> !absences.excuses(j)).collect(Collectors.toSet());
-    }
-
-    private IntStream authorities() {
-      return IntStream.rangeClosed(1, sizes.authorities());
     }
   }
 }

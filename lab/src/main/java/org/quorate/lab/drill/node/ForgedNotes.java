@@ -18,11 +18,11 @@ import org.quorate.protocol.masking.MaskIssuer;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskReply;
+import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.OpenReply;
 import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.standby.MaskRequest;
 
 /** Puts notes of a liar's making in place of an authority's own, wherever they travel. */
 final class ForgedNotes implements Meddler {

@@ -1,11 +1,8 @@
-package org.quorate.protocol.standby;
+package org.quorate.protocol.masking;
 
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.protocol.definition.Parameters;
-import org.quorate.protocol.masking.CastingRequest;
-import org.quorate.protocol.masking.MaskJob;
-import org.quorate.protocol.masking.MaskOrder;
 
 /** What a voter says in step 2. */
 public record MaskRequest(int sealer, MaskOrder order) {
