@@ -207,7 +207,9 @@ export class Posting extends Errand {
     const now = this.world.now();
     if (!this.hasSpentATry) {
       // A reload has ended her requests. The first new one comes out of her pace.
+      const early = this.standing.nextTryAt(this.world) - this.world.now();
       this.spendTry();
+      this.standing.wasEarly(early);
       this.connect();
       return;
     }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.quorate.base.testing.KnownBug;
 import org.quorate.base.testing.Outage;
 import org.quorate.base.testing.Outage.State;
+import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
 
@@ -65,6 +66,25 @@ final class MemberOutagesTest {
     world.pass(2L * CastingLimits.LONGEST_CONNECTION_GAP, maker);
     long tried = world.asks.stream().skip(before).filter(ask -> ask.to.isAuthority()).count();
     assertTrue(tried >= 4, "two gaps were too few to reach a fourth authority: " + tried);
+  }
+
+  /** Every replica holds her post, so she never searches. */
+  @Test
+  void reloadsWhileSheWaitsForHerReceiptDoNotHastenHerTries() {
+    ScriptedWorld world = new ScriptedWorld();
+    Standing standing = new Standing();
+    while (world.now() < 600_000) {
+      Posting posting = Posting.direct(world, standing, 0, 1);
+      posting.wake();
+      for (long end = world.now() + 15_000; world.now() < end; ) {
+        world.pass(100, posting);
+        posting.beat(world.asks.getLast(), new Beat(Beat.Cause.BOARD, Beat.NOT_MOVING));
+      }
+      posting.end();
+    }
+    // Her eighth and later tries are at least seven eighths of the longest gap apart.
+    int most = 7 + 600_000 / (CastingLimits.LONGEST_CONNECTION_GAP / 8 * 7);
+    assertTrue(world.asks.size() <= most, world.asks.size() + " tries");
   }
 
   private static BallotMaker casting(ScriptedWorld world, int member) {
