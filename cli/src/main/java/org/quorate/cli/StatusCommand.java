@@ -40,6 +40,11 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Print one line of JSON.")
   private boolean json;
 
+  @Option(
+      names = "--all-up",
+      description = "Exit 1 also unless every process is up on this release, as after an upgrade.")
+  private boolean allUp;
+
   private Manifest manifest() throws IOException {
     if (!place.contains("://")) {
       return ElectionFolder.readManifest(Path.of(place));
@@ -53,7 +58,8 @@ final class StatusCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Manifest manifest = manifest();
     try (Network network = VotingSite.network(HttpNetwork.knocking(), manifest, place)) {
-      ClusterStatus status = new StatusProbe(manifest, network).ask(Instant.now());
+      ClusterStatus found = new StatusProbe(manifest, network).ask(Instant.now());
+      ClusterStatus status = allUp ? found.needingAllUp() : found;
       System.out.println(
           json
               ? Json.MAPPER.writeValueAsString(status)

@@ -2,6 +2,7 @@ package org.quorate.organiser.operators;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,31 @@ public record ClusterStatus(
     List<String> problems,
     List<String> claims) {
   static final int VERSION = 1;
+
+  /**
+   * The same, where each process that is not up is a problem too. Any one liar can then cause one,
+   * so it is no measure of the election.
+   */
+  public ClusterStatus needingAllUp() {
+    List<String> all = new ArrayList<>(problems);
+    authorities.forEach(node -> all.addAll(node.notUp("Authority")));
+    replicas.forEach(node -> all.addAll(node.notUp("Replica")));
+    return new ClusterStatus(
+        version,
+        election,
+        phase,
+        deadline,
+        laterDeadlines,
+        members,
+        ballots,
+        size,
+        leader,
+        opened,
+        authorities,
+        replicas,
+        all,
+        claims);
+  }
 
   /** By the local clock, until the board has a close entry. */
   public enum Phase {
@@ -84,7 +110,17 @@ public record ClusterStatus(
   }
 
   /** One organisation's authority or replica. */
-  public record Node(int number, String name, List<Part> parts) {}
+  public record Node(int number, String name, List<Part> parts) {
+    private List<String> notUp(String kind) {
+      return parts.stream()
+          .filter(part -> part.state != State.UP)
+          .map(
+              part ->
+                  "%s %d's %s at %s is not up: %s."
+                      .formatted(kind, number, part.role, part.address, part.state.label()))
+          .toList();
+    }
+  }
 
   /**
    * One process of a node.

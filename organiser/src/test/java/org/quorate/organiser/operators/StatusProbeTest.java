@@ -23,7 +23,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.health.BoardProbe;
 import org.quorate.client.health.ClosingState;
@@ -173,11 +172,14 @@ class StatusProbeTest {
   }
 
   @Test
-  @KnownBug(id = "B1422", failsWith = "status exits with 0")
-  void oneReplicaOnAnOlderReleaseIsAProblem() {
+  void oneReplicaOnAnOlderReleaseIsAProblemOnlyIfAllMustBeUp() {
     askAll();
+    assertEquals(List.of(), ask().needingAllUp().problems());
     network.older.add(address(2));
-    assertFalse(ask().problems().isEmpty(), "status exits with 0");
+    assertEquals(List.of(), ask().problems());
+    assertEquals(
+        List.of("Replica 2's worker at " + address(2) + " is not up: other_release."),
+        ask().needingAllUp().problems());
   }
 
   @Test
