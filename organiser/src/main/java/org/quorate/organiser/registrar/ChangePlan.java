@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
@@ -88,10 +87,11 @@ final class ChangePlan {
   List<String> begin(List<Holder> members, Amender.Delivery delivery) throws IOException {
     boolean forMail = delivery.file().isPresent() || !delivery.isFinal();
     Likeness like =
-        register.likenessWithNamesakes(
-            action == Action.ADD
-                ? members.stream().map(asked -> asked.over(standing(asked), banding)).toList()
-                : List.of());
+        new Lookalikes(register)
+            .likenessWithNamesakes(
+                action == Action.ADD
+                    ? members.stream().map(asked -> asked.over(standing(asked), banding)).toList()
+                    : List.of());
     long missed = HelpDesk.missedChanges(register, states);
     if (action == Action.ADD && missed > 0) {
       members.forEach(asked -> doubts.add(asked.id(), oldCopy(missed)));
@@ -154,15 +154,18 @@ final class ChangePlan {
       // If her spare is damaged, that must show before her code is revoked.
       var _ = register.spare(change.activate());
     }
-    notes.forEach(desk.warn());
-    if (!corrected.isEmpty()
+    if (resumes
+        || !corrected.isEmpty()
         || !changes.isEmpty()
         || !addressed.isEmpty()
         || (idChange != null && refusals.isEmpty())) {
-      register.atOnce(
+      register.file.onBothDisks(
           () -> {
             register.voidLetters(cancels && !logCancels ? changes : List.of());
             register.begin(changes);
+            if (requests != null) {
+              register.keep(changes.stream().map(this::entry).toList());
+            }
             register.correct(corrected);
             register.settle(addressed);
             if (idChange != null) {
@@ -170,6 +173,7 @@ final class ChangePlan {
             }
           });
     }
+    notes.forEach(desk.warn());
     return refusals;
   }
 
@@ -372,7 +376,7 @@ final class ChangePlan {
       if (action == Action.ADD) {
         admit(holder, like);
       }
-      holder.at(code).requireNoMove(banding);
+      holder.at(code).requireNoMoveFrom(earlier, banding);
       corrected.add(holder);
       notes.addAll(holder.changesFrom(earlier));
     }
@@ -408,10 +412,11 @@ final class ChangePlan {
     if (action == Action.REVOKE) {
       return Amendment.NONE;
     }
-    if (!mayMove) {
-      holder.requireNoMove(banding);
+    boolean stays = !mayMove && holder.hasCode();
+    if (stays) {
+      holder.requireNoMoveFrom(HelpDesk.require(register, holder.id()), banding);
     }
-    int band = holder.band(banding);
+    int band = stays ? banding.bandAt(holder.index()) : holder.band(banding);
     int spare = requests == null ? nextOf(spares, band) : asked;
     if (spare == Amendment.NONE || !spares.get(spare)) {
       String who = DisplayText.quoted(holder.id());
@@ -435,19 +440,8 @@ final class ChangePlan {
     return spare;
   }
 
-  /**
-   * An old copy takes the last, since the newer one took the first, and a restore may have lost
-   * that.
-   */
   private int nextOf(BitSet spares, int band) {
-    IntStream inTurn =
-        register.journal().followed() == 0
-            ? spares.stream()
-            : IntStream.iterate(
-                spares.length() - 1,
-                spare -> spare >= 0,
-                spare -> spares.previousSetBit(spare - 1));
-    return inTurn.filter(spare -> banding.bandAt(spare) == band).findFirst().orElse(Amendment.NONE);
+    return new FreeSpares(spares, banding, states.restoredRound()).nextOf(band);
   }
 
   /** The second registrar signs only what her own register shows to be this change for her. */
@@ -475,7 +469,7 @@ final class ChangePlan {
 
   /** The log's entry for a pending change. */
   byte[] entry(Change change) {
-    byte[] own = register.signature(change);
+    byte[] own = register.signer.signature(change);
     return change
         .amendment()
         .encode(
@@ -506,6 +500,16 @@ final class ChangePlan {
     return action == Action.ADD
         || (request != null
             ? request.amendment().activate() == holder.index()
-            : register.journal().isHeld(holder.index()) || pendingSpares.contains(holder.index()));
+            : (register.journal().isHeld(holder.index()) && !needsAnotherRequest(holder))
+                || pendingSpares.contains(holder.index()));
+  }
+
+  /**
+   * The second registrar hands out her half of a code only for a request, and an export writes
+   * none.
+   */
+  private boolean needsAnotherRequest(Holder holder) {
+    return desk.board().manifest().definition().registrars() == 2
+        && register.journal().isRecalled(holder.index());
   }
 }
