@@ -23,6 +23,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [question-kinds](question-kinds.md) | Abstentions and options as bits, and how each is decided |
 | [sections-from-end-to-end](sections-from-end-to-end.md) | Sections and weights from the member list to the result, and the registrar's limits in each |
 | [scores-and-rankings](scores-and-rankings.md) | Their bits, abstention, ties, and the control on the page |
+| [firefox-pictures](firefox-pictures.md) | Keeping Firefox from saving a picture of her answers |
+| [leads-page](leads-page.md) | How leads on the voting page and on secrecy ended |
 | [paper-and-device-check](paper-and-device-check.md) | Envelope codes, groups and stand-in counts for paper; closing the device check's holes |
 | [presentation](presentation.md) | Which of logo, photos and order are signed, and what each could leak |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |

@@ -69,6 +69,7 @@ Only the second row is left: one authority can seal alone, so he can name it.
 
 **No change within version 3 helps.** Its verifiers accept a ballot with one seal. Whatever honest nodes and pages did instead, his program and his accomplice would run today's session.
 Drawing her sealer by lot fails too. She must be able to pass over three that she calls silent, so his program reaches a given one for 4 members in 7, and he knows which members those are.
+The other authorities could enforce the lot, and give masks to another sealer only when they themselves find hers silent. But a liar that answers them and refuses her would then take her vote, and she could not show that: he can tell her to claim the same of an honest sealer.
 Hiding the sealer's name in the ballot fails, since the accomplice knows whether the logged ballot is the one that it sealed.
 
 **So a valid ballot must need several authorities, and she must be able to lie about any one of them.** It can need 4 at most, since 3 may be down.

@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** In Firefox the page ends its address in `#~` and a random number, and draws a new one whenever the tab is shown. No earlier address matches, even one that she pinned during this visit. The checker does the same. `device/address.ts` now owns what follows the `#`.
 - **Test:** `thumbnails.test.ts`, "nor does it if the site is pinned". It now runs the real page, paints it red and looks for a red picture, with a control that must have one. The new-tab page also pictures a copy that it loads itself, which has no answers, so a file's name alone proves nothing.
 - **Cost:** In Firefox the address is less tidy, and each return to the tab can add a line to the browsing history.
+- **See also:** [B1573](B1573.md), for the pictures of Ctrl+Tab.

@@ -20,6 +20,7 @@ const SCRIPTS = [
   { name: "worker.js", source: "src/worker.ts", target: OLDEST },
   { name: "preview.js", source: "src/preview.ts", target: OLDEST },
   { name: "preload.js", source: "src/preload.ts", target: "es2015" },
+  { name: "no-store.js", source: "src/no-store.ts", target: "es2015" },
   { name: "old-browser.js", source: "src/old-browser.ts", target: "es2015" },
 ];
 

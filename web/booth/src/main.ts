@@ -4,6 +4,7 @@ import { isTooOld, ownAddress } from "./device/browser.ts";
 import { mayBeCached, reloadIfReplaced } from "./device/fresh-page.ts";
 import { wordFiles } from "./device/language-choice.ts";
 import { TabMemory } from "./device/tab-memory.ts";
+import { reloadUnlessUnstored } from "./device/unstored-page.ts";
 import { startClient } from "./device/worker-link.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { CheckerPage } from "./ui/checker-page.ts";
@@ -28,6 +29,7 @@ async function start(): Promise<void> {
   const { page = "vote", election = "", relay } = document.documentElement.dataset;
   if (mayBeCached()) void reloadIfReplaced(peekLink());
   const tab = new TabMemory(election);
+  const unstored = reloadUnlessUnstored();
   const prefix = relay || "https://";
   const bytes = ownFile(ownAddress("manifest")).then(
     async (file) => new Uint8Array(await file.arrayBuffer()),
@@ -37,6 +39,7 @@ async function start(): Promise<void> {
   const [texts, explanations] = await Promise.all(
     wordFiles().map(async (address) => (await ownFile(address)).json()),
   );
+  await unstored;
   useTexts(texts);
   const site = new Site(inHerLanguage(readManifest(await bytes, election)), explanations, client);
   const reported = (screen: Screen) => (error: unknown) => {

@@ -1,14 +1,15 @@
-// Firefox saves a picture of a page that is among its top sites, whatever that page shows just then.
+// Firefox saves pictures of pages, for its new-tab page and for Ctrl+Tab, whatever they show just then.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import puppeteer, { type Page } from "puppeteer-core";
 import { findBrowser, PATIENCE } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
+import { knownBug } from "./support/known-bug.ts";
 import { eventually, ROOT } from "./support/programs.ts";
 import { see } from "./support/puppet.ts";
 import { serve } from "./support/static-site.ts";
@@ -16,8 +17,20 @@ import { serve } from "./support/static-site.ts";
 /** Firefox takes its picture a second after a page has loaded. */
 const STAY = 5000;
 
+/** It leaves the page no service worker. */
+const NO_STORAGE = { "network.cookie.cookieBehavior": 2 };
+
+/** Only its site is used, whose host sends no `Cache-Control`. */
+const cluster = new Cluster();
+
+before(async () => {
+  await cluster.setUp({ title: "Pictured", questions: ["Agreed?"], members: 2, authorities: 2 });
+  writeFileSync(cluster.path("site", "control.html"), "<main>Control</main>");
+});
+after(() => cluster.close());
+
 /** A new profile, and a host of the voting page that sends no `Cache-Control`. */
-async function siteAndProfile(pinned: string[] = []) {
+async function siteAndProfile(prefs: Record<string, unknown> = {}) {
   const folder = mkdtempSync(join(tmpdir(), "quorate-thumbnails-"));
   const userDataDir = join(folder, "profile");
   writeFileSync(join(folder, "index.html"), readFileSync(`${ROOT}web/booth/static/page.html`));
@@ -34,9 +47,10 @@ async function siteAndProfile(pinned: string[] = []) {
     const browser = await puppeteer.launch({
       browser: "firefox",
       executablePath: findBrowser("FIREFOX"),
+      args: ["--remote-allow-system-access"],
       extraPrefsFirefox: {
         "browser.pagethumbnails.capturing_disabled": false,
-        "browser.newtabpage.pinned": JSON.stringify(pinned.map((url) => ({ url }))),
+        ...prefs,
       },
       userDataDir,
       timeout: PATIENCE,
@@ -84,26 +98,32 @@ const isRed = (decoder: Page, file: string) =>
     return String(canvas.getImageData(0, 0, 1, 1).data) === "255,0,0,255";
   })()`);
 
+async function hasRedPicture(decoder: Page, profile: string): Promise<boolean> {
+  return (await Promise.all(picturesIn(profile).map((file) => isRed(decoder, file)))).includes(
+    true,
+  );
+}
+
+/** Red stands for her answers. The new-tab page also pictures pinned sites, but loads its own copy. */
+async function paintedTab(beside: Page, address: string, shows: string): Promise<Page> {
+  const page = await beside.browser().newPage();
+  page.setDefaultTimeout(PATIENCE);
+  await page.goto(address);
+  await see(page, shows);
+  await page.evaluate(
+    `document.documentElement.style.background = "red"; document.body.hidden = true`,
+  );
+  return page;
+}
+
 test("nor does it if the site is pinned, even by an address that the page gave itself", async (t) => {
-  const cluster = new Cluster();
-  t.after(() => cluster.close());
-  await cluster.setUp({ title: "Pinned", questions: ["Agreed?"], members: 2, authorities: 2 });
-  writeFileSync(cluster.path("site", "control.html"), "<main>Control</main>");
   const [own, control] = [[cluster.site, `${cluster.site}#~1`], `${cluster.site}control.html`];
-  const { userDataDir, inFirefox, tidy } = await siteAndProfile([...own, control]);
+  const { userDataDir, inFirefox, tidy } = await siteAndProfile({
+    ...NO_STORAGE,
+    "browser.newtabpage.pinned": JSON.stringify([...own, control].map((url) => ({ url }))),
+  });
   t.after(tidy);
   await inFirefox(async (other) => {
-    // Red stands for her answers. The new-tab page also pictures pinned sites, but loads its own copy.
-    const paintedTab = async (address: string, shows: string) => {
-      const page = await other.browser().newPage();
-      page.setDefaultTimeout(PATIENCE);
-      await page.goto(address);
-      await see(page, shows);
-      await page.evaluate(
-        `document.documentElement.style.background = "red"; document.body.hidden = true`,
-      );
-      return page;
-    };
     const isPicturedOnReturn = async (page: Page) => {
       await other.bringToFront();
       await page.waitForFunction("document.hidden", { polling: 100 });
@@ -111,11 +131,10 @@ test("nor does it if the site is pinned, even by an address that the page gave i
       for (const file of picturesIn(userDataDir)) rmSync(file);
       await page.bringToFront();
       await sleep(STAY);
-      const red = await Promise.all(picturesIn(userDataDir).map((file) => isRed(other, file)));
-      return red.includes(true);
+      return hasRedPicture(other, userDataDir);
     };
     for (const address of own) {
-      const page = await paintedTab(address, "Enter your voting code");
+      const page = await paintedTab(other, address, "Enter your voting code");
       const left = JSON.stringify(await page.evaluate("location.href"));
       assert.equal(await isPicturedOnReturn(page), false, `${address} was pictured`);
       // She may have pinned or bookmarked that one meanwhile.
@@ -123,7 +142,46 @@ test("nor does it if the site is pinned, even by an address that the page gave i
       await page.evaluate(`location.assign(${left})`);
       await page.waitForSelector("body:not([hidden]) form");
     }
-    const page = await paintedTab(control, "Control");
+    const page = await paintedTab(other, control, "Control");
     await eventually("a picture of the control", () => isPicturedOnReturn(page));
   });
 });
+
+/** Asks for the selected tab's preview, as Ctrl+Tab does. Keys that a test sends reach only the page. */
+async function previewSelectedTab(page: Page): Promise<void> {
+  type Reply = { result: { type: string; contexts: { context: string }[] } };
+  const { connection } = page.browser() as unknown as {
+    connection: { send(command: string, parameters: object): Promise<Reply> };
+  };
+  const tree = await connection.send("browsingContext.getTree", { "moz:scope": "chrome" });
+  const { result } = await connection.send("script.evaluate", {
+    expression: "tabPreviews.capture(gBrowser.selectedTab, true).then(() => {})",
+    target: { context: tree.result.contexts[0]?.context },
+    awaitPromise: true,
+  });
+  assert.equal(result.type, "success", JSON.stringify(result));
+}
+
+async function assertCtrlTabSavesNoPicture(prefs: Record<string, unknown>): Promise<void> {
+  const { userDataDir, inFirefox, tidy } = await siteAndProfile(prefs);
+  await inFirefox(async (other) => {
+    const isPictured = async () => {
+      await previewSelectedTab(other);
+      return hasRedPicture(other, userDataDir);
+    };
+    await paintedTab(other, `${cluster.site}control.html`, "Control");
+    await eventually("a picture of the control", isPictured);
+    for (const file of picturesIn(userDataDir)) rmSync(file);
+    for (const visit of ["first", "second"]) {
+      await paintedTab(other, cluster.site, "Enter your voting code");
+      await sleep(STAY);
+      assert.equal(await isPictured(), false, `a picture was saved at her ${visit} visit`);
+    }
+  }).finally(tidy);
+}
+
+test("nor does Ctrl+Tab save one", () => assertCtrlTabSavesNoPicture({}));
+
+knownBug("B1574", /a picture was saved/, "nor does Ctrl+Tab where storage is blocked", () =>
+  assertCtrlTabSavesNoPicture(NO_STORAGE),
+);

@@ -1,13 +1,13 @@
 // What follows "#" in the page's address: a link that she has followed, or the page's own ending.
 // Firefox saves a picture of a tab, answers and all, a second after it is loaded or selected, if its
 // exact address is pinned to the new-tab page. So there the address gets a new ending each time.
+import { isFirefox } from "./browser.ts";
 
 const OWN_ENDING = /^#~\d+$/;
 
 const bareAddress = () => location.pathname + location.search;
 
-const newEnding = () =>
-  navigator.userAgent.includes("Gecko/") ? `#~${crypto.getRandomValues(new Uint32Array(1))}` : "";
+const newEnding = () => (isFirefox() ? `#~${crypto.getRandomValues(new Uint32Array(1))}` : "");
 
 /** A link that was cut off just after its "#" is a link too, and may be another member's. */
 export const hasLink = () => location.href.includes("#") && !OWN_ENDING.test(location.hash);

@@ -62,7 +62,7 @@ final class BrowserFetch implements AutoCloseable {
         page
             ? "document"
             : name.endsWith(".js") ? "script" : name.endsWith(".css") ? "style" : "empty";
-    HttpRequest request =
+    HttpRequest.Builder request =
         HttpRequest.newBuilder(address)
             .header("User-Agent", BROWSER)
             .header("Accept", page ? "text/html,application/xhtml+xml,*/*;q=0.8" : "*/*")
@@ -70,10 +70,16 @@ final class BrowserFetch implements AutoCloseable {
             .header("Accept-Encoding", encodings)
             .header("Sec-Fetch-Dest", name.equals("worker.js") ? "worker" : use)
             .header("Sec-Fetch-Mode", page ? "navigate" : use.equals("empty") ? "cors" : "no-cors")
-            .header("Sec-Fetch-Site", page ? "none" : "same-origin")
-            .build();
+            .header("Sec-Fetch-Site", page ? "none" : "same-origin");
+    if (name.equals("no-store.js")) {
+      request
+          .setHeader("Sec-Fetch-Dest", "serviceworker")
+          .setHeader("Sec-Fetch-Mode", "same-origin")
+          .header("Service-Worker", "script");
+    }
     var call =
-        http.sendAsync(request, BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_BYTES));
+        http.sendAsync(
+            request.build(), BodyHandlers.limiting(BodyHandlers.ofByteArray(), MAX_BYTES));
     try {
       HttpResponse<byte[]> response = call.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
       String applied = String.join(",", response.headers().allValues("content-encoding"));

@@ -138,6 +138,11 @@ public final class PageWatch implements AutoCloseable {
       round.checkMirrorsFiles(record);
     }
     if (round.verdict == Verdict.SAME) {
+      if (round.lacksNoStore) {
+        round.lines.add(
+            site
+                + " sends its HTML without Cache-Control: no-store. Have its host add that, or Firefox may save a picture of a member's answers");
+      }
       round.lines.add("all %d files at %s are as they should be".formatted(expected.size(), site));
     }
     if (!round.lines.equals(reported)) {
@@ -166,6 +171,7 @@ public final class PageWatch implements AutoCloseable {
 
   private final class Round {
     private boolean hasFirstPage;
+    boolean lacksNoStore;
     final List<String> lines = new ArrayList<>();
     Verdict verdict = Verdict.SAME;
 
@@ -191,6 +197,10 @@ public final class PageWatch implements AutoCloseable {
           break;
         }
         sources.add(got.from());
+        lacksNoStore |=
+            isPage(name)
+                && got.headers().allValues("cache-control").stream()
+                    .noneMatch(value -> value.toLowerCase(Locale.ROOT).contains("no-store"));
         if (!passes(name, address, got)) {
           break;
         }

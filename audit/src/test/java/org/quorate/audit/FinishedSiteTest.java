@@ -119,6 +119,22 @@ class FinishedSiteTest {
     assertEquals(List.of(), unnoticed);
   }
 
+  @Test
+  void theMonitorSaysWhenPagesLackNoStore() throws Exception {
+    for (String value : List.of("no-cache", "private, No-Store")) {
+      host.quirk =
+          (asked, file) -> {
+            if (file.toString().endsWith(".html")) {
+              asked.getResponseHeaders().set("cache-control", value);
+            }
+            return false;
+          };
+      said.clear();
+      assertEquals(Verdict.SAME, watch.round(), said::toString);
+      assertEquals(value.equals("no-cache"), said.getFirst().contains("no-store"), said::toString);
+    }
+  }
+
   private boolean auditPasses() throws IOException {
     try (PublicRecord copy = PublicRecord.folder(site.resolve("record"))) {
       return new Audit(copy).run().ok();

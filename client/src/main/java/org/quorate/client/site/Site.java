@@ -57,7 +57,8 @@ public final class Site {
   private Site(Manifest manifest, List<SiteLanguage> languages, String relay, String origins)
       throws IOException {
     kinds = PAGES;
-    for (String name : List.of("page.js", "worker.js", "old-browser.js", "page.css")) {
+    for (String name :
+        List.of("page.js", "worker.js", "no-store.js", "old-browser.js", "page.css")) {
       files.put(name, resource(name));
     }
     ObjectWriter json = Json.MAPPER.writerWithDefaultPrettyPrinter();

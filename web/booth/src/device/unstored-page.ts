@@ -1,0 +1,26 @@
+// Firefox saves pictures of a page on its disk, unless the page came with `Cache-Control: no-store`.
+import { sleep } from "../client/timing.ts";
+import { isFirefox, workerAddress } from "./browser.ts";
+
+/** After this many milliseconds she gets her ballot regardless. */
+const PATIENCE = 10_000;
+
+/** Where the host leaves that header out, the page reloads through a service worker that adds it. */
+export async function reloadUnlessUnstored(): Promise<void> {
+  if (!isFirefox() || history.state?.isUnstored) return;
+  if (!(await Promise.race([wouldHelp().catch(() => false), sleep(PATIENCE)]))) return;
+  history.replaceState({ ...history.state, isUnstored: true }, "");
+  location.reload();
+  await new Promise(() => {});
+}
+
+/** Throws where the browser refuses storage. */
+async function wouldHelp(): Promise<boolean> {
+  const workers = navigator.serviceWorker;
+  if (workers.controller) return false;
+  const { headers } = await fetch(location.pathname + location.search);
+  if (/no-store/i.test(headers.get("cache-control") ?? "")) return false;
+  await workers.register(workerAddress("no-store.js"));
+  await workers.ready;
+  return true;
+}

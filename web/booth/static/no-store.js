@@ -1,0 +1,1 @@
+"use strict";(()=>{function t(e){if(e.status!==200)return e;let s=new Headers(e.headers);return s.set("cache-control","no-store"),new Response(e.body,{headers:s})}addEventListener("fetch",e=>{let s=e;s.request.mode==="navigate"&&s.respondWith(fetch(s.request).then(t))});})();
