@@ -1,8 +1,10 @@
 // Starts whichever page this is. The page's own HTML pins the election id.
+import { peekLink } from "./device/address.ts";
 import { isTooOld, ownAddress } from "./device/browser.ts";
 import { mayBeCached, reloadIfReplaced } from "./device/fresh-page.ts";
 import { wordFiles } from "./device/language-choice.ts";
 import { TabMemory } from "./device/tab-memory.ts";
+import { reloadUnlessUnstored } from "./device/unstored-page.ts";
 import { startClient } from "./device/worker-link.ts";
 import { readManifest } from "./protocol/manifest.ts";
 import { CheckerPage } from "./ui/checker-page.ts";
@@ -25,8 +27,9 @@ async function ownFile(address: string): Promise<Response> {
 
 async function start(): Promise<void> {
   const { page = "vote", election = "", relay } = document.documentElement.dataset;
-  if (mayBeCached()) void reloadIfReplaced(location.hash);
+  if (mayBeCached()) void reloadIfReplaced(peekLink());
   const tab = new TabMemory(election);
+  const unstored = reloadUnlessUnstored();
   const prefix = relay || "https://";
   const bytes = ownFile(ownAddress("manifest")).then(
     async (file) => new Uint8Array(await file.arrayBuffer()),
@@ -36,6 +39,7 @@ async function start(): Promise<void> {
   const [texts, explanations] = await Promise.all(
     wordFiles().map(async (address) => (await ownFile(address)).json()),
   );
+  await unstored;
   useTexts(texts);
   const site = new Site(inHerLanguage(readManifest(await bytes, election)), explanations, client);
   const reported = (screen: Screen) => (error: unknown) => {

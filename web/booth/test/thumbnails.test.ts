@@ -1,22 +1,36 @@
-// Firefox saves a picture of a page that is among its top sites, whatever that page shows just then.
+// Firefox saves pictures of pages, for its new-tab page and for Ctrl+Tab, whatever they show just then.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
-import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { test } from "node:test";
+import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import puppeteer, { type Page } from "puppeteer-core";
 import { findBrowser, PATIENCE } from "./support/browser.ts";
+import { Cluster } from "./support/cluster.ts";
 import { knownBug } from "./support/known-bug.ts";
 import { eventually, ROOT } from "./support/programs.ts";
+import { see } from "./support/puppet.ts";
 import { serve } from "./support/static-site.ts";
 
 /** Firefox takes its picture a second after a page has loaded. */
 const STAY = 5000;
 
+/** It leaves the page no service worker. */
+const NO_STORAGE = { "network.cookie.cookieBehavior": 2 };
+
+/** Only its site is used, whose host sends no `Cache-Control`. */
+const cluster = new Cluster();
+
+before(async () => {
+  await cluster.setUp({ title: "Pictured", questions: ["Agreed?"], members: 2, authorities: 2 });
+  writeFileSync(cluster.path("site", "control.html"), "<main>Control</main>");
+});
+after(() => cluster.close());
+
 /** A new profile, and a host of the voting page that sends no `Cache-Control`. */
-async function siteAndProfile({ isPinned = false } = {}) {
+async function siteAndProfile(prefs: Record<string, unknown> = {}) {
   const folder = mkdtempSync(join(tmpdir(), "quorate-thumbnails-"));
   const userDataDir = join(folder, "profile");
   writeFileSync(join(folder, "index.html"), readFileSync(`${ROOT}web/booth/static/page.html`));
@@ -33,9 +47,10 @@ async function siteAndProfile({ isPinned = false } = {}) {
     const browser = await puppeteer.launch({
       browser: "firefox",
       executablePath: findBrowser("FIREFOX"),
+      args: ["--remote-allow-system-access"],
       extraPrefsFirefox: {
         "browser.pagethumbnails.capturing_disabled": false,
-        ...(isPinned && { "browser.newtabpage.pinned": JSON.stringify([{ url: address }]) }),
+        ...prefs,
       },
       userDataDir,
       timeout: PATIENCE,
@@ -69,14 +84,104 @@ test("Firefox saves no picture of the voting page, though it does of another", a
   assert.equal(hasPicture(address), false);
 });
 
-knownBug("B1420", /a picture was saved/, "nor does it if the site is pinned", async () => {
-  const { address, hasPicture, inFirefox, tidy } = await siteAndProfile({ isPinned: true });
-  await inFirefox(async (page) => {
-    const end = Date.now() + PATIENCE;
-    while (Date.now() < end) {
-      await page.goto(address);
+function picturesIn(profile: string): string[] {
+  const folder = join(profile, "thumbnails");
+  const names = existsSync(folder) ? readdirSync(folder) : [];
+  return names.filter((name) => name.endsWith(".png")).map((name) => join(folder, name));
+}
+
+const isRed = (decoder: Page, file: string) =>
+  decoder.evaluate(`(async () => {
+    const picture = await createImageBitmap(new Blob([new Uint8Array([${[...readFileSync(file)]}])]));
+    const canvas = new OffscreenCanvas(1, 1).getContext("2d");
+    canvas.drawImage(picture, -10, -10);
+    return String(canvas.getImageData(0, 0, 1, 1).data) === "255,0,0,255";
+  })()`);
+
+async function hasRedPicture(decoder: Page, profile: string): Promise<boolean> {
+  return (await Promise.all(picturesIn(profile).map((file) => isRed(decoder, file)))).includes(
+    true,
+  );
+}
+
+/** Red stands for her answers. The new-tab page also pictures pinned sites, but loads its own copy. */
+async function paintedTab(beside: Page, address: string, shows: string): Promise<Page> {
+  const page = await beside.browser().newPage();
+  page.setDefaultTimeout(PATIENCE);
+  await page.goto(address);
+  await see(page, shows);
+  await page.evaluate(
+    `document.documentElement.style.background = "red"; document.body.hidden = true`,
+  );
+  return page;
+}
+
+test("nor does it if the site is pinned, even by an address that the page gave itself", async (t) => {
+  const [own, control] = [[cluster.site, `${cluster.site}#~1`], `${cluster.site}control.html`];
+  const { userDataDir, inFirefox, tidy } = await siteAndProfile({
+    ...NO_STORAGE,
+    "browser.newtabpage.pinned": JSON.stringify([...own, control].map((url) => ({ url }))),
+  });
+  t.after(tidy);
+  await inFirefox(async (other) => {
+    const isPicturedOnReturn = async (page: Page) => {
+      await other.bringToFront();
+      await page.waitForFunction("document.hidden", { polling: 100 });
+      // A recent picture would keep Firefox from taking another.
+      for (const file of picturesIn(userDataDir)) rmSync(file);
+      await page.bringToFront();
       await sleep(STAY);
-      assert.equal(hasPicture(address), false, "a picture was saved");
+      return hasRedPicture(other, userDataDir);
+    };
+    for (const address of own) {
+      const page = await paintedTab(other, address, "Enter your voting code");
+      const left = JSON.stringify(await page.evaluate("location.href"));
+      assert.equal(await isPicturedOnReturn(page), false, `${address} was pictured`);
+      // She may have pinned or bookmarked that one meanwhile.
+      await page.waitForFunction(`location.href !== ${left}`);
+      await page.evaluate(`location.assign(${left})`);
+      await page.waitForSelector("body:not([hidden]) form");
+    }
+    const page = await paintedTab(other, control, "Control");
+    await eventually("a picture of the control", () => isPicturedOnReturn(page));
+  });
+});
+
+/** Asks for the selected tab's preview, as Ctrl+Tab does. Keys that a test sends reach only the page. */
+async function previewSelectedTab(page: Page): Promise<void> {
+  type Reply = { result: { type: string; contexts: { context: string }[] } };
+  const { connection } = page.browser() as unknown as {
+    connection: { send(command: string, parameters: object): Promise<Reply> };
+  };
+  const tree = await connection.send("browsingContext.getTree", { "moz:scope": "chrome" });
+  const { result } = await connection.send("script.evaluate", {
+    expression: "tabPreviews.capture(gBrowser.selectedTab, true).then(() => {})",
+    target: { context: tree.result.contexts[0]?.context },
+    awaitPromise: true,
+  });
+  assert.equal(result.type, "success", JSON.stringify(result));
+}
+
+async function assertCtrlTabSavesNoPicture(prefs: Record<string, unknown>): Promise<void> {
+  const { userDataDir, inFirefox, tidy } = await siteAndProfile(prefs);
+  await inFirefox(async (other) => {
+    const isPictured = async () => {
+      await previewSelectedTab(other);
+      return hasRedPicture(other, userDataDir);
+    };
+    await paintedTab(other, `${cluster.site}control.html`, "Control");
+    await eventually("a picture of the control", isPictured);
+    for (const file of picturesIn(userDataDir)) rmSync(file);
+    for (const visit of ["first", "second"]) {
+      await paintedTab(other, cluster.site, "Enter your voting code");
+      await sleep(STAY);
+      assert.equal(await isPictured(), false, `a picture was saved at her ${visit} visit`);
     }
   }).finally(tidy);
-});
+}
+
+test("nor does Ctrl+Tab save one", () => assertCtrlTabSavesNoPicture({}));
+
+knownBug("B1574", /a picture was saved/, "nor does Ctrl+Tab where storage is blocked", () =>
+  assertCtrlTabSavesNoPicture(NO_STORAGE),
+);
