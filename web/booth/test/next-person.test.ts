@@ -5,7 +5,7 @@ import type { Browser, Page } from "playwright-core";
 import puppeteer from "puppeteer-core";
 import { at, concat, u32 } from "../src/protocol/bytes.ts";
 import { hash } from "../src/protocol/hash.ts";
-import { watchBallots } from "./support/ballots.ts";
+import { watchBallots, watchTickets } from "./support/ballots.ts";
 import {
   answer,
   cast,
@@ -46,7 +46,7 @@ function madeUp(member: number): string {
 }
 
 before(async () => {
-  const plan = { title: "Shared", questions: ["Agreed?"], members: 16, authorities: 2 };
+  const plan = { title: "Shared", questions: ["Agreed?"], members: 24, authorities: 2 };
   await cluster.setUp({ ...plan, replicas: 1 });
   await cluster.start(...cluster.addresses.keys());
   browser = await launch(cluster.certificateHash);
@@ -204,6 +204,24 @@ for (const refused of [["indexedDB"], ["indexedDB", "localStorage", "sessionStor
     assert.equal(ballots.size, 1);
   });
 }
+
+test("a browser that refuses storage keeps her first ticket over a reload, and over Leave", async () => {
+  const [page, code] = [await newDevice(browser), nextCode()];
+  await page.addInitScript(`for (const name of ["indexedDB", "localStorage", "sessionStorage"])
+    Object.defineProperty(window, name, { get() { throw new Error("refused"); } });`);
+  const tickets = watchTickets(page);
+  for (const load of [
+    () => page.goto(cluster.site),
+    () => page.reload(),
+    () => press(page, "Leave without voting"),
+  ]) {
+    await load();
+    await type(page, code);
+    await Promise.all([page.waitForRequest("**/respond"), answer(page, () => true)]);
+  }
+  assert.ok(tickets.length >= 3);
+  assert.equal(new Set(tickets).size, 1);
+});
 
 test("staying for an earlier member's ballot leaves the next one her buttons", async () => {
   const page = await (await browser.newContext()).newPage();

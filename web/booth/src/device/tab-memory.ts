@@ -1,4 +1,5 @@
 import type { Kept } from "../client/member/standing.ts";
+import type { Ticket } from "../protocol/line.ts";
 import { permitted, storageKey } from "./storage.ts";
 
 /** After this many milliseconds untouched, a ballot may be in somebody else's hands. */
@@ -26,10 +27,14 @@ export interface Visit {
   readonly standing?: Kept;
 }
 
+/** By election and member. */
+type Tickets = Record<string, Ticket | undefined>;
+
 /** What one tab keeps over a reload. Every page makes one as it starts, whichever view it shows. */
 export class TabMemory {
   private readonly key: string;
   private current: Visit;
+  private readonly tickets: Tickets = { ...history.state?.tickets };
 
   constructor(electionId: string) {
     this.key = storageKey(electionId, "visit");
@@ -56,6 +61,11 @@ export class TabMemory {
     return this.current;
   }
 
+  /** Only where storage is refused, since her ticket is saved for every tab otherwise. */
+  ticketOf(member: number): Ticket | undefined {
+    return this.tickets[`${this.key}/${member}`];
+  }
+
   stepAway(): void {
     if (this.current.member !== undefined) this.update({ code: undefined, away: true });
   }
@@ -69,16 +79,20 @@ export class TabMemory {
     try {
       sessionStorage.setItem(this.key, JSON.stringify(visit));
     } catch {
-      keepInHistory(visit);
+      const [hers, ticket] = [`${this.key}/${visit.member}`, visit.standing?.ticket];
+      if (visit.made) delete this.tickets[hers];
+      else if (ticket) this.tickets[hers] = ticket;
+      keepInHistory(visit, this.tickets);
     }
   }
 }
 
-/** All that outlasts a reload where storage is refused. Without it she would make a second ballot. */
-function keepInHistory({ member, made, away }: Visit): void {
+/** All that outlasts a reload where storage is refused, lest she make a second ballot or be late. */
+function keepInHistory({ member, made, away }: Visit, tickets: Tickets): void {
   const visit = made === undefined ? undefined : { member, made, away };
-  if (JSON.stringify(visit) === JSON.stringify(history.state?.visit)) return;
-  permitted(() => history.replaceState({ ...history.state, visit }, ""));
+  const kept = [history.state?.visit, history.state?.tickets ?? {}];
+  if (JSON.stringify([visit, tickets]) === JSON.stringify(kept)) return;
+  permitted(() => history.replaceState({ ...history.state, visit, tickets }, ""));
 }
 
 function wasReloaded(): boolean {

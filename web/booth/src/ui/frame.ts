@@ -25,7 +25,11 @@ export interface Place {
 }
 
 /** A history entry's state. It hands on what the tab's memory may have put in the last one. */
-export const entryFor = (place: Place) => ({ ...place, visit: history.state?.visit });
+export const entryFor = (place: Place) => ({
+  ...place,
+  visit: history.state?.visit,
+  tickets: history.state?.tickets,
+});
 
 export type Starters = Partial<Record<PageName, (screen: Screen, frame: Frame) => void>>;
 
