@@ -243,8 +243,7 @@ test("a connection that died during her review is not waited out", async () => {
   assert.ok(tickets.length > 1 && new Set(tickets).size === 1, "she shows her first ticket again");
 });
 
-test("three notes that are dropped, swapped or spoiled go into escrow only at a second sealer", async () => {
-  let spoiled: number[] = [];
+test("three notes that are dropped, swapped or spoiled come through a helper", async () => {
   const tamper = changeDelivery((notes, sealer) => {
     // A note may be late by itself, and she can do without only three.
     const came = others(sealer, 6).filter((j) => notes.has(j));
@@ -253,11 +252,11 @@ test("three notes that are dropped, swapped or spoiled go into escrow only at a 
     notes.delete(a);
     if (second) notes.set(b, third ?? flipped(second, 0));
     if (second && third) notes.set(c, second);
-    spoiled = ALL.filter((j) => j !== sealer && !came.slice(0, 3).includes(j));
   });
   const member = comes(tamper);
-  assert.deepEqual(await absentFor(member), spoiled);
-  assert.deepEqual([member.sent("/open").length, member.sent("/mask").length], [2, 0]);
+  assert.deepEqual(await absentFor(member), []);
+  assert.equal(member.sent("/open").length, 1);
+  assert.ok(member.sent("/mask").length > 0);
 });
 
 test("notes that one sealer spoils are held against nobody at the next", async () => {
