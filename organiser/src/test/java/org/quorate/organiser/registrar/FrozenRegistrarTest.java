@@ -247,6 +247,83 @@ class FrozenRegistrarTest {
     }
   }
 
+  private void appendToFormat4(String kind, Register.Change change, Holder row) throws IOException {
+    try (RegisterTables old =
+        RegisterTables.open(folder.resolve("register-to-mend"), RegisterKey.NONE)) {
+      old.database.run(
+          "INSERT INTO journal (line) VALUES (?)",
+          (Object) old.key.seal(kind, ChangeJournal.fields(change)));
+      old.database.run(
+          "UPDATE members SET line = ? WHERE place = 4",
+          (Object) old.key.seal("member", row.fields(false)));
+    }
+  }
+
+  private static final Holder SECOND_CODE =
+      new Holder(3, "3", "Cy", "", "", new Details(List.of("Street"), List.of("2 High St")));
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onceHerSecondCodeIsRevokedHerIdLeadsToHerFirst(boolean beforeTheUpgrade) throws IOException {
+    var revoke = new Register.Change(SECOND_CODE, Amendment.NONE);
+    if (beforeTheUpgrade) {
+      appendToFormat4("promised", revoke, SECOND_CODE);
+      appendToFormat4("held", revoke, SECOND_CODE.at(Amendment.NONE));
+    }
+    try (Register register = toMend().open()) {
+      if (!beforeTheUpgrade) {
+        register.begin(List.of(revoke));
+        register.logged(List.of(revoke));
+      }
+      var refusal =
+          assertThrows(
+              IllegalArgumentException.class, () -> IdChange.requireCurrent(register, "3"));
+      assertTrue(refusal.getMessage().contains("3 (first code)"), refusal.getMessage());
+
+      register.rename("3 (first code)", "3");
+      IdChange.requireCurrent(register, "3");
+      assertEquals(0, register.find("3").orElseThrow().index());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNewAddressHoldsForBothOfHerCodes(boolean beforeTheUpgrade) throws IOException {
+    Holder corrected = SECOND_CODE.withEmail("cy@example.org");
+    if (beforeTheUpgrade) {
+      appendToFormat4("corrected", Register.Change.none(corrected), corrected);
+    }
+    try (Register register = toMend().open()) {
+      register.correct(beforeTheUpgrade ? List.of() : List.of(corrected));
+      assertEquals(Set.of(0, 2, 3), register.correctedByIndex().keySet());
+      Holder first = register.correctedByIndex().get(0);
+      assertEquals("cy@example.org", first.email());
+
+      register.correct(List.of(first.withEmail("later@example.org")));
+      assertEquals("later@example.org", register.find("3").orElseThrow().email());
+    }
+  }
+
+  @Test
+  void anUnfinishedSecondCodeComesWithTheWayToEndIt() throws IOException {
+    Holder revoked = SECOND_CODE.at(Amendment.NONE);
+    appendToFormat4("held", new Register.Change(SECOND_CODE, Amendment.NONE), revoked);
+    appendToFormat4("promised", new Register.Change(revoked, 5), revoked);
+    try (Register register = toMend().open()) {
+      OpenRoll.assertHolds("roll repost", UnkeyedRegister.twinsIn(register));
+    }
+  }
+
+  @Test
+  void anotherPersonWhoWasGivenHerIdKeepsHerOwnAddress() throws IOException {
+    Holder other = new Holder(3, "3", "Di", "di@example.org", "", SECOND_CODE.details());
+    appendToFormat4("corrected", Register.Change.none(other), other);
+    try (Register register = toMend().open()) {
+      register.correct(List.of(other.withEmail("later@example.org")));
+      assertEquals("", register.find("3 (first code)").orElseThrow().email());
+    }
+  }
+
   @Test
   void aCorrectionThatFormat4HidHoldsAndNoEarlierRequestUndoesIt() throws IOException {
     try (Register register = toMend().open()) {
