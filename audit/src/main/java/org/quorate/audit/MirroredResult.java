@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.client.reading.CertifiedLog;
+import org.quorate.client.reading.HiddenOrMissing;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
@@ -85,7 +85,7 @@ public final class MirroredResult {
     byte[] file;
     try {
       file = read(record, Objects.requireNonNull(report.manifest()));
-    } catch (NoSuchFileException | AccessDeniedException none) {
+    } catch (NoSuchFileException | HiddenOrMissing none) {
       return false;
     }
     if (!says(file, report) && record.sources().getFirst().mayHaveCut()) {

@@ -2,12 +2,12 @@ package org.quorate.audit;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.quorate.base.PendingFile;
+import org.quorate.client.reading.HiddenOrMissing;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.paper.Envelopes;
@@ -72,7 +72,7 @@ public record PaperFiles(Manifest manifest, RecordSource source) {
   private Optional<byte[]> read(String name, int maxBytes) throws IOException {
     try (InputStream in = source.open(name, 0)) {
       return Optional.of(in.readNBytes(maxBytes + 1));
-    } catch (NoSuchFileException | AccessDeniedException none) {
+    } catch (NoSuchFileException | HiddenOrMissing none) {
       return Optional.empty();
     }
   }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -154,5 +155,17 @@ class MirroredPaperTest {
       assertThrows(IOException.class, mirrorOf(host.address())::update);
       assertFalse(Files.exists(copy.resolve(cut)));
     }
+  }
+
+  /** B1607. */
+  @Test
+  void countsThatCannotBeReadAreNotTakenForNone() throws IOException {
+    var locked =
+        new PaperFiles(
+            ElectionFolder.readManifest(FROZEN),
+            (path, _) -> {
+              throw new AccessDeniedException(path);
+            });
+    assertThrows(AccessDeniedException.class, locked::signed);
   }
 }

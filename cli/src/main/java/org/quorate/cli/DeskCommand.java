@@ -7,6 +7,7 @@ import java.time.InstantSource;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
+import org.quorate.organiser.desk.BookBackup;
 import org.quorate.organiser.desk.DeskBook;
 import org.quorate.organiser.desk.DeskService;
 import org.quorate.organiser.desk.Staff;
@@ -32,10 +33,21 @@ final class DeskCommand {
         description = "The registrar's private file. The staff are kept beside it.")
     private Path secret;
 
-    DeskBook open() throws IOException {
+    interface Use {
+      void of(DeskBook book) throws IOException;
+    }
+
+    void use(Use use) throws IOException {
       // `desk prepare` has staff before it has a secret.
       boolean isEarly = !Files.exists(secret) && Files.exists(DeskBook.beside(secret));
-      return new DeskBook(isEarly ? secret : secret.toRealPath(), InstantSource.system());
+      Path real = isEarly ? secret : secret.toRealPath();
+      BookBackup backup =
+          new BookBackup(real, InstantSource.system(), text -> System.err.println("note: " + text));
+      backup.level();
+      try (DeskBook book = new DeskBook(real, InstantSource.system())) {
+        use.of(book);
+      }
+      backup.level();
     }
   }
 
@@ -71,9 +83,7 @@ final class DeskCommand {
         organiser
             ? Staff.Role.ORGANISER
             : officer ? Staff.Role.OFFICER : clerk ? Staff.Role.CLERK : null;
-    try (DeskBook book = options.open()) {
-      addTo(book, name, role, limit);
-    }
+    options.use(book -> addTo(book, name, role, limit));
   }
 
   static void addTo(DeskBook book, String name, Staff.@Nullable Role role, @Nullable Integer limit)
@@ -94,9 +104,7 @@ final class DeskCommand {
       @Parameters(paramLabel = "NAME", description = "Her name.") String name,
       @Mixin BookOptions options)
       throws IOException {
-    try (DeskBook book = options.open()) {
-      book.remove(DeskBook.COMMAND, name);
-    }
+    options.use(book -> book.remove(DeskBook.COMMAND, name));
   }
 
   @Command(
@@ -104,13 +112,14 @@ final class DeskCommand {
       description = "List who can sign in.",
       footer = {"%nExample:", "  quorate desk staff --secret roll.secret"})
   void staff(@Mixin BookOptions options) throws IOException {
-    try (DeskBook book = options.open()) {
-      for (Staff one : book.staff()) {
-        System.out.printf(
-            "%s: %s, %d changes in 24 hours%n",
-            one.name(), one.role().name().toLowerCase(Locale.ROOT), one.limit());
-      }
-    }
+    options.use(
+        book -> {
+          for (Staff one : book.staff()) {
+            System.out.printf(
+                "%s: %s, %d changes in 24 hours%n",
+                one.name(), one.role().name().toLowerCase(Locale.ROOT), one.limit());
+          }
+        });
   }
 
   @Command(

@@ -2,11 +2,14 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.organiser.desk.BookBackup;
 import org.quorate.organiser.desk.CommandLog;
 import org.quorate.organiser.registrar.Corrector;
 import org.quorate.organiser.registrar.HelpDesk;
@@ -138,8 +141,9 @@ final class RegisterCommands {
 
     @Override
     public Integer call() throws IOException {
-      boolean isLatest =
-          RegisterBackup.make(secret, out, text -> System.err.println("note: " + text));
+      Consumer<String> note = text -> System.err.println("note: " + text);
+      boolean isLatest = RegisterBackup.make(secret, out, note);
+      new BookBackup(secret.toRealPath(), InstantSource.system(), note).level();
       System.out.println(
           "Copied to "
               + out

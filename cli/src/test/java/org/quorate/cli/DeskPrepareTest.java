@@ -208,6 +208,10 @@ class DeskPrepareTest extends ServedDeskFixture {
     press(organiser, "election", "save_form", "contact", "Olive");
     assertHolds("Finish the set-up", press(organiser, "codes", "issue_codes"));
     assertHolds(id, press(organiser, "setup", "coordinate"));
+    String signed = Files.readString(dir.resolve("election.toml"));
+    Files.writeString(dir.resolve("election.toml"), "quorum = 4\n" + signed);
+    assertHolds("Finish the set-up", press(organiser, "codes", "issue_codes"));
+    Files.writeString(dir.resolve("election.toml"), signed);
     small.start("a1", "a2", "a3", "r1", "r2", "r3", "r4");
     small.startLate();
     small.awaitStatus("Open until");

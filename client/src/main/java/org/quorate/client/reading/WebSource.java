@@ -8,7 +8,6 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.UnknownHostException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Set;
@@ -90,8 +89,7 @@ final class WebSource implements RecordSource {
     return switch (status) {
       case RANGE_NOT_SATISFIABLE -> InputStream.nullInputStream();
       case HttpURLConnection.HTTP_FORBIDDEN ->
-          throw new AccessDeniedException(
-              url.toString(), null, "HTTP status 403: the file is missing, or is not public");
+          throw new HiddenOrMissing(url, "HTTP status 403: the file is missing, or is not public");
       case HttpURLConnection.HTTP_NOT_FOUND -> throw new NoSuchFileException(url.toString());
       default -> throw new IOException(url + " answered with HTTP status " + status);
     };
@@ -102,8 +100,7 @@ final class WebSource implements RecordSource {
     byte[] start = body.readNBytes(WebPage.START_BYTES);
     if (WebPage.is(start)) {
       body.close();
-      throw new AccessDeniedException(
-          url.toString(), null, "the host sends a web page in place of this file");
+      throw new HiddenOrMissing(url, "the host sends a web page in place of this file");
     }
     return new SequenceInputStream(new ByteArrayInputStream(start), body);
   }

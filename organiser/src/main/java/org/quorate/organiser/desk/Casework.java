@@ -102,9 +102,14 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     mail(live.replace(seen, cancels));
   }
 
-  /** A new code for her own screen. She needs no mailbox, but one that she has must be in reach. */
+  /**
+   * A new code for her own screen. She needs no mailbox, but if she has one, the mail server must
+   * work.
+   */
   Amender.NewCode replaceToShow(Holder seen) throws IOException {
-    var _ = hasMailbox(seen);
+    if (SingleMails.canReach(seen.email())) {
+      mails.requireServer(seen);
+    }
     return live.replace(seen);
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Ending;
 import org.quorate.organiser.registrar.Amender;
@@ -20,6 +21,7 @@ public final class CommandLog implements AutoCloseable {
   }
 
   private final HelpDesk desk;
+  private @Nullable BookBackup backup;
   private long line;
   private Ending ending = Ending.FAILED;
   private List<Holder> members = List.of();
@@ -62,9 +64,14 @@ public final class CommandLog implements AutoCloseable {
     try {
       Path secret = desk.turns().path();
       if (Files.exists(secret) && Files.exists(DeskBook.beside(secret.toRealPath()))) {
+        if (backup == null) {
+          backup = new BookBackup(secret.toRealPath(), desk.clock(), desk.warn());
+          backup.level();
+        }
         try (DeskBook book = new DeskBook(secret.toRealPath(), desk.clock())) {
           writing.to(book);
         }
+        backup.level();
       }
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       desk.warn().accept("the help desk's log lacks this change: " + e.getMessage());

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,7 @@ public final class DeskBook implements AutoCloseable {
 
   record Hour(Instant start, long ballots) {}
 
+  final Path secret;
   private final Database database;
   private final InstantSource clock;
 
@@ -103,6 +105,7 @@ public final class DeskBook implements AutoCloseable {
 
   /** {@code secret} must be no link, so that all find the same book. It need not exist yet. */
   public DeskBook(Path secret, InstantSource clock) throws IOException {
+    this.secret = secret;
     this.clock = clock;
     Path file = beside(secret);
     if (!Files.exists(file)) {
@@ -311,6 +314,56 @@ public final class DeskBook implements AutoCloseable {
         "SELECT hour, ballots FROM turnout WHERE election = ? ORDER BY hour",
         row -> new Hour(Instant.ofEpochMilli(row.getLong(1)), row.getLong(2)),
         election);
+  }
+
+  /** Whether this book has all that the other has ended. */
+  boolean continues(DeskBook other) throws IOException {
+    List<List<Object>> last =
+        other.rows("SELECT * FROM log WHERE outcome <> 'BEGUN' ORDER BY number DESC LIMIT 1");
+    return last.isEmpty()
+        || last.equals(rows("SELECT * FROM log WHERE number = ?", last.getFirst().getFirst()));
+  }
+
+  /** Becomes the same as a book that {@link #continues} it. */
+  synchronized void follow(DeskBook ahead) throws IOException {
+    database.transaction(
+        () -> {
+          List<Long> begun =
+              database.list(
+                  "SELECT number FROM log WHERE outcome = 'BEGUN'", row -> row.getLong(1));
+          database.run("DELETE FROM log WHERE outcome = 'BEGUN'");
+          put(
+              "log",
+              ahead.rows(
+                  "SELECT * FROM log WHERE number > ? OR number IN (SELECT value FROM json_each(?))",
+                  database.number("SELECT coalesce(max(number), 0) FROM log"),
+                  begun.toString()));
+          for (String table : List.of("staff", "turnout")) {
+            database.run("DELETE FROM " + table);
+            put(table, ahead.rows("SELECT * FROM " + table));
+          }
+        });
+  }
+
+  private synchronized List<List<Object>> rows(String query, Object... values) throws IOException {
+    return database.list(
+        query,
+        row -> {
+          List<Object> cells = new ArrayList<>();
+          for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
+            cells.add(row.getObject(column));
+          }
+          return cells;
+        },
+        values);
+  }
+
+  private void put(String table, List<List<Object>> rows) throws IOException {
+    for (List<Object> row : rows) {
+      database.run(
+          "INSERT INTO %s VALUES (?%s)".formatted(table, ", ?".repeat(row.size() - 1)),
+          row.toArray());
+    }
   }
 
   @Override

@@ -28,6 +28,7 @@ import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.LiveDesk;
 import org.quorate.protocol.definition.Manifest;
+import org.slf4j.LoggerFactory;
 
 /** The running help desk: its ports, and its watch on the board. Voting never depends on it. */
 public final class DeskService implements AutoCloseable {
@@ -49,6 +50,7 @@ public final class DeskService implements AutoCloseable {
   public record ForMembers(InetSocketAddress listen, URI address, @Nullable Portal portal) {}
 
   private final DeskBook book;
+  private final BookBackup backup;
   private final Settings settings;
   private final InstantSource clock;
   private final StaffPages pages;
@@ -62,7 +64,10 @@ public final class DeskService implements AutoCloseable {
     this.book = book;
     this.settings = settings;
     this.clock = clock;
-    pages = new StaffPages(book, clock);
+    backup = new BookBackup(book.secret, clock, LoggerFactory.getLogger(DeskService.class)::warn);
+    backup.level();
+    opened.push(backup::level);
+    pages = new StaffPages(book, backup, clock);
     staff = new WebFront(settings.staff, settings.certificate, pages);
   }
 
@@ -115,7 +120,8 @@ public final class DeskService implements AutoCloseable {
       var once = new RepeatedPosts(clock).around(lostCodes);
       opened.push(new WebFront(settings.members.listen, settings.certificate, once)::close);
     }
-    DeskWatch watch = new DeskWatch(live, book, new StatusProbe(manifest, nodes), settings.sentLog);
+    DeskWatch watch =
+        new DeskWatch(live, book, backup, new StatusProbe(manifest, nodes), settings.sentLog);
     opened.push(watch::close);
     pages.members =
         new StaffPages.AboutMembers(new ClerkPages(work, new FormSeal()), watch.pages());

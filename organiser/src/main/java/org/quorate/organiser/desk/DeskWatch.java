@@ -20,15 +20,16 @@ final class DeskWatch implements AutoCloseable {
 
   private final LiveDesk live;
   private final DeskBook book;
-  private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(3);
+  private final ScheduledExecutorService watch = Executors.newScheduledThreadPool(4);
   private volatile @Nullable ClusterStatus status;
   private volatile SentLog.Counts mailing = SentLog.Counts.NONE;
   private volatile long sentLogBytes;
 
-  DeskWatch(LiveDesk live, DeskBook book, StatusProbe probe, Path sentLog) {
+  DeskWatch(LiveDesk live, DeskBook book, BookBackup backup, StatusProbe probe, Path sentLog) {
     this.live = live;
     this.book = book;
     repeat(this::followBoard);
+    repeat(backup::level);
     repeat(() -> followMailing(sentLog));
     repeat(() -> status = probe.ask(live.desk.clock().instant()));
   }

@@ -131,6 +131,9 @@ public final class Portal {
       if (!(answer instanceof OIDCTokenResponse tokens)) {
         throw new IOException("the portal answered " + answer.toErrorResponse().getErrorObject());
       }
+      if (tokens.getOIDCTokens().getIDToken() == null) {
+        throw new IOException("the portal's answer has no ID token");
+      }
       return Optional.of(
           idIn(
               validator.validate(tokens.getOIDCTokens().getIDToken(), nonce(cookie)).toJSONObject(),

@@ -41,9 +41,9 @@ final class StaffPages implements WebFront.Pages {
   /** Null unless this desk prepares the election too. */
   volatile @Nullable PreparationPages preparation;
 
-  StaffPages(DeskBook book, InstantSource clock) {
+  StaffPages(DeskBook book, BookBackup backup, InstantSource clock) {
     signIns = new SignIns(book, clock);
-    staffList = new StaffListPage(book, new RecentValues<>(Duration.ofMinutes(10), clock));
+    staffList = new StaffListPage(book, backup, new RecentValues<>(Duration.ofMinutes(10), clock));
     posts = new RepeatedPosts(clock);
     typing = new KeptTyping(clock);
   }

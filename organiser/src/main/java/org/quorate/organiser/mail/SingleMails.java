@@ -55,13 +55,29 @@ public final class SingleMails {
    * nothing.
    */
   public void requireRecipient(Holder member) {
-    SmtpConnection.Attempt offer =
-        attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
+    SmtpConnection.Attempt offer = offer(member);
     if (offer.ending() != SmtpConnection.Ending.SENT) {
-      boolean isHerAddress =
-          offer.ending() == SmtpConnection.Ending.REFUSED && !offer.isAboutPolicy();
-      throw new DeskRefusal(isHerAddress ? Reason.NO_EMAIL : Reason.MAIL_DOWN, offer.reason());
+      throw new DeskRefusal(
+          refusesHerAddress(offer) ? Reason.NO_EMAIL : Reason.MAIL_DOWN, offer.reason());
     }
+  }
+
+  /** The same, but trouble with her own mailbox alone is no failure. */
+  public void requireServer(Holder member) {
+    SmtpConnection.Attempt offer = offer(member);
+    if (offer.ending() != SmtpConnection.Ending.SENT
+        && !offer.isAboutRecipient()
+        && !refusesHerAddress(offer)) {
+      throw new DeskRefusal(Reason.MAIL_DOWN, offer.reason());
+    }
+  }
+
+  private SmtpConnection.Attempt offer(Holder member) {
+    return attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
+  }
+
+  private static boolean refusesHerAddress(SmtpConnection.Attempt offer) {
+    return offer.ending() == SmtpConnection.Ending.REFUSED && !offer.isAboutPolicy();
   }
 
   /**
@@ -97,8 +113,8 @@ public final class SingleMails {
   /**
    * Sends a message with no code. Returns false if the server will never take mail for her.
    *
-   * @param mustArrive whether it must arrive now or never. A lost answer is then a failure, and a
-   *     mailbox that is full counts as refused
+   * @param mustArrive whether it must arrive now or never. A lost answer or a spent quota is then a
+   *     failure, and a mailbox that is full counts as refused
    */
   public boolean tell(
       Holder member, Locale language, String subject, String body, boolean mustArrive) {
@@ -106,10 +122,13 @@ public final class SingleMails {
     if (attempt.ending() == SmtpConnection.Ending.UNKNOWN && !mustArrive) {
       return true;
     }
-    if (mustArrive
-        && attempt.ending() == SmtpConnection.Ending.DEFERRED
-        && attempt.isAboutRecipient()) {
-      return false;
+    if (mustArrive && attempt.ending() != SmtpConnection.Ending.SENT) {
+      if (attempt.isAboutRecipient()
+          || (attempt.ending() == SmtpConnection.Ending.REFUSED
+              && refusesHerAddress(offer(member)))) {
+        return false;
+      }
+      throw new DeskRefusal(Reason.MAIL_DOWN, attempt.reason());
     }
     return switch (attempt.ending()) {
       case SENT -> true;

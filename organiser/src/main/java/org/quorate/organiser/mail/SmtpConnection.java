@@ -83,6 +83,13 @@ final class SmtpConnection implements AutoCloseable {
       super(server.session, null);
     }
 
+    /** Whether the server has hung up, or asked for a later try. */
+    boolean wasPutOff() {
+      return getLastReturnCode() <= 0
+          || getLastReturnCode() / 100 == 4
+          || (complaint != null && complaint.startsWith("4"));
+    }
+
     @Override
     protected void rcptTo() throws MessagingException {
       stage = Stage.RECIPIENT;
@@ -136,7 +143,7 @@ final class SmtpConnection implements AutoCloseable {
     try {
       fresh.connect(server.address.getHost(), server.user(), server.secret());
     } catch (MessagingException e) {
-      if (e instanceof AuthenticationFailedException && fresh.getLastReturnCode() / 100 != 4) {
+      if (e instanceof AuthenticationFailedException && !fresh.wasPutOff()) {
         String advice =
             server.usesToken()
                 ? "\nThe token may have expired, or be for another user. Renew it, and run this again."
@@ -146,8 +153,14 @@ final class SmtpConnection implements AutoCloseable {
       }
       throw new IOException("cannot use " + server.address + ": " + reason(e), e);
     }
-    turnedAway = false;
     open = fresh;
+    if (fresh.wasPutOff()) {
+      // After a deferred EHLO the library goes on without logging in.
+      String complaint = fresh.complaint;
+      close();
+      throw new IOException("cannot use " + server.address + ": " + complaint);
+    }
+    turnedAway = false;
     return fresh;
   }
 

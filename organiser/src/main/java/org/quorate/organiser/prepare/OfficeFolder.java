@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,7 @@ import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.registrar.RegisterFiles;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.tlog.Sha256;
 
 /**
  * The private folder in which the desk prepares one election. Its files are those that the commands
@@ -43,7 +46,8 @@ public final class OfficeFolder implements AutoCloseable {
   private final Path choices;
 
   /**
-   * Exists only if {@link #election} was set up from the election file and the list as they are.
+   * Exists only if {@link #election} was set up from the list as it is. It holds the hash of the
+   * election file then, or nothing if an earlier release made it.
    */
   private final Path signed;
 
@@ -97,7 +101,7 @@ public final class OfficeFolder implements AutoCloseable {
 
   /** Empty until the set-up has ended, and after any later edit. */
   public Optional<Manifest> manifest() throws IOException {
-    return Files.exists(signed) || codesAreOut()
+    return codesAreOut() || isSigned()
         ? Optional.of(ElectionFolder.readManifest(election))
         : Optional.empty();
   }
@@ -107,19 +111,29 @@ public final class OfficeFolder implements AutoCloseable {
     return Files.exists(Path.of(coordinators + ".coordinator", "seats.json"));
   }
 
-  void noteSigned(boolean isSigned) throws IOException {
-    mark(signed, isSigned);
+  private boolean isSigned() throws IOException {
+    try {
+      byte[] noted = Files.readAllBytes(signed);
+      return noted.length == 0 || Arrays.equals(noted, Sha256.of(text().getBytes(UTF_8)));
+    } catch (NoSuchFileException unsigned) {
+      return false;
+    }
+  }
+
+  /** {@code text} is the election file's when the set-up began. */
+  void noteSigned(String text) throws IOException {
+    PendingFile.replace(signed, Sha256.of(text.getBytes(UTF_8)));
+  }
+
+  void noteUnsigned() throws IOException {
+    PendingFile.delete(signed);
   }
 
   void noteCounted(boolean isCounted) throws IOException {
-    mark(uncounted, !isCounted);
-  }
-
-  private static void mark(Path mark, boolean exists) throws IOException {
-    if (exists) {
-      PendingFile.replace(mark, new byte[0]);
+    if (isCounted) {
+      PendingFile.delete(uncounted);
     } else {
-      PendingFile.delete(mark);
+      PendingFile.replace(uncounted, new byte[0]);
     }
   }
 
@@ -139,7 +153,7 @@ public final class OfficeFolder implements AutoCloseable {
     PendingFile.replace(next, text.getBytes(UTF_8));
     var _ = ElectionDraft.parse(electionFile, ElectionFile.text(next));
     if (!Files.exists(electionFile) || Files.mismatch(next, electionFile) >= 0) {
-      noteSigned(false);
+      noteUnsigned();
     }
     PendingFile.rename(next, electionFile);
   }
@@ -191,7 +205,7 @@ public final class OfficeFolder implements AutoCloseable {
 
   void writeList(@Nullable Path upload, ListChoices given) throws IOException {
     var _ = given.of(list);
-    noteSigned(false);
+    noteUnsigned();
     noteCounted(false);
     PendingFile.replace(choices, given.encodeFor(upload == null ? list : upload));
     if (upload != null) {

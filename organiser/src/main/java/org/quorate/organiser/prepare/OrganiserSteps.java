@@ -85,6 +85,7 @@ public final class OrganiserSteps implements AutoCloseable {
   private volatile @Nullable HelpDesk helpDesk;
   private volatile @Nullable LetterSources letters;
   private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
+  private volatile String previewed = "";
   private volatile Map<String, Invitation> invitations = Map.of();
 
   public OrganiserSteps(OfficeFolder folder, Settings settings, HelpDeskOpener opener)
@@ -211,14 +212,20 @@ public final class OrganiserSteps implements AutoCloseable {
             settings.templates,
             "",
             List.of());
-    return start(Step.MAKE_PREVIEW, _ -> preview.writeTo(folder.preview));
+    return start(
+        Step.MAKE_PREVIEW,
+        _ -> {
+          previewed = folder.text();
+          preview.writeTo(folder.preview);
+        });
   }
 
   /** Whether this run of the desk has made a preview since the last edit. */
-  public boolean hasCurrentPreview() {
+  public boolean hasCurrentPreview() throws IOException {
     return job(Step.MAKE_PREVIEW)
-        .filter(job -> job.view().state() == DeskJob.State.DONE)
-        .isPresent();
+            .filter(job -> job.view().state() == DeskJob.State.DONE)
+            .isPresent()
+        && previewed.equals(folder.text());
   }
 
   private void requireSoundFile() throws IOException {
@@ -238,7 +245,8 @@ public final class OrganiserSteps implements AutoCloseable {
     requireEditable();
     requireSoundFile();
     MemberList list = folder.requireMembers();
-    folder.noteSigned(false);
+    String text = folder.text();
+    folder.noteUnsigned();
     jobs.keySet().retainAll(Set.of(Step.CHECK_LIST, Step.MAKE_PREVIEW));
     return start(
         Step.COORDINATE,
@@ -267,18 +275,22 @@ public final class OrganiserSteps implements AutoCloseable {
                     settings.address,
                     anew,
                     job,
-                    invited -> join(invited, list, asOfficer));
+                    invited -> join(invited, text, list, asOfficer));
             // If all had this election already, the coordinator may end before they have asked.
             OWN_PARTIES.forEach(this::awaitBriefly);
-            folder.noteSigned(
-                ElectionFolder.readManifest(folder.election).idHex().equals(manifest.idHex()));
+            if (ElectionFolder.readManifest(folder.election).idHex().equals(manifest.idHex())) {
+              folder.noteSigned(text);
+            } else {
+              folder.noteUnsigned();
+            }
           } finally {
             OWN_PARTIES.forEach(party -> job(party).ifPresent(DeskJob::stop));
           }
         });
   }
 
-  private void join(Map<String, Invitation> invited, MemberList list, boolean asOfficer) {
+  private void join(
+      Map<String, Invitation> invited, String text, MemberList list, boolean asOfficer) {
     invitations = invited;
     Invitation registrars =
         invited.values().stream()
@@ -289,7 +301,7 @@ public final class OrganiserSteps implements AutoCloseable {
         Step.JOIN_AS_REGISTRAR,
         job -> {
           Participant.joinAsRegistrar(registrars, folder.election, list, folder.secret, job);
-          folder.noteSigned(true);
+          folder.noteSigned(text);
         });
     Invitation officers = invited.get("officer");
     if (asOfficer && officers != null) {

@@ -285,4 +285,9 @@ public final class RegisterBackup {
         ? LockFile.take(RegisterLock.FILE.beside(backup), "a command is using " + backup + ".")
         : null;
   }
+
+  /** Where the backup is that later changes reach. */
+  public static Optional<Path> latest(Path register) throws IOException {
+    return LatestBackup.of(register);
+  }
 }

@@ -214,10 +214,15 @@ class MailTroubleTest {
         carl,
         seen,
         new Holder(seen.index(), "M1", seen.name(), CORRECTED.email(), "", seen.details()));
+    Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
+    var asked = work.live().proposals().getFirst();
+    // B1606: these two say nothing about her mailbox.
+    relay.onDot = _ -> "550 5.4.5 daily sending limit exceeded";
+    assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
+    relay.onRecipient = _ -> "554 5.7.1 relay access denied";
+    assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
     relay.onRecipient = _ -> "452 4.2.2 mailbox full";
-    assertFalse(
-        work.approve(
-            new Staff("olive", Staff.Role.CLERK, 9, ""), work.live().proposals().getFirst()));
+    assertFalse(work.approve(olive, asked));
   }
 
   /** Stops the pages, which first send each link that was asked for. */
@@ -299,5 +304,12 @@ class MailTroubleTest {
     assertEquals(Optional.of(CodeState.UNSENT), work.live().stateOf(roll.member("M1")));
     lost.mailToo(shown);
     assertSheGetsTheOneSpare();
+  }
+
+  /** B1604. */
+  @Test
+  void aFullMailboxDoesNotKeepHerFromThePortal() throws Exception {
+    relay.onRecipient = _ -> "452 4.2.2 mailbox full";
+    assertTrue(roll.board.canVote(work.replaceToShow(roll.member("M1")).holder().index()));
   }
 }

@@ -327,6 +327,31 @@ class RelayTroubleTest extends MailFixture {
     assertHolds("no address", Files.readString(file));
   }
 
+  /** B1605. */
+  @Test
+  void aBrokenLoginOrADeferredGreetingIsTriedAgain() throws IOException {
+    login =
+        new MailServer.Login("vote", Files.writeString(dir.resolve("password"), "secret"), false);
+    AtomicInteger greetings = new AtomicInteger();
+    relay.maxConnections = 1;
+    relay.onHello = usual -> greetings.incrementAndGet() == 3 ? "451 4.3.0 later" : usual;
+    relay.onLogin =
+        _ -> {
+          if (greetings.get() == 2) {
+            throw new UncheckedIOException(new IOException("it hangs up"));
+          }
+          return "235 ok";
+        };
+    relay.onRecipient =
+        _ ->
+            switch (greetings.get()) {
+              case 1 -> "421 4.3.2 restarting";
+              case 3 -> "530 5.7.0 log in first";
+              default -> "250 ok";
+            };
+    assertAllArriveOnce();
+  }
+
   @Test
   void aRefusedTokenIsCalledSo() throws IOException {
     Path token = Files.writeString(dir.resolve("token"), "ya29.stale");

@@ -23,6 +23,7 @@ public final class ScriptedRelay implements AutoCloseable {
   public final BlockingQueue<String> texts = new LinkedBlockingQueue<>();
   final AtomicInteger recipients = new AtomicInteger();
   volatile int maxConnections = Integer.MAX_VALUE;
+  volatile UnaryOperator<String> onHello = usual -> usual;
   volatile UnaryOperator<String> onLogin = _ -> "235 ok";
   public volatile UnaryOperator<String> onRecipient = _ -> "250 ok";
   public volatile UnaryOperator<String> onDot = _ -> "250 ok";
@@ -56,7 +57,7 @@ public final class ScriptedRelay implements AutoCloseable {
       String to = "";
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         switch (line.substring(0, 4)) {
-          case "EHLO" -> say(socket, "250-hello\r\n250 AUTH PLAIN LOGIN XOAUTH2");
+          case "EHLO" -> say(socket, onHello.apply("250-hello\r\n250 AUTH PLAIN LOGIN XOAUTH2"));
           case "AUTH" -> say(socket, onLogin.apply(line));
           case "RCPT" -> {
             recipients.incrementAndGet();
