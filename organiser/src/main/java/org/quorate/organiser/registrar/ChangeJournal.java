@@ -47,11 +47,7 @@ final class ChangeJournal {
   static final String TWINS = "twins";
 
   /** Two ids that may be one person's, since the first was not found when the second was given. */
-  record Twins(String first, String second) {
-    boolean haveOneId() {
-      return first.equals(second + FirstCodes.SUFFIX);
-    }
-  }
+  record Twins(String first, String second) {}
 
   private final List<Twins> twins = new ArrayList<>();
 
@@ -151,14 +147,7 @@ final class ChangeJournal {
             kind.equals(ASKED) ? DeskProposal.read(fields) : DeskProposal.readUnseen(fields);
         proposals.put(proposal.member().id(), proposal);
       }
-      case TWINS -> {
-        twins.add(new Twins(fields.get(0), fields.get(1)));
-        logged.reversed().stream()
-            .filter(change -> change.holder().id().equals(fields.get(1)))
-            .findFirst()
-            .filter(last -> last.activate() == Amendment.NONE)
-            .ifPresent(_ -> leadToFirstCode(fields.get(1)));
-      }
+      case TWINS -> twins.add(new Twins(fields.get(0), fields.get(1)));
       case DECIDED -> proposals.remove(fields.getFirst());
       default -> {
         return applyChange(kind, fields, standing);
@@ -222,7 +211,6 @@ final class ChangeJournal {
         standing.accept(change.holder().at(change.activate()));
         if (change.activate() == Amendment.NONE) {
           revocations++;
-          leadToFirstCode(id);
         } else if (kind.equals("held")) {
           held.add(change.activate());
         }
@@ -257,15 +245,6 @@ final class ChangeJournal {
       }
     }
     return true;
-  }
-
-  /** Once her second code is revoked, her id leads to the row of her first. */
-  private void leadToFirstCode(String id) {
-    String first = id + FirstCodes.SUFFIX;
-    String now = renamed.getOrDefault(first, first);
-    if (twins.contains(new Twins(first, id)) && !now.equals(id)) {
-      renamed.put(id, now);
-    }
   }
 
   /** The id may now be another person's than the one whom a clerk asked to correct. */

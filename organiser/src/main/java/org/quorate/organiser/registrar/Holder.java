@@ -75,18 +75,6 @@ public record Holder(
     return new Holder(index, id, name, other, language, details);
   }
 
-  /** With the other's e-mail address, and her postal one if she has any. */
-  Holder withAddressesOf(Holder other) {
-    List<String> cells = new ArrayList<>(details.cells());
-    if (!other.details.postalWords().isEmpty()) {
-      details
-          .postalHeadings()
-          .forEach(one -> cells.set(details.indexOf(one), other.details.get(one)));
-    }
-    return new Holder(
-        index, id, name, other.email, language, new Details(details.headings(), cells));
-  }
-
   Holder withoutPostal() {
     return new Holder(index, id, name, email, language, details.withoutPostal());
   }

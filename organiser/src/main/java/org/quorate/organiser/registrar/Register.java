@@ -141,10 +141,9 @@ final class Register implements AutoCloseable {
         && banding.bandAt(change.activate()) != banding.bandAt(change.holder().index());
   }
 
-  /** Puts into their rows the details that an earlier release kept elsewhere. */
+  /** Puts into their rows the details that an earlier release kept in pending changes. */
   void takeCarriedDetails() throws IOException {
     correct(journal().carried().stream().map(Change::holder).toList());
-    correct(FirstCodes.behind(this));
   }
 
   /** The members whose details were ever corrected, by their codes' places in the roll. */
@@ -276,10 +275,7 @@ final class Register implements AutoCloseable {
   void correct(List<Holder> members) throws IOException {
     List<Change> changes = new ArrayList<>();
     List<Change> strayed = new ArrayList<>();
-    List<Holder> rows = new ArrayList<>();
-    members.forEach(member -> FirstCodes.following(this, member).ifPresent(rows::add));
-    rows.addAll(members);
-    for (Holder member : rows) {
+    for (Holder member : members) {
       addition(member.id()).ifPresent(begun -> changes.add(new Change(member, begun.activate())));
       Holder earlier = row(member.id()).orElse(null);
       if (earlier != null) {

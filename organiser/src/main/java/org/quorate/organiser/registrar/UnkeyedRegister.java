@@ -17,6 +17,9 @@ import org.quorate.base.Require;
  * have their ids given to others.
  */
 final class UnkeyedRegister {
+  /** Ends the id of a member whose own went to a second code. */
+  private static final String FIRST_CODE = " (first code)";
+
   private final RegisterTables old;
   private final RegisterBuilder fresh;
   private final Consumer<String> tell;
@@ -94,7 +97,7 @@ final class UnkeyedRegister {
   }
 
   private void copyMissed(Holder member, boolean idIsTaken, Likeness amended) throws IOException {
-    String id = idIsTaken ? member.id() + FirstCodes.SUFFIX : member.id();
+    String id = idIsTaken ? member.id() + FIRST_CODE : member.id();
     fresh.member(member.withId(id));
     if (idIsTaken) {
       fresh.copyLine(ChangeJournal.TWINS, List.of(id, member.id()));
@@ -132,14 +135,7 @@ final class UnkeyedRegister {
       if (both.size() == 2 && secondId.test(pair.second())) {
         lines.add(
             "one person may have two codes, since an earlier release did not find her: %s and %s. If so, use `quorate roll revoke` on one that has not voted. If both have, tell the returning officer."
-                    .formatted(both.getFirst(), both.getLast())
-                + (register
-                        .journal()
-                        .pending(pair.second())
-                        .filter(one -> !one.holder().hasCode())
-                        .isPresent()
-                    ? " Before you revoke the second, finish it with `quorate roll repost`, which prints no code."
-                    : ""));
+                .formatted(both.getFirst(), both.getLast()));
       }
     }
     return lines;
