@@ -116,7 +116,12 @@ class SharedRegisterTest {
           new CompletableFuture<Boolean>().completeOnTimeout(true, 5, TimeUnit.SECONDS);
       assertRefused(
           "can still take",
-          () -> new RollRecovery(desk).export(record, List.of(), copy.resolve("list")));
+          () ->
+              new RollRecovery(desk)
+                  .export(
+                      record,
+                      new RollRecovery.Recalled(List.of(), List.of(), null),
+                      copy.resolve("list")));
     }
   }
 }
