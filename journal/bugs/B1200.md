@@ -1,10 +1,12 @@
-# B1200: With no backup in reach, a lost disk takes corrections with it, and a snapshot can go unnoticed
+# B1200: With no backup that knows of them, a snapshot loses corrections and can print a code twice
 
 State: open
 
 - **Found by:** a model, while fixing [B928](B928.md) and [B1012](B1012.md).
-- **How it showed:** If no `roll backup` was made, or its disk is detached, corrections and late members are on one disk. A snapshot from the middle of a change prints that code again. The desk's staff and log are in no backup.
+- **How it showed:** If no `roll backup` was made, corrections and late members are on one disk. A snapshot from the middle of a change prints that code again, for the same member. The same holds if the backup that the snapshot names was detached when the next was made, and is attached again.
 - **Cause:** The board holds nothing about a person, and does not learn whether a code was printed. So a snapshot and a kill leave the very same disk and board, and no program can tell them apart.
 - **Test:** `OneOwnerTest.aRegisterFromASnapshotPrintsNoCodeTwiceEvenWithNoBackup` is expected to fail.
-- **Meanwhile:** Make a backup on another disk, and leave it attached.
-- **Model-reviewed:** The two are alike, but a second printing does not follow. A command that finds its change already logged could replace that code, at the cost of a spare and of a code that she may hold. Changes could also be refused with no backup in reach. Neither was built, so this is no limit.
+- **Meanwhile:** Make a backup on another disk.
+- **Built and kept:** Once there is a backup, changes are refused without it ([B1543](B1543.md)).
+- **Built and undone:** A command that found its change logged replaced that code. The snapshot then printed none twice. But a list of six in a section with ten spares, whose file could not be written, was refused on its second run for lack of spares, with all six old codes revoked. Any interrupted list would use its spares twice, and there can never be more.
+- **Not built:** Refusing every change until a first backup is made. A registrar with one disk would make it there, and a snapshot would put both back.

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -33,8 +34,9 @@ public record AmendmentList(
     int registrar, Optional<TreeHead> copy, List<Long> marks, List<Signed> amendments) {
   private static final String UNMARKED = "quorate/amendments/1";
   private static final String MARKED = "quorate/amendments/2";
-  private static final String WITH_OTHERS = "quorate/amendments/3";
-  private static final List<String> LABELS = List.of(UNMARKED, MARKED, WITH_OTHERS);
+  private static final String VERSION_3 = "quorate/amendments/3";
+  private static final List<Integer> FLAGS = IntStream.range(0, 16).boxed().toList();
+  private static final List<String> LABELS = List.of(UNMARKED, MARKED, VERSION_3);
 
   /** Over 13 million amendments. */
   private static final int MAX_BYTES = 1 << 30;
@@ -44,11 +46,20 @@ public record AmendmentList(
    *
    * @param logged false while she has not learned what became of it
    * @param others the other registrar's signature, if she has seen it
+   * @param givenUp whether it is to be put back only if someone saw it logged
    */
   public record Signed(
-      Amendment amendment, boolean logged, byte[] signature, Optional<byte[]> others) {
+      Amendment amendment,
+      boolean logged,
+      byte[] signature,
+      Optional<byte[]> others,
+      boolean givenUp) {
     public Signed(Amendment amendment, boolean logged, byte[] signature) {
-      this(amendment, logged, signature, Optional.empty());
+      this(amendment, logged, signature, Optional.empty(), false);
+    }
+
+    private boolean needsVersion3() {
+      return others.isPresent() || givenUp;
     }
   }
 
@@ -80,8 +91,8 @@ public record AmendmentList(
 
   public byte[] encode(Manifest manifest, MemberKey key) {
     String label =
-        amendments.stream().anyMatch(one -> one.others.isPresent())
-            ? WITH_OTHERS
+        amendments.stream().anyMatch(Signed::needsVersion3)
+            ? VERSION_3
             : marks.isEmpty() ? UNMARKED : MARKED;
     ByteWriter out = new ByteWriter().raw(magic(label)).u8(registrar).flag(copy.isPresent());
     copy.ifPresent(head -> out.u64(head.size()).raw(head.root().bytes()));
@@ -96,7 +107,8 @@ public record AmendmentList(
                 .u8(
                     (one.logged ? 1 : 0)
                         + (one.amendment.cancels() ? 2 : 0)
-                        + (one.others.isPresent() ? 4 : 0))
+                        + (one.others.isPresent() ? 4 : 0)
+                        + (one.givenUp ? 8 : 0))
                 .raw(one.signature)
                 .raw(one.others.stream().toList()));
     return out.raw(key.signing().signRepeatably(label, manifest.statement(out.bytes()))).bytes();
@@ -130,9 +142,9 @@ public record AmendmentList(
                   .verifies(label, statement, in.raw(Sizes.SIGNATURE)),
               "it is damaged, or is not signed by this election's registrar");
           Require.that(
-              label.equals(WITH_OTHERS)
-                      == amendments.stream().anyMatch(one -> one.others.isPresent())
-                  && (!label.equals(WITH_OTHERS) || manifest.definition().registrars() == 2),
+              label.equals(VERSION_3) == amendments.stream().anyMatch(Signed::needsVersion3)
+                  && (manifest.definition().registrars() == 2
+                      || amendments.stream().allMatch(one -> one.others.isEmpty())),
               "its signatures do not fit its version");
           for (Signed one : amendments) {
             one.others.ifPresent(
@@ -149,12 +161,13 @@ public record AmendmentList(
   private static Signed readOne(ByteReader in) {
     int revoke = in.u32() - 1;
     int activate = in.u32() - 1;
-    int flags = in.oneOf(List.of(0, 1, 2, 3, 4, 5, 6, 7));
+    int flags = in.oneOf(FLAGS);
     return new Signed(
         new Amendment(revoke, activate, (flags & 2) != 0),
         (flags & 1) != 0,
         in.raw(Sizes.SIGNATURE),
-        flags >= 4 ? Optional.of(in.raw(Sizes.SIGNATURE)) : Optional.empty());
+        (flags & 4) != 0 ? Optional.of(in.raw(Sizes.SIGNATURE)) : Optional.empty(),
+        (flags & 8) != 0);
   }
 
   public static AmendmentList read(Path file, Manifest manifest, PublicFiles roll)

@@ -21,6 +21,7 @@ public final class SignedAmendments {
   private final Map<Amendment, SortedMap<Integer, byte[]>> signatures = new LinkedHashMap<>();
 
   private final Set<Amendment> logged = new HashSet<>();
+  private final Set<Amendment> givenUp = new HashSet<>();
 
   public SignedAmendments(int registrars, List<AmendmentList> lists) {
     this.registrars = registrars;
@@ -38,6 +39,9 @@ public final class SignedAmendments {
         one.others()
             .ifPresent(
                 theirs -> onIt.putIfAbsent(AmendmentList.otherThan(list.registrar()), theirs));
+        if (one.givenUp()) {
+          givenUp.add(one.amendment());
+        }
         if (one.logged()) {
           logged.add(one.amendment());
         }
@@ -52,9 +56,13 @@ public final class SignedAmendments {
    */
   public List<Amendment> history(CredentialStates log) {
     return signatures.keySet().stream()
-        .filter(one -> logged.contains(one) || (isWhole(one) && !LostAmendments.isBarred(one, log)))
+        .filter(one -> logged.contains(one) || (isWhole(one) && isOpen(one, log)))
         .sorted(Comparator.comparing(one -> !wasLogged(one)))
         .toList();
+  }
+
+  private boolean isOpen(Amendment one, CredentialStates log) {
+    return !givenUp.contains(one) && !LostAmendments.isBarred(one, log);
   }
 
   /** Whether a registrar saw it logged. */
@@ -65,7 +73,7 @@ public final class SignedAmendments {
   /** How many the log could take, but some registrar's list lacks and none saw logged. */
   public long unanswered(CredentialStates log) {
     return signatures.keySet().stream()
-        .filter(one -> !logged.contains(one) && !isWhole(one) && !LostAmendments.isBarred(one, log))
+        .filter(one -> !logged.contains(one) && !isWhole(one) && isOpen(one, log))
         .count();
   }
 

@@ -203,6 +203,16 @@ final class BoardDecoders extends Samples {
             List.of(new AmendmentList.Signed(new Amendment(1, 6), true, noise(64)))),
         list -> list.encode(amendable.manifest(), registrar),
         input -> AmendmentList.decode(amendable.manifest(), amendable, input));
+    canonical(
+        "amendment-list-3",
+        new AmendmentList(
+            1,
+            Optional.empty(),
+            List.of(
+                new AmendmentList.Signed(
+                    new Amendment(Amendment.NONE, 6), false, noise(64), Optional.empty(), true))),
+        list -> list.encode(amendable.manifest(), registrar),
+        input -> AmendmentList.decode(amendable.manifest(), amendable, input));
     canonical("log-mark", 7L, mark -> LogMarks.encode(mark).body(), LogMarks::decode);
     canonical("tail", new Tail(7, List.of(noise(40), noise(3))), Tail::encode, Tail::decode);
     canonical(

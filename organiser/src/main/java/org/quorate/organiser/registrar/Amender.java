@@ -201,10 +201,10 @@ public final class Amender {
     long missed = HelpDesk.missedChanges(register, states);
     List<String> refusals = new ArrayList<>();
     List<Change> superseded =
-        requestFile == null
-            ? List.of()
-            : new SupersededRequests(register, action, permit.move(), toMake, requests)
-                .among(asKnown);
+        new SupersededRequests(register, action, permit.move(), toMake, requests)
+            .among(asKnown).stream()
+                .filter(begun -> requestFile != null || SecondCodes.bars(register, begun))
+                .toList();
     ChangePlan plan =
         inPlaceOf(
             superseded,
@@ -223,6 +223,14 @@ public final class Amender {
         asKnown.stream().map(Holder::id).filter(pending::containsKey).map(pending::get).toList();
     if (requestFile != null && proposes && !changes.isEmpty()) {
       return propose(requestFile, register, states, changes, refusals);
+    }
+    if (requestFile != null && proposes && !superseded.isEmpty()) {
+      AmendmentRequest.write(requestFile, List.of());
+      desk.warn()
+          .accept(
+              "if the second registrar has begun that, she runs this command too, with "
+                  + requestFile
+                  + ".");
     }
     int barred = refusals.size();
     new ChangePoster(desk).post(register, changes, plan, refusals);

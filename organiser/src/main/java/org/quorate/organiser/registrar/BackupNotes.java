@@ -11,7 +11,7 @@ import org.quorate.election.SmallFile;
 
 /**
  * Says where a register's latest backup is. One note lies beside the register. A snapshot puts that
- * back too, so another lies beside each earlier backup, and names the one that followed it.
+ * back too, so another lies beside each backup, and names any that followed it.
  */
 record BackupNotes(Path register) {
   private static final String KIND = "quorate-backup/1 ";
@@ -38,7 +38,9 @@ record BackupNotes(Path register) {
   }
 
   Optional<Path> after(Path backup) throws IOException {
-    return Files.exists(beside(backup)) ? read(beside(backup)) : Optional.empty();
+    return Files.exists(beside(backup))
+        ? read(beside(backup)).filter(Path::isAbsolute)
+        : Optional.empty();
   }
 
   void nameLatest(Path backup) throws IOException {
@@ -51,7 +53,22 @@ record BackupNotes(Path register) {
   }
 
   void nameNoNext(Path backup) throws IOException {
-    PendingFile.delete(beside(backup));
+    nameNext(backup, none());
+  }
+
+  /**
+   * The backup's disk is there, the backup is not, and the register is no longer the file that was
+   * copied.
+   */
+  boolean wasMovedIntoPlace(Path backup) throws IOException {
+    return Files.notExists(backup)
+        && Files.exists(beside(backup))
+        && after(backup).isEmpty()
+        && !read(beside(backup)).orElse(none()).equals(none());
+  }
+
+  private Path none() throws IOException {
+    return Path.of("none " + Files.getAttribute(register, "creationTime"));
   }
 
   private byte[] naming(Path backup) throws IOException {

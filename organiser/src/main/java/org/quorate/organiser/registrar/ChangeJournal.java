@@ -147,7 +147,10 @@ final class ChangeJournal {
             kind.equals(ASKED) ? DeskProposal.read(fields) : DeskProposal.readUnseen(fields);
         proposals.put(proposal.member().id(), proposal);
       }
-      case TWINS -> twins.add(new Twins(fields.get(0), fields.get(1)));
+      case TWINS -> {
+        twins.add(new Twins(fields.get(0), fields.get(1)));
+        leadToFirstCode(fields.get(1));
+      }
       case DECIDED -> proposals.remove(fields.getFirst());
       default -> {
         return applyChange(kind, fields, standing);
@@ -211,6 +214,7 @@ final class ChangeJournal {
         standing.accept(change.holder().at(change.activate()));
         if (change.activate() == Amendment.NONE) {
           revocations++;
+          leadToFirstCode(id);
         } else if (kind.equals("held")) {
           held.add(change.activate());
         }
@@ -233,6 +237,7 @@ final class ChangeJournal {
       case "strayed" -> strayed.add(change.activate());
       case "refused" -> {
         pending.remove(id);
+        leadToFirstCode(id);
         renaming.remove(id);
         setPromised(change, false);
         copied.remove(change.activate());
@@ -245,6 +250,20 @@ final class ChangeJournal {
       }
     }
     return true;
+  }
+
+  /** Once no second code has this id, it counts as given up for that of her first. */
+  private void leadToFirstCode(String id) {
+    String first = id + SecondCodes.FIRST_CODE;
+    if (twins.contains(new Twins(first, id)) && !pending.containsKey(id)) {
+      Map<Integer, String> live = new HashMap<>(holders);
+      live.remove(Amendment.NONE);
+      logged.forEach(change -> live.remove(change.holder().index()));
+      if (!live.containsValue(id)) {
+        renamed.putIfAbsent(id, renamedTo(first).orElse(first));
+        renamed.remove(id, id);
+      }
+    }
   }
 
   /** The id may now be another person's than the one whom a clerk asked to correct. */

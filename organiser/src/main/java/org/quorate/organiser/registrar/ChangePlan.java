@@ -212,13 +212,8 @@ final class ChangePlan {
     return register
         .find(asked.id())
         .filter(_ -> register.journal().renamedTo(asked.id()).isEmpty())
-        .filter(earlier -> earlier.hasCode() || isSamePerson(asked, earlier))
+        .filter(earlier -> earlier.hasCode() || asked.mayBe(earlier))
         .orElse(register.newcomer(asked.id()));
-  }
-
-  private static boolean isSamePerson(Holder asked, Holder earlier) {
-    return asked.name().isEmpty()
-        || (!earlier.name().isEmpty() && TypedWords.mayBeOneName(asked.name(), earlier.name()));
   }
 
   /** The member as she is to stand, or empty if an earlier run has begun or done this for her. */
@@ -307,9 +302,9 @@ final class ChangePlan {
    */
   private void requireNoOtherPerson(Holder asked, Holder earlier, int code) {
     if (action == Action.ADD && register.journal().isAddition(code)) {
-      doubts.unless(asked.id(), () -> UnkeyedRegister.requireNoTwin(register, asked.id()));
+      doubts.unless(asked.id(), () -> SecondCodes.requireNoTwin(register, asked.id()));
     } else if (action == Action.REPLACE && register.journal().isAddition(code)) {
-      UnkeyedRegister.requireNoTwin(register, asked.id());
+      SecondCodes.requireNoTwin(register, asked.id());
     }
     if (action == Action.ADD
         && !asked.over(earlier, banding).isStoredLike(earlier)

@@ -109,6 +109,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
       }
     }
     notes.forEach(desk.warn());
+    SecondCodes.twinsIn(register).forEach(desk.warn());
     return corrected;
   }
 

@@ -266,7 +266,7 @@ public record HelpDesk(
     new ChangePoster(this).settle(register, states);
     LostChanges lost = LostChanges.in(register, states);
     lost.lines().forEach(warn);
-    UnkeyedRegister.twinsIn(register).forEach(warn);
+    SecondCodes.twinsIn(register).forEach(warn);
     long missed = unknownCodes(register, states);
     if (missed > 0) {
       warn.accept(

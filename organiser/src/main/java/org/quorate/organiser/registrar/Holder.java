@@ -10,6 +10,7 @@ import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.TypedWords;
 import org.quorate.protocol.entries.Amendment;
 
 /**
@@ -236,6 +237,12 @@ public record Holder(
           "the code of %s is for %s. To move her, use `quorate roll replace --move`."
               .formatted(shown(id), banding.describe(banding.bandAt(index))));
     }
+  }
+
+  /** Whether this gives no name, or one like hers. */
+  boolean mayBe(Holder earlier) {
+    return name.isEmpty()
+        || (!earlier.name.isEmpty() && TypedWords.mayBeOneName(name, earlier.name));
   }
 
   boolean givesAnAddress() {

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 
 /**
@@ -99,6 +100,11 @@ final class LatestBackup {
                 Optional<Path> next = disk.get(() -> notes.after(disk.path));
                 if (next.isPresent() && visited.add(disk.path)) {
                   notes.nameLatest(next.get());
+                } else if (disk.get(() -> notes.wasMovedIntoPlace(disk.path))) {
+                  PendingFile.delete(notes.own());
+                  tell.accept(
+                      "%s was put back, and has no backup now. Run `quorate roll backup`."
+                          .formatted(register));
                 }
               });
       if (visited.size() == before) {

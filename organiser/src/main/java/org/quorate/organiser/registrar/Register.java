@@ -72,7 +72,7 @@ final class Register implements AutoCloseable {
     this.file = file;
     this.manifest = manifest;
     banding = Banding.of(manifest.definition());
-    signer = new RegistrarKey(file, manifest);
+    signer = new RegistrarKey(this, file.tables().head, manifest);
   }
 
   ChangeJournal journal() {
@@ -141,9 +141,13 @@ final class Register implements AutoCloseable {
         && banding.bandAt(change.activate()) != banding.bandAt(change.holder().index());
   }
 
-  /** Puts into their rows the details that an earlier release kept in pending changes. */
+  /**
+   * Puts into their rows the details that an earlier release kept in pending changes, or under a
+   * second code.
+   */
   void takeCarriedDetails() throws IOException {
     correct(journal().carried().stream().map(Change::holder).toList());
+    correct(SecondCodes.firstRowsBehind(this));
   }
 
   /** The members whose details were ever corrected, by their codes' places in the roll. */
@@ -167,7 +171,7 @@ final class Register implements AutoCloseable {
 
   /** Her record as {@link #correct} is to change it. */
   Holder correctable(String id) {
-    addition(id).ifPresent(_ -> UnkeyedRegister.requireNoTwin(this, id));
+    addition(id).ifPresent(_ -> SecondCodes.requireNoTwin(this, id));
     return addition(id)
         .map(Change::holder)
         .orElseGet(() -> row(HelpDesk.require(this, id).id()).orElseThrow());
@@ -275,7 +279,9 @@ final class Register implements AutoCloseable {
   void correct(List<Holder> members) throws IOException {
     List<Change> changes = new ArrayList<>();
     List<Change> strayed = new ArrayList<>();
-    for (Holder member : members) {
+    List<Holder> rows = new ArrayList<>(members);
+    members.forEach(member -> SecondCodes.firstRowAfter(this, member).ifPresent(rows::add));
+    for (Holder member : rows) {
       addition(member.id()).ifPresent(begun -> changes.add(new Change(member, begun.activate())));
       Holder earlier = row(member.id()).orElse(null);
       if (earlier != null) {

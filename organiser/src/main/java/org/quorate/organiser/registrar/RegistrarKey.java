@@ -13,15 +13,15 @@ import org.quorate.tlog.TreeHead;
 
 /** Signs the changes in a {@link Register}'s journal, with the key in its head. */
 final class RegistrarKey {
-  private final RegisterAccess file;
+  private final Register register;
   private final Manifest manifest;
   private final Credential credential;
   private final MemberKey key;
 
-  RegistrarKey(RegisterAccess file, Manifest manifest) {
-    this.file = file;
+  RegistrarKey(Register register, List<String> head, Manifest manifest) {
+    this.register = register;
     this.manifest = manifest;
-    credential = RegisterFormat.key(file.tables().head, manifest);
+    credential = RegisterFormat.key(head, manifest);
     key = MemberKey.derive(manifest, List.of(credential)).getFirst();
   }
 
@@ -35,7 +35,7 @@ final class RegistrarKey {
    * each, so the log shows whether it was this file that got a spare or a copy of it.
    */
   byte[] signature(Change change) {
-    return change.amendment().sign(manifest, key, file.journal().mark(change));
+    return change.amendment().sign(manifest, key, register.journal().mark(change));
   }
 
   /** Her signature on an amendment that the journal lacks. */
@@ -46,19 +46,27 @@ final class RegistrarKey {
   /** Every amendment that she has signed and not seen refused. */
   AmendmentList list(Optional<TreeHead> copy) {
     List<AmendmentList.Signed> all = new ArrayList<>();
-    file.journal().logged().forEach(change -> all.add(signed(change, true)));
-    file.journal().pending().values().forEach(change -> all.add(signed(change, false)));
-    file.journal().withdrawn().forEach(one -> all.add(signed(one.change(), false)));
+    register.journal().logged().forEach(change -> all.add(signed(change, true, false)));
+    register
+        .journal()
+        .pending()
+        .values()
+        .forEach(change -> all.add(signed(change, false, SecondCodes.bars(register, change))));
+    register
+        .journal()
+        .withdrawn()
+        .forEach(one -> all.add(signed(one.change(), false, !one.change().holder().hasCode())));
     return new AmendmentList(number(), copy, all);
   }
 
-  private AmendmentList.Signed signed(Change change, boolean logged) {
+  private AmendmentList.Signed signed(Change change, boolean logged, boolean givenUp) {
     return new AmendmentList.Signed(
         change.amendment(),
         logged,
         signature(change),
-        Optional.ofNullable(file.journal().entries().get(change.amendment()))
-            .map(entry -> Amendment.signatureIn(entry, AmendmentList.otherThan(number()))));
+        Optional.ofNullable(register.journal().entries().get(change.amendment()))
+            .map(entry -> Amendment.signatureIn(entry, AmendmentList.otherThan(number()))),
+        givenUp);
   }
 
   byte[] sign(AmendmentList list) {

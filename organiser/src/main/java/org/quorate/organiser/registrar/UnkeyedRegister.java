@@ -1,25 +1,18 @@
 package org.quorate.organiser.registrar;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.quorate.base.Require;
 
 /**
  * Migrates a register of format 4. Its index could lack members, who could then be added again, or
  * have their ids given to others.
  */
 final class UnkeyedRegister {
-  /** Ends the id of a member whose own went to a second code. */
-  private static final String FIRST_CODE = " (first code)";
-
   private final RegisterTables old;
   private final RegisterBuilder fresh;
   private final Consumer<String> tell;
@@ -97,7 +90,7 @@ final class UnkeyedRegister {
   }
 
   private void copyMissed(Holder member, boolean idIsTaken, Likeness amended) throws IOException {
-    String id = idIsTaken ? member.id() + FIRST_CODE : member.id();
+    String id = idIsTaken ? member.id() + SecondCodes.FIRST_CODE : member.id();
     fresh.member(member.withId(id));
     if (idIsTaken) {
       fresh.copyLine(ChangeJournal.TWINS, List.of(id, member.id()));
@@ -105,39 +98,5 @@ final class UnkeyedRegister {
     for (Holder other : amended.othersLike(member)) {
       fresh.copyLine(ChangeJournal.TWINS, List.of(id, other.id()));
     }
-  }
-
-  /** A sentence for each pair that a migration found, for as long as both have codes, or are to. */
-  static List<String> twinsIn(Register register) {
-    return twinsIn(register, _ -> true);
-  }
-
-  /** Refuses the id of an unfinished addition that may be a second code. */
-  static void requireNoTwin(Register register, String id) {
-    List<String> twins = twinsIn(register, id::equals);
-    Require.that(twins.isEmpty(), String.join(" ", twins));
-  }
-
-  private static List<String> twinsIn(Register register, Predicate<String> secondId) {
-    List<String> lines = new ArrayList<>();
-    for (ChangeJournal.Twins pair : register.journal().twins()) {
-      List<String> both =
-          Stream.of(pair.first(), pair.second())
-              .flatMap(
-                  id ->
-                      register
-                          .find(id)
-                          .filter(Holder::hasCode)
-                          .or(() -> register.journal().pending(id).map(register::after))
-                          .stream())
-              .map(Holder::describe)
-              .toList();
-      if (both.size() == 2 && secondId.test(pair.second())) {
-        lines.add(
-            "one person may have two codes, since an earlier release did not find her: %s and %s. If so, use `quorate roll revoke` on one that has not voted. If both have, tell the returning officer."
-                .formatted(both.getFirst(), both.getLast()));
-      }
-    }
-    return lines;
   }
 }

@@ -239,11 +239,11 @@ class FrozenRegistrarTest {
       Holder first = register.find("3 (first code)").orElseThrow();
       assertEquals(3, register.find("3").orElseThrow().index());
       assertTrue(register.search("first code", 9).members().contains(first));
-      OpenRoll.assertHolds("3 (first code)", UnkeyedRegister.twinsIn(register));
+      OpenRoll.assertHolds("3 (first code)", SecondCodes.twinsIn(register));
       var revoke = List.of(new Register.Change(first, Amendment.NONE));
       register.begin(revoke);
       register.logged(revoke);
-      assertEquals(List.of(), UnkeyedRegister.twinsIn(register));
+      assertEquals(List.of(), SecondCodes.twinsIn(register));
     }
   }
 

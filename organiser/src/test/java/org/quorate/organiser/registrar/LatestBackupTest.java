@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -275,5 +276,18 @@ class LatestBackupTest {
     Files.write(roll.secret(1), snapshot);
     Files.write(note, itsNote);
     assertEquals(CORRECTED.email(), roll.member("M2").email(), "the correction is lost");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatIsMovedOrCopiedIntoTheRegistersPlaceWorksAtOnce(boolean moves) throws IOException {
+    if (moves) {
+      Files.move(backup, roll.secret(1), StandardCopyOption.REPLACE_EXISTING);
+    } else {
+      Files.copy(backup, roll.secret(1), StandardCopyOption.REPLACE_EXISTING);
+    }
+    roll.correct(CORRECTED);
+    assertEquals(CORRECTED.email(), roll.member("M2").email());
+    assertEquals(moves, roll.notes.toString().contains("no backup now"));
   }
 }

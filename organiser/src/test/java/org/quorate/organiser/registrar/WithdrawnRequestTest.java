@@ -113,4 +113,22 @@ class WithdrawnRequestTest {
     assertHolds("has not voted", roll.desk(2).lookUp("X1"));
     assertEquals(roll.desk(1).lookUp("X1"), roll.desk(2).lookUp("X1"));
   }
+
+  @Test
+  void aWithdrawnAdditionThatTheSecondHadBegunIsNotPutBackAndEndsInHerFileToo() throws IOException {
+    Holder late = Holder.named("N1", "Nia", "n@example.org").with(Map.of("Branch", "North"));
+    roll.board.posts = MemoryBoard.Posts.LOST;
+    assertRefused("did not answer", () -> run(Action.ADD, late, 1, 2));
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    Files.delete(dir.resolve("request"));
+    run(Action.REVOKE, OpenRoll.id("N1"), 1);
+    for (int k : List.of(1, 2)) {
+      new RollRecovery(roll.desk(k)).repost(List.of(), dir.resolve("list"));
+    }
+    assertEquals(0, roll.board.amendments());
+    run(Action.REVOKE, OpenRoll.id("N1"), 2);
+    try (Register register = roll.desk(2).open()) {
+      assertEquals(Map.of(), register.journal().pending());
+    }
+  }
 }
