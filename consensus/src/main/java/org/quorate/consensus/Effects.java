@@ -9,8 +9,12 @@ import java.util.List;
  * #wakeAt} or when a message has come.
  */
 public final class Effects {
-  /** A message for one other replica. It may be lost. */
-  public record Send(int to, Message message) {}
+  /**
+   * A message for one other replica. It may be lost.
+   *
+   * @param repeat whether it only makes up for one that may have been lost
+   */
+  public record Send(int to, Message message, boolean repeat) {}
 
   private final int[] others;
   private final List<Message> journal = new ArrayList<>();
@@ -49,7 +53,17 @@ public final class Effects {
   }
 
   void send(int to, Message message) {
-    sends.add(new Send(to, message));
+    sends.add(new Send(to, message, false));
+  }
+
+  void repeat(int to, Message message) {
+    sends.add(new Send(to, message, true));
+  }
+
+  void repeatToAll(Message message) {
+    for (int to : others) {
+      repeat(to, message);
+    }
   }
 
   void broadcast(Message message) {

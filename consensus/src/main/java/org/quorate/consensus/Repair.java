@@ -17,6 +17,7 @@ final class Repair {
   private final Recovery recovery;
   private final BooleanSupplier joining;
   private final @Nullable Status[] unanswered;
+  private final @Nullable Status[] answered;
   private long calling;
   private long lastBeatAt = -Timing.NEVER;
   private long proposalRepeatedAt = -Timing.NEVER;
@@ -47,6 +48,7 @@ final class Repair {
     this.peers = peers;
     this.recovery = own;
     unanswered = new Status[members.size() + 1];
+    answered = new Status[members.size() + 1];
   }
 
   /** Notes a status for the next step. Call it before {@link PeerStatuses} hears of it. */
@@ -146,7 +148,7 @@ final class Repair {
       proposalRepeatedAt = now;
       for (int peer : others) {
         if (round.vote(Kind.NOTARIZE, peer) == null) {
-          effects.send(peer, proposal.block());
+          effects.repeat(peer, proposal.block());
         }
       }
     }
@@ -154,7 +156,7 @@ final class Repair {
     BlockId tip = tree.footing(round.number).block();
     Round uncommitted = tip == null ? null : tree.find(tip.round());
     if (uncommitted != null) {
-      uncommitted.certificates().forEach(effects::broadcast);
+      uncommitted.certificates().forEach(effects::repeatToAll);
       repeatVotes(uncommitted, effects);
     }
   }
@@ -166,23 +168,30 @@ final class Repair {
       // lacks.
       boolean doubtful = kind == Kind.FINALIZE && round.number <= recovery.abstainsThrough();
       if (own != null && round.lacks(kind) && !doubtful) {
-        effects.broadcast(own);
+        effects.repeatToAll(own);
       }
     }
   }
 
+  /** The answer to a peer that has got no further since its last status is a repeat. */
   private void fillGaps(int peer, Status theirs, long round, Effects effects) {
+    Status last = answered[peer];
+    answered[peer] = theirs;
+    Consumer<Message> send =
+        last != null && last.round() == theirs.round() && last.committed() == theirs.committed()
+            ? message -> effects.repeat(peer, message)
+            : message -> effects.send(peer, message);
     QuorumCertificate lastCommit = tree.lastCommit();
     if (lastCommit != null && theirs.committed() < lastCommit.round()) {
-      effects.send(peer, lastCommit);
+      send.accept(lastCommit);
     }
-    sendCertificates(peer, theirs.round(), round - 1, effects);
-    sendCertificates(peer, theirs.committed(), theirs.missing(), effects);
+    sendCertificates(theirs.round(), round - 1, send);
+    sendCertificates(theirs.committed(), theirs.missing(), send);
   }
 
-  private void sendCertificates(int peer, long first, long last, Effects effects) {
+  private void sendCertificates(long first, long last, Consumer<Message> send) {
     for (Round round : tree.between(Math.max(first, last - ROUNDS_PER_ANSWER + 1), last)) {
-      round.certificates().forEach(certificate -> effects.send(peer, certificate));
+      round.certificates().forEach(send);
     }
   }
 }

@@ -20,7 +20,7 @@ public final class ClientScope implements Network {
 
   private final HttpNetwork network;
   private final Dialer dialer;
-  private final Wire wire;
+  final Wire wire;
   private final List<Lane> lanes;
   private final boolean oneOfMany;
   private final AtomicInteger made = new AtomicInteger();

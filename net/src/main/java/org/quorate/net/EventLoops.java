@@ -18,6 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -70,6 +71,13 @@ final class EventLoops {
 
   static ServerChannel newServerSocket() {
     return EPOLL ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  /** The kernel's smoothed round trip, which only epoll gives. */
+  static Duration roundTrip(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && socket.isActive()
+        ? Duration.of(socket.tcpInfo().rtt(), ChronoUnit.MICROS)
+        : Duration.ZERO;
   }
 
   /** Runs a task later, on the loop. False if the loop has shut down. */

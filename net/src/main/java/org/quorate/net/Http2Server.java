@@ -134,6 +134,11 @@ final class Http2Server extends Http2EventAdapter implements ServerConnection.Pr
   }
 
   @Override
+  public boolean isPeerSilentSince(long time) {
+    return connection.isPeer() && codec.heardAt - time < 0;
+  }
+
+  @Override
   public void goAway() {
     int last = codec.connection().remote().lastStreamCreated();
     var _ =

@@ -59,6 +59,7 @@ public final class BatchCertifier<B> {
     private final long sentAt;
     private boolean late;
     private boolean isTrial;
+    private boolean isStored;
     private long failedAt = Timing.NEVER;
 
     private Ask(Flight<B> flight, int replica, int worker, boolean verify, long sentAt) {
@@ -84,6 +85,11 @@ public final class BatchCertifier<B> {
 
     public boolean verify() {
       return verify;
+    }
+
+    /** Whether that worker has just acknowledged the batch, and so need not be sent it again. */
+    public boolean isStored() {
+      return isStored;
     }
   }
 
@@ -428,6 +434,7 @@ public final class BatchCertifier<B> {
   private Ask<B> send(Flight<B> flight, int replica, int worker, boolean verify, long now) {
     Ask<B> ask = new Ask<>(flight, replica, worker, verify, now);
     ask.late = flight.wereLate.contains(record(replica, worker));
+    ask.isStored = flight.signed.getOrDefault(record(replica, worker), false);
     flight.asks.add(ask);
     asks.add(ask);
     if (verify && replica != self) {

@@ -108,7 +108,13 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                 keys.cosigner(),
                 replica.clock()),
             Timing.DEFAULT);
-    sequencer = Sequencer.start(config, folder, this::send, this::sendStretches, replica.onFatal());
+    sequencer =
+        Sequencer.start(
+            config,
+            folder,
+            new PeerOutbox(peers, consensusPath),
+            this::sendStretches,
+            replica.onFatal());
     if (sequencer.status().joining()) {
       LoggerFactory.getLogger(LocalSequencer.class)
           .warn("replica {} is joining: {}", peers.self(), LateStart.JOINING.cause());
@@ -119,10 +125,6 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     replica
         .metrics()
         .gauge("quorate.sequencer.round", "The consensus round", () -> sequencer.status().round());
-  }
-
-  private void send(int to, byte[] message) {
-    peers.tell(others.get(to - 1), Request.post(consensusPath, message));
   }
 
   private void sendStretches(int to, byte[] message, long restoredRound) {

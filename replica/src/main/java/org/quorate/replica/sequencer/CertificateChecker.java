@@ -264,23 +264,27 @@ final class CertificateChecker {
     }
   }
 
-  /** Sends what is new or stale, and returns when to run again at the latest. */
-  long spread(long now, EnvelopeBuilder mail) {
+  /** Sends what is stale, and returns when to run again at the latest. */
+  long spreadAgain(long now, EnvelopeBuilder repeats) {
     long gap = 2 * timing.beatMs();
     if (now >= resendAt && !pool.isEmpty()) {
       resendAt = now + gap;
       for (Certificate certificate : pool.stale(now - gap, RESEND_BYTES)) {
-        unspread.add(certificate);
+        Arrays.stream(others).forEach(peer -> repeats.add(peer, certificate));
         pool.add(certificate, now);
       }
     }
+    return pool.isEmpty() ? Timing.NEVER : resendAt;
+  }
+
+  /** The same for what is new. */
+  long spread(long now, EnvelopeBuilder mail) {
     if (now >= blockExpectedUntil || Arrays.stream(others).allMatch(mail::hasMailFor)) {
       for (int peer : others) {
         unspread.forEach(certificate -> mail.add(peer, certificate));
       }
       unspread.clear();
     }
-    long dueAt = unspread.isEmpty() ? checkAt() : blockExpectedUntil;
-    return Math.min(dueAt, pool.isEmpty() ? Timing.NEVER : resendAt);
+    return unspread.isEmpty() ? checkAt() : blockExpectedUntil;
   }
 }

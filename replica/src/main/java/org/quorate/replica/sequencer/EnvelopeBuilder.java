@@ -44,6 +44,11 @@ final class EnvelopeBuilder {
             outbox.send(peer, new Envelope(List.of(), List.of(history), List.of()).encode()));
   }
 
+  /** As {@link #sendAll}, for a builder that has gathered only repeats. */
+  void repeatAll(Outbox outbox) {
+    envelopes.forEach(outbox::repeat);
+  }
+
   private Envelope envelope(int peer) {
     return envelopes.computeIfAbsent(
         peer,

@@ -114,7 +114,7 @@ final class HeadCertifier {
    *
    * @return when to run again at the latest
    */
-  long run(long now, EnvelopeBuilder mail) {
+  long run(long now, EnvelopeBuilder mail, EnvelopeBuilder repeats) {
     boolean first = latest == null;
     for (TreeHead head; (head = unsigned.pollFirst()) != null; ) {
       Own own = new Own(head, heads.sign(head));
@@ -143,7 +143,7 @@ final class HeadCertifier {
     boolean ask = now >= askAt;
     for (int peer : others) {
       if (latest != null && (ask || asking[peer])) {
-        mail.add(peer, new HeadVote(latest.head().size(), latest.signature(), ask));
+        repeats.add(peer, new HeadVote(latest.head().size(), latest.signature(), ask));
       }
       asking[peer] = false;
       offers.get(peer).headMap(certifiedSize, true).clear();

@@ -246,18 +246,20 @@ final class SequencerCore implements AutoCloseable {
     }
 
     EnvelopeBuilder mail = new EnvelopeBuilder();
+    EnvelopeBuilder repeats = new EnvelopeBuilder();
     unsent.stream()
         .flatMap(effects -> effects.sends().stream())
-        .filter(send -> !(send.message() instanceof Block))
-        .forEach(send -> mail.add(send.to(), send.message()));
+        .filter(send -> !leavesEarly(send))
+        .forEach(send -> (send.repeat() ? repeats : mail).add(send.to(), send.message()));
     unsent.clear();
 
     dropCommitted();
-    long gossipAt = gossip.spread(now, mail);
-    long headsAt = simplex.isReady() ? heads.run(now, mail) : Timing.NEVER;
+    long gossipAt = Math.min(gossip.spread(now, mail), gossip.spreadAgain(now, repeats));
+    long headsAt = simplex.isReady() ? heads.run(now, mail, repeats) : Timing.NEVER;
     long acksAt = ackMail.run(simplex::proposesSoon, now, mail);
     mail.sendAll(outbox);
 
+    repeats.repeatAll(outbox);
     journal.compactIfLarge(simplex::snapshot);
     chain.compactIfDue(sealer.sealed());
     return Math.min(Math.min(wakeAt, acksAt), Math.min(headsAt, gossipAt));
@@ -311,12 +313,16 @@ final class SequencerCore implements AutoCloseable {
   private void sendEarly(Effects effects, Outbox outbox) {
     EnvelopeBuilder mail = new EnvelopeBuilder();
     effects.sends().stream()
-        .filter(send -> send.message() instanceof Block)
+        .filter(SequencerCore::leavesEarly)
         .forEach(send -> mail.add(send.to(), send.message()));
     if (diskIsSlow) {
       var _ = gossip.spread(now, mail);
     }
     mail.sendAll(outbox);
+  }
+
+  private static boolean leavesEarly(Effects.Send send) {
+    return send.message() instanceof Block && !send.repeat();
   }
 
   private Witnesses.@Nullable Saved beyondTheLog() {

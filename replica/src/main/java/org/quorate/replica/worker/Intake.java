@@ -11,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.quorate.base.Batcher;
 import org.quorate.base.Malformed;
+import org.quorate.base.Overloaded;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.Proven;
@@ -267,7 +268,10 @@ final class Intake implements AutoCloseable {
   }
 
   private CompletableFuture<Response> outcome(Item item) {
-    return waiters.await(() -> log.decidedAt(item)).thenCompose(position -> answer(item, position));
+    CompletableFuture<Long> covered = waiters.await(() -> log.decidedAt(item));
+    sender.ifGivenBack(
+        item, () -> covered.completeExceptionally(new Overloaded("the way to the other replicas")));
+    return covered.thenCompose(position -> answer(item, position));
   }
 
   private CompletableFuture<Response> answer(Item item, long position) {

@@ -376,6 +376,11 @@ final class WorkerStore implements Closeable {
         : Response.busy(STEP, "this worker is reading its batches").now();
   }
 
+  /** Reads a batch on a peer's behalf. */
+  CompletableFuture<Optional<byte[]>> batch(Digest digest) {
+    return forPeers.run(() -> Optional.ofNullable(batches.get(digest)));
+  }
+
   private CompletableFuture<Response> heldBatches(Request request) {
     List<Digest> digests = PeerProtocol.decodeDigests(request.body());
     return forPeers.run(

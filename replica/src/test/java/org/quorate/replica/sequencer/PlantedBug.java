@@ -39,7 +39,7 @@ enum PlantedBug {
       "Recovery",
       "return toVote.areEnough(round.givenUpCount(), now, effects);",
       "return false;"),
-  NEVER_REPEATS_VOTES("consensus", "Repair", "effects.broadcast(own);", ""),
+  NEVER_REPEATS_VOTES("consensus", "Repair", "effects.repeatToAll(own);", ""),
   FORGETS_BLOCKS_IT_VOTED_FOR("consensus", "Simplex", "effects.record(block); cast(", "cast("),
   SENDS_VOTES_UNSYNCED("replica/sequencer", "SequencerCore", "journal.sync();", ""),
   SIGNS_HEADS_UNSYNCED("replica/sequencer", "ChainStore", "log.sync();", ""),

@@ -121,9 +121,8 @@ final class TestBoard implements AutoCloseable {
             .toList();
     election =
         settings
-            .apply(LocalElection.builder(authorities, replicas))
+            .apply(LocalElection.builder(authorities, replicas).questions(3))
             .members(MEMBERS)
-            .questions(3)
             .threshold(4)
             .ownReplicas()
             .create(folder.resolve("set-up"));
@@ -322,8 +321,11 @@ final class TestBoard implements AutoCloseable {
   }
 
   List<byte[]> ballots(int from, int to) throws IOException {
-    return caster.cast(
-        keys(from, to), Collections.nCopies(to - from, new boolean[] {true, false, true}));
+    return ballots(from, to, new boolean[] {true, false, true});
+  }
+
+  List<byte[]> ballots(int from, int to, boolean[] answers) throws IOException {
+    return caster.cast(keys(from, to), Collections.nCopies(to - from, answers));
   }
 
   byte[] ballot(int member) throws IOException {
