@@ -1,5 +1,6 @@
 package org.quorate.consensus;
 
+import java.util.function.Consumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Vote.Kind;
