@@ -1,7 +1,7 @@
 package org.quorate.consensus;
 
-import java.util.function.Consumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.consensus.Vote.Kind;
 

@@ -22,7 +22,8 @@ final class Pace {
 
   /** The wait behind so many, or {@link Beat#NOT_MOVING}. */
   int quote(long ahead, long now) {
-    if (now - movedAt > STALLED) {
+    // Nothing is left to count if the caller read its clock before a long pause.
+    if (now - movedAt > STALLED || count(now) == 0) {
       return Beat.NOT_MOVING;
     }
     return (int) Math.min(Integer.MAX_VALUE, ahead * span(now) / count(now));

@@ -1,7 +1,6 @@
 package org.quorate.replica.acks;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -319,18 +318,20 @@ public final class BatchCertifier<B> {
 
   /**
    * Whether one more may be asked to verify ballots. Of 2f + 1 who have been, f + 1 are honest, so
-   * if those are all late the board is behind, and to ask others would put it further behind.
+   * if those are all late the board is behind, and to ask others would put it further behind. A
+   * replica has one of those places, however many workers it has.
    */
   private boolean mayVerify(Flight<B> flight, int replica) {
-    List<Integer> owing =
-        flight.asks.stream()
-            .filter(ask -> ask.verify && !ask.isTrial && ask.failedAt == Timing.NEVER)
-            .map(Ask::replica)
-            .toList();
-    long engaged =
-        owing.size()
-            + Arrays.stream(flight.acks).filter(ack -> ack != null && ack.verified()).count();
-    if (engaged > 2L * members.faults()) {
+    Set<Integer> engaged = new HashSet<>();
+    flight.asks.stream()
+        .filter(ask -> ask.verify && !ask.isTrial && ask.failedAt == Timing.NEVER)
+        .forEach(ask -> engaged.add(ask.replica));
+    for (Ack ack : flight.acks) {
+      if (ack != null && ack.verified()) {
+        engaged.add(ack.replica());
+      }
+    }
+    if (engaged.size() > 2 * members.faults() || engaged.contains(replica)) {
       return false;
     }
     int missing = missing(flight, replica);
@@ -339,7 +340,7 @@ public final class BatchCertifier<B> {
     }
     // None of its workers has shown that it is alive, so it gets a place only for a likely one.
     int next = freeWorker(flight, replica, true);
-    return missing == 1 && !owing.contains(replica) && next >= 0 && record(replica, next).isQuick();
+    return missing == 1 && next >= 0 && record(replica, next).isQuick();
   }
 
   private void askToStore(Flight<B> flight, int replica, int worker, long now) {

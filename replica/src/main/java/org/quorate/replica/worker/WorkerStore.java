@@ -66,7 +66,7 @@ final class WorkerStore implements Closeable {
 
   private final ReadPool forVoters;
   private final ReadPool forReaders;
-  private final ReadPool forPeers;
+  private final PeerReads forPeers;
   private final List<RepeatedTask> chores = new ArrayList<>();
 
   /** The head that an earlier run saved, until the log has reached it again. */
@@ -87,7 +87,7 @@ final class WorkerStore implements Closeable {
     recent = new AtomicReferenceArray<>(room.atMost(4) * Tile.WIDTH);
     forVoters = new ReadPool("read-entry", room.atMost(8), 2048);
     forReaders = new ReadPool("read-bundle", room.atMost(8), 256);
-    forPeers = new ReadPool("read-batch", room.atMost(2), 1024);
+    forPeers = new PeerReads(room.atMost(2), replica.peers().count());
     batches = new BatchStore(folder, disk);
     files = new BundleFiles(folder);
     finder =
@@ -359,6 +359,7 @@ final class WorkerStore implements Closeable {
   private CompletableFuture<Response> heldBundles(Request request) {
     long from = PathNumbers.after(PeerProtocol.BUNDLES, request, 1)[0];
     return forPeers.run(
+        replica.peers().sender(request),
         () ->
             Response.ok(
                 BundleHolders.encode(from, log.tree().size() / Tile.WIDTH, bundler::holds)));
@@ -369,6 +370,7 @@ final class WorkerStore implements Closeable {
     Digest after = Digest.of(request.body());
     return indexed.isDone()
         ? forPeers.run(
+            replica.peers().sender(request),
             () ->
                 Response.ok(
                     PeerProtocol.encodeDigests(
@@ -376,14 +378,17 @@ final class WorkerStore implements Closeable {
         : Response.busy(STEP, "this worker is reading its batches").now();
   }
 
-  /** Reads a batch on a peer's behalf. */
-  CompletableFuture<Optional<byte[]>> batch(Digest digest) {
-    return forPeers.run(() -> Optional.ofNullable(batches.get(digest)));
+  /** Reads the batch whose digest a peer has sent. */
+  CompletableFuture<Optional<byte[]>> batch(Request request) {
+    Digest digest = Digest.of(request.body());
+    return forPeers.run(
+        replica.peers().sender(request), () -> Optional.ofNullable(batches.get(digest)));
   }
 
   private CompletableFuture<Response> heldBatches(Request request) {
     List<Digest> digests = PeerProtocol.decodeDigests(request.body());
     return forPeers.run(
+        replica.peers().sender(request),
         () -> {
           List<byte[]> held = new ArrayList<>();
           int bytes = 0;
@@ -400,7 +405,9 @@ final class WorkerStore implements Closeable {
 
   private CompletableFuture<Response> remainsOfBatches(Request request) {
     List<Digest> digests = PeerProtocol.decodeDigests(request.body());
-    return forPeers.run(() -> Response.ok(PeerProtocol.join(batches.remains(digests))));
+    return forPeers.run(
+        replica.peers().sender(request),
+        () -> Response.ok(PeerProtocol.join(batches.remains(digests))));
   }
 
   /** Reads {@code from/to} at the end of a path. */
@@ -417,6 +424,7 @@ final class WorkerStore implements Closeable {
     long first = range[0] % Tile.WIDTH;
     long count = range[1] - range[0];
     return forPeers.run(
+        replica.peers().sender(request),
         () -> {
           byte[] file = files.read(range[0] / Tile.WIDTH);
           return Response.ok(
@@ -436,7 +444,8 @@ final class WorkerStore implements Closeable {
     writer.close();
     batches.close();
     chores.forEach(RepeatedTask::close);
-    List.of(forVoters, forReaders, forPeers).forEach(ReadPool::close);
+    List.of(forVoters, forReaders).forEach(ReadPool::close);
+    forPeers.close();
     saved.close();
   }
 }

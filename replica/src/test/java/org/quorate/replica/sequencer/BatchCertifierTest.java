@@ -129,6 +129,30 @@ class BatchCertifierTest {
     return verifications;
   }
 
+  /** B1501. Replicas 1 and 2 store at once, and hold every request to verify for ever. */
+  @Test
+  void liarsWithManyWorkersDoNotTakeEveryVerifiersPlace() {
+    var certifier =
+        new BatchCertifier<BatchHeader>(7, List.of(3, 3, 1, 1, 1, 1, 1), FakeKeys::checkAcks);
+    BatchHeader header = new BatchHeader(7, 0, LocalBoard.ballots(0, 1));
+    List<Ask<BatchHeader>> open = new ArrayList<>(certifier.start(header, header, 0).asks());
+    boolean certified = false;
+    for (long now = 1; now < TIMEOUT && !certified; now++) {
+      open.addAll(certifier.tick(now).asks());
+      for (Ask<BatchHeader> ask : List.copyOf(open)) {
+        // The honest ones are late at first, so the liars seem the better choice.
+        if (ask.replica() <= 2 ? !ask.verify() : now > 400) {
+          open.remove(ask);
+          Ack ack = FakeKeys.ack(ask.replica(), header.digest(), ask.verify());
+          Actions<BatchHeader> actions = certifier.answered(ask, ack.signature(), now);
+          open.addAll(actions.asks());
+          certified |= !actions.certificates().isEmpty();
+        }
+      }
+    }
+    assertTrue(certified, "it waits for " + open.stream().map(Ask::replica).toList());
+  }
+
   /** Answers take a round trip of 60 ms, and 5 more to verify. */
   private static long certifyFarApart(
       BatchCertifier<BatchHeader> certifier, int batch, int silentVerifiers) {
