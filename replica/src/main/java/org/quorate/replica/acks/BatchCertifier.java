@@ -1,7 +1,6 @@
 package org.quorate.replica.acks;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,6 +58,7 @@ public final class BatchCertifier<B> {
     private final long sentAt;
     private boolean late;
     private boolean isTrial;
+    private boolean isStored;
     private long failedAt = Timing.NEVER;
 
     private Ask(Flight<B> flight, int replica, int worker, boolean verify, long sentAt) {
@@ -84,6 +84,11 @@ public final class BatchCertifier<B> {
 
     public boolean verify() {
       return verify;
+    }
+
+    /** Whether that worker has just acknowledged the batch, and so need not be sent it again. */
+    public boolean isStored() {
+      return isStored;
     }
   }
 
@@ -313,18 +318,20 @@ public final class BatchCertifier<B> {
 
   /**
    * Whether one more may be asked to verify ballots. Of 2f + 1 who have been, f + 1 are honest, so
-   * if those are all late the board is behind, and to ask others would put it further behind.
+   * if those are all late the board is behind, and to ask others would put it further behind. A
+   * replica has one of those places, however many workers it has.
    */
   private boolean mayVerify(Flight<B> flight, int replica) {
-    List<Integer> owing =
-        flight.asks.stream()
-            .filter(ask -> ask.verify && !ask.isTrial && ask.failedAt == Timing.NEVER)
-            .map(Ask::replica)
-            .toList();
-    long engaged =
-        owing.size()
-            + Arrays.stream(flight.acks).filter(ack -> ack != null && ack.verified()).count();
-    if (engaged > 2L * members.faults()) {
+    Set<Integer> engaged = new HashSet<>();
+    flight.asks.stream()
+        .filter(ask -> ask.verify && !ask.isTrial && ask.failedAt == Timing.NEVER)
+        .forEach(ask -> engaged.add(ask.replica));
+    for (Ack ack : flight.acks) {
+      if (ack != null && ack.verified()) {
+        engaged.add(ack.replica());
+      }
+    }
+    if (engaged.size() > 2 * members.faults() || engaged.contains(replica)) {
       return false;
     }
     int missing = missing(flight, replica);
@@ -333,7 +340,7 @@ public final class BatchCertifier<B> {
     }
     // None of its workers has shown that it is alive, so it gets a place only for a likely one.
     int next = freeWorker(flight, replica, true);
-    return missing == 1 && !owing.contains(replica) && next >= 0 && record(replica, next).isQuick();
+    return missing == 1 && next >= 0 && record(replica, next).isQuick();
   }
 
   private void askToStore(Flight<B> flight, int replica, int worker, long now) {
@@ -428,6 +435,7 @@ public final class BatchCertifier<B> {
   private Ask<B> send(Flight<B> flight, int replica, int worker, boolean verify, long now) {
     Ask<B> ask = new Ask<>(flight, replica, worker, verify, now);
     ask.late = flight.wereLate.contains(record(replica, worker));
+    ask.isStored = flight.signed.getOrDefault(record(replica, worker), false);
     flight.asks.add(ask);
     asks.add(ask);
     if (verify && replica != self) {
