@@ -31,7 +31,7 @@ class BookBackupTest {
 
   @BeforeEach
   void backUp() throws IOException {
-    secret = new OpenRoll(dir, 1, 6, 4, "Branch", draft -> draft).desk(1).turns().path();
+    secret = new OpenRoll(dir, 1, 6, 1).desk(1).turns().path();
     copy = Files.createDirectory(dir.resolve("safe")).resolve("copy");
     RegisterBackup.make(secret, copy, told::add);
     backup = new BookBackup(secret, CLOCK, told::add);

@@ -208,7 +208,7 @@ class MailTroubleTest {
   @Test
   void aFullOldMailboxDoesNotBlockHerNewAddress() throws Exception {
     Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
-    work.book().add(DeskBook.COMMAND, carl);
+    work.book().add(DeskBook.COMMAND, carl.name(), "", carl.role(), carl.limit());
     Holder seen = roll.member("M1");
     work.askCorrection(
         carl,
@@ -256,7 +256,7 @@ class MailTroubleTest {
     roll.correct(OpenRoll.id("M1").with(Map.of("Street", "Flat 2\r\n1 Pear Lane")));
     work.live().refresh();
     Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
-    work.book().add(DeskBook.COMMAND, carl);
+    work.book().add(DeskBook.COMMAND, carl.name(), "", carl.role(), carl.limit());
     Holder seen = roll.member("M1");
     List<String> posted =
         seen.details().cells().stream()
@@ -274,11 +274,11 @@ class MailTroubleTest {
   @Test
   void aRemovedClerksRequestStaysVoidWhenHerNameIsGivenAgain() throws Exception {
     Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
-    work.book().add("olive", carl);
+    work.book().add("olive", carl.name(), "", carl.role(), carl.limit());
     Holder seen = roll.member("M1");
     work.askCorrection(carl, seen, new Holder(seen.index(), "M1", "Al", HERS, "", seen.details()));
     work.book().remove("olive", "carl");
-    work.book().add("olive", carl);
+    work.book().add("olive", carl.name(), "", carl.role(), carl.limit());
     Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
     assertRefused("ASKER_GONE", () -> work.approve(olive, work.live().proposals().getFirst()));
   }
