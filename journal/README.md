@@ -25,6 +25,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [scores-and-rankings](scores-and-rankings.md) | Their bits, abstention, ties, and the control on the page |
 | [firefox-pictures](firefox-pictures.md) | Keeping Firefox from saving a picture of her answers |
 | [leads-page](leads-page.md) | How leads on the voting page and on secrecy ended |
+| [leads-preparing](leads-preparing.md) | How leads on preparing an election and on the desk ended |
+| [leads-results](leads-results.md) | How leads on results, paper and the monitor ended |
 | [paper-and-device-check](paper-and-device-check.md) | Envelope codes, groups and stand-in counts for paper; closing the device check's holes |
 | [presentation](presentation.md) | Which of logo, photos and order are signed, and what each could leak |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
