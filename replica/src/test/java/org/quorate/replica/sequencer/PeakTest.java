@@ -166,13 +166,12 @@ class PeakTest {
   }
 
   @Test
-  @KnownBug(id = "B811", failsWith = "healthy 16, around 49, lasting 19")
   void threeReplicasTurnSlowBy50Ms() {
     threeReplicasTurnSlow(50);
   }
 
   @Test
-  @KnownBug(id = "B811", failsWith = "healthy 16, around 49, lasting 19")
+  @KnownBug(id = "B811", failsWith = "healthy 16, around 50, lasting 19")
   void threeReplicasTurnSlowBy300Ms() {
     threeReplicasTurnSlow(300);
   }
