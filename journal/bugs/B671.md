@@ -10,6 +10,20 @@ State: open
 - **What remains:** Receipts dip while a line first fills, to 72% of capacity in simulation. `LevelReceiptsTest.receiptsStayLevelFromTheFirstSecondsOfABurst` is expected to fail.
   On separate machines they [still fell by a fifth](../masks-ordered-twice.md#what-it-does-not-explain) as the crowd outside grew, which no test covers.
 
+## A shorter line, or one that fills more slowly
+
+The dip is the handshakes of those who join the line, paid early. We tried to spread them out, in the simulated burst of that test. Figures are shares of the receipts with a short line. The tests ask for 0.9 at first, and for 0.95 later ([B1000](B1000.md)).
+
+| | first 5 s | next 5 s | worst 5 s after those |
+|---|---|---|---|
+| As it is | 0.70 | 0.89 | 0.91 |
+| A member earns 1.5 handshakes at most, and not 3 | 0.71 | 0.90 | 0.92 |
+| 1.3, from a line of 250 ms on | 0.77 | 0.93 | 0.90 |
+| The line settles at 3 s, and not 8 | 0.73 | 0.97 | 0.87 |
+| At 1 s, from a line of 250 ms on | 0.86 | 1.01 | 0.85 |
+
+None passes, so none was kept. A shorter line also leaves more members outside, where they wait in no order.
+
 ## A restart of the whole board, far past capacity
 
 One drill had 7 authorities and 4 replicas on two cores of a busy machine. It offered 250 members a second for 25 s and 800 for 5 s, and then killed every replica for 4 s. It ran once before the fixes of [B751](B751.md) and [B760](B760.md), and once after.
