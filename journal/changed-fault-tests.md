@@ -67,7 +67,7 @@ Changes that only follow a new name or signature are left out.
 | `LaterDeadlinesTest` | Unchanged. It waits for more rounds after its sleep, and fails with its fault planted. |
 | `HttpNetworkTest`, `DeadlineTest`'s 4 s | Unchanged. Each sleep is a least time, the port is on an address of its own, and the request for health is repeated after a 503. |
 | `TerminalTest`, `NoticeCommandTest` | Their limits of 30 to 60 s are unchanged, and still on the wall clock. On busy cores the terminal's two cases took at most 20 s of 45, and 9 of 60. |
-| `OrElseTest.tenMinutes…` | Unchanged, and its seed fixes its result. Of 16 seeds, two give 74 connections in its first case, where it allows 73. The specification says about 73. The extra one's cause was not found. |
+| `OrElseTest.tenMinutes…` | Unchanged, and its seed fixes its result. Of 16 seeds, two give 74 connections in its first case, where it allows 73. The specification says about 73. The cause was [B1520](bugs/B1520.md). |
 
 ## A second review
 

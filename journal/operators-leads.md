@@ -10,7 +10,7 @@ Models, as testers, left these leads after release 0.6.0. Each was seen once, or
 | After `notice move`, "the same options" fail with `--listen OLD=...` | Read. The node rightly refuses an address that it does not serve. The command and the manual now say to change it. |
 | 0.5.0's `extend` against an upgraded counter, and 0.5.0 on a migrated folder | Not changed: old programs need not work with new nodes or files. |
 | `roll backup --out` makes missing folders | A bug: [B1210](bugs/B1210.md). |
-| With only the board off, `status` says that the count has no authorities | Fixed. `StatusProbeTest.countersThatLackOnlyTheBoardAreNotBlamedWhileItIsOff` covers it. |
+| With only the board off, `status` says that the count has no authorities | A bug: [B1521](bugs/B1521.md). |
 | One replaced code in a section of one makes counters wait for `authority confirm` | Read. It is meant: all of that section's first codes are then withdrawn, and the wait loses nothing. |
 | The board dies between a confirmed change and the authorities' saving of its head | Read. `restore` goes by [the replicas' marks](bugs/B968.md), which need no authority. |
 | A restarted monitor forgets a certified head that no replica explains | Fixed with [B934](bugs/B934.md): it saves every such head. |

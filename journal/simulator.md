@@ -67,6 +67,8 @@ With B662 fixed, all 50,000 from 82,000,000 on passed. After a last change to th
 With [B752](bugs/B752.md) fixed, 100,000 seeds from 120,000,000 on **all passed** at `de440929`, at the first try. Two in five had short stretches. They went through 4.1M rounds, 13.2M entries and 216,343 lost disks.
 The longest times from healing were 2,484 ms with no liars, 2,286 with liars, and 9,265 with the long grace.
 At `4ea994f7`, 1,000 seeds of whole replicas from 121,000 on **all passed**, as did 100 from 120,000 on, and every planted bug was found.
+At `180e2c86`, B752's seed 91,017,745 passed, and 100,000 seeds from 300,000,000 on **all passed** at the first try. Two in five had short stretches. They went through 4.1M rounds, 13.1M entries and 215,577 lost disks.
+The longest times from healing were 2,438 ms with no liars, 5,943 with liars, and 9,239 with the long grace.
 
 ## Faults found
 

@@ -1,8 +1,10 @@
 # B1271: Two lying authorities can put enough of a chosen member's shares in escrow
 
-State: open
+State: fixed
 
 - **Found by:** a model, as what the fix of [B1063](B1063.md) left.
-- **How it shows:** With two seeds, two escrow slots give her answers to a future quantum computer, and she takes two on her sealer's word. The second liar's note can also confirm three.
-- **Test:** `WithheldMasksTest.twoLiarsCannotPutTwoSlotsInEscrow` is expected to fail.
-- **Why the same fix does not reach it:** Against three liars she would need t authorities' word for even one slot, as in version 2. One authority that is a little late would then send every member to four sealers. That was not built.
+- **How it showed:** With two seeds, two escrow slots give her answers to a future quantum computer, and she took two on her sealer's word. Three liars needed only one.
+- **Cause:** She had no way to get a mask but through her sealer, so asking for more witnesses meant more sessions.
+- **Fix:** Each escrow slot needs the word of t authorities, as a standby slot does in version 2, and by the same code. She fetches any other mask through helpers. Notes name whom their authors would not wait for, so as a rule they are her witnesses. [The design](../witnesses-for-escrow.md) has the options and figures.
+- **Test:** `WithheldMasksTest` plays 2,000 seeded strategies of three liars. `OrElseTest.inVersion3TheyPutNoHonestSlotInEscrow` has a crowd, and the page's `relay.test.ts` real nodes.
+- **Cost:** When an authority turns late, the orders then open wait up to 250 ms more and are made twice. A member whose sealer alone lacks a mask makes one more connection, and up to three if liars help. [Timed while sites fail](costs.md#while-sites-fail-with-the-fixes-of-b1271-and-b1520).

@@ -131,3 +131,19 @@ The same on `7191dd6e` and `67bd77fe`, with the sites 60 ms apart. Every run cas
 
 The worst 5 s, as three sites are cut off, take about 200 ms longer in every pair. [B690](B690.md) and [B1063](B1063.md) both add round trips, and the runs do not tell them apart.
 The median CPU is 12% higher, but the ranges overlap, and the host took more from every later run.
+
+## While sites fail, with the fixes of B1271 and B1520
+
+`7191dd6e` and `4c8fc037` ran the same workload with no distance, in turn, three times each, on an otherwise idle machine of 32 shared cores. Every run cast about 59,400 ballots and kept every promise.
+
+| in the order of the runs | before | after |
+|---|---|---|
+| Healthy median wait, ms | 55, 46, 45 | 47, 46, 46 |
+| Healthy p99, ms | 123, 72, 71 | 76, 70, 71 |
+| p99 of the worst 5 s, ms | 537, 461, 463 | 480, 450, 449 |
+| Longest wait after three sites were cut off, ms | 583, 548, 528 | 681, 637, 685 |
+| Authorities' warmed CPU for each ballot, µs | 13,322, 11,879, 11,847 | 12,178, 11,962, 12,411 |
+| Replicas' warmed CPU for each ballot, µs | 10,504, 9,156, 9,142 | 9,196, 9,155, 9,403 |
+| Wait for the host's cores, s | 353, 11, 10 | 37, 35, 8 |
+
+The longest wait after the cut is about 100 to 150 ms higher in every pair. The authorities' median CPU is 3% higher, and the ranges overlap. The host took cores from the first run.

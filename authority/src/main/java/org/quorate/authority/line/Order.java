@@ -16,7 +16,7 @@ public final class Order<J> {
   public enum Kind {
     /** It opens a session here. */
     SESSION,
-    /** It helps a session of version 1 or 2, at any sealer. */
+    /** It helps a session at any sealer. */
     FETCH,
     /** The sealer's own, which travels as a session's does. */
     TRIAL
