@@ -36,7 +36,16 @@ Let three authorities be down. She casts, a dishonest carrier keeps the ballot, 
 It may learn that a ballot was sealed, but nothing tells it whether that ballot left the first device, short of a record made beforehand. A device can also be lost between making such a record and posting.
 So either it casts anew, which can be repeated until the leak, or a member whose device died loses her vote with no ballot anywhere.
 Lodging the plain ballot with a quorum first does not help, since the first node to get it may be the dishonest one.
-Lodging it encrypted under her code would: the nodes agree on one for her, and each of her devices posts only that. It needs an agreed store beside the log, and was not built.
+Lodging it encrypted under her code would: the nodes agree on one for her, and each of her devices posts only that. It needs an agreed store beside the log. These designs were worked through by a model, and none was built:
+
+| design | how it ends |
+|---|---|
+| No store: she derives her standby shares from her code, so that every ballot repeats them | The difference of two ballots is then known to be zero at three points. A fourth share still gives her changes |
+| Each replica keeps the first that it is sent, and she posts one that a quorum keeps | Two devices that each reach five replicas before they are lost leave her with no vote |
+| She lodges in rounds, as in Paxos, and adopts what an earlier round may have agreed | That mends the split. But one of the seven that hold her ballot loses its disk and recovers, and then three more in turn. Her next device finds a quorum with none, and makes another |
+| The sequencers order lodged ballots as they do entries, and keep them out of the log | We found no fault in it. It changes what batches, snapshots and `restore` hold. A saved ballot could be replaced by another device's, in the page and at the terminal |
+
+So a fix is possible, and it is the last row.
 
 What a client can avoid is posting while the board already shows her ballot. Version 1's clients did so, and version 2's [now do too](bugs/B1109.md).
 
