@@ -49,7 +49,7 @@ public final class BatchCertifier<B> {
   public record Actions<B>(
       List<Ask<B>> asks, List<Certificate> certificates, long wakeAt, OptionalLong certifiedInMs) {}
 
-  /** A request to one worker. The host must report its end to {@link #answered}, once. */
+  /** A request to one worker. Until its batch is dropped, the host owes one {@link #answered}. */
   public static final class Ask<B> {
     private final Flight<B> flight;
     private final int replica;
