@@ -49,4 +49,4 @@ We sampled every thread's CPU, and timed every request.
 | With it, and the authorities at `nice 8` from the restart | 30 s | 144 s |
 
 With that fix alone, and other tests on the same cores, receipts came back in earnest after about 100 s, against 115 s before. So the main cause is the shared CPU, and nothing in the product mends that yet.
-A server could pay for fewer handshakes and probes while its board is down. That was not tried.
+A server could pay for fewer handshakes and probes while its board is down. We built the limit on handshakes, but have no figure for it: on two busy cores the drill did not start, with it or without. It was not kept, since it would also shut members out of a server for as long as the board is down.
