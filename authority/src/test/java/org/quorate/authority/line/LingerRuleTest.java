@@ -39,6 +39,17 @@ final class LingerRuleTest extends RelayFixture {
     assertEquals(List.of(List.of(1, 2, 3, 4)), notes());
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, " + SHORT, "true, " + LONG})
+  void notesThatNameTheLastOnesDoNotShortenHerLinger(boolean hadLine, int linger) {
+    relay.tick(hadLine, now);
+    order();
+    pass(linger, j -> j <= 4);
+    assertEquals(List.of(), notes());
+    pass(LAG, j -> j <= 4);
+    assertEquals(List.of(List.of(1, 2, 3, 4)), notes());
+  }
+
   @Test
   void anAuthorityThatIsLateOnlyHereIsLeftToHerHelpersSoon() {
     order();
@@ -81,17 +92,18 @@ final class LingerRuleTest extends RelayFixture {
 
     pass(LAG, _ -> true);
     order();
-    answer(j -> j != 7, _ -> List.of());
+    answer(j -> j != 7, _ -> List.of(7));
     answer(_ -> true, _ -> List.of());
     assertEquals(List.of(ALL.subList(0, 6), ALL), notes());
   }
 
-  @Test
-  void anAuthorityThatRefusesEveryFrameDelaysHerOneLinger() {
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, " + LingerRule.AGREEMENT})
+  void anAuthorityThatRefusesEveryFrameDelaysHerOneLinger(boolean isNamed, int more) {
     pass(LAG, _ -> true);
     order();
-    for (long end = now + SHORT + LAG; now < end; now += 50) {
-      answer(j -> j != 7, _ -> List.of(7));
+    for (long end = now + SHORT + more + LAG; now < end; now += 50) {
+      answer(j -> j != 7, _ -> isNamed ? List.of(7) : List.of());
       List.copyOf(sent).forEach(frame -> relay.failed(frame, false));
       sent.clear();
       relay.tick(false, now);
@@ -99,12 +111,13 @@ final class LingerRuleTest extends RelayFixture {
     assertEquals(List.of(ALL.subList(0, 6)), notes());
   }
 
-  @Test
-  void anAuthorityWhoseManyServersAnswerOnlyProbesDelaysHerOneLinger() {
+  @ParameterizedTest
+  @CsvSource({"true, 0", "false, " + LingerRule.AGREEMENT})
+  void anAuthorityWhoseManyServersAnswerOnlyProbesDelaysHerOneLinger(boolean isNamed, int more) {
     detector.setServers(7, IntStream.range(100, 220).boxed().toList());
     order();
-    for (; now < SHORT + LAG; now += 50) {
-      answer(j -> j != 7, _ -> List.of(7));
+    for (; now < SHORT + more + LAG; now += 50) {
+      answer(j -> j != 7, _ -> isNamed ? List.of(7) : List.of());
       for (var probe : List.copyOf(sent)) {
         if (probe.jobs().isEmpty()) {
           sent.remove(probe);

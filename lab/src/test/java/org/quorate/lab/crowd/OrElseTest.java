@@ -54,8 +54,16 @@ final class OrElseTest {
     CrowdFigures run = Crowd.run(setting);
     assertEquals(0, run.lost());
     assertEquals(0, run.count(Count.HEALTHY_ABSENT_SLOTS));
-    // Three members in seven meet a lie, and each then needs three helpers at most.
-    assertAtMost(9L * run.members() / 7, run.count(Count.FETCHES));
+    long fetches =
+        switch (lie) {
+          // Three members in seven meet such a lie, and each then needs three helpers at most.
+          case SHUNS_ONE, DROPS_NOTES, FORCES_STANDBY -> 9L * run.members() / 7;
+          // Four notes soon name these liars.
+          case BAD_MASKS, SOME_BAD_MASKS, EMPTY_NOTES, TAKES_TURNS, SPARES_TRIALS ->
+              run.members() / 10;
+          default -> 0;
+        };
+    assertAtMost(fetches, run.count(Count.FETCHES));
     assertAtMost(180_000, run.waited("all", 1));
   }
 
