@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -142,16 +143,15 @@ final class RegisterCommands {
     @Override
     public Integer call() throws IOException {
       Consumer<String> note = text -> System.err.println("note: " + text);
-      boolean isLatest = RegisterBackup.make(secret, out, note);
+      Optional<String> onlyACopy = RegisterBackup.make(secret, out, note);
       new BookBackup(secret.toRealPath(), InstantSource.system(), note).level();
       System.out.println(
           "Copied to "
               + out
-              + (isLatest
-                  ? ". Later changes reach it too, and are refused while it is out of reach."
-                  : ". No later change reaches it, since the owner of "
-                      + secret
-                      + " cannot write there. Any backup of hers stays the latest."));
+              + onlyACopy
+                  .map(why -> ". No later change reaches it, since " + why)
+                  .orElse(
+                      ". Later changes reach it too, and are refused while it is out of reach."));
       return 0;
     }
   }

@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
@@ -302,5 +303,28 @@ class RestoredRollTest extends RestoreFixture {
     roll(3, 1, replace);
     assertEquals(1, codesIn(roll(0, 2, replace)).size());
     assertEquals(1, codesIn(roll(0, 1, replace)).size());
+  }
+
+  /** Some nodes have seen the lost change, and her old copy makes it again. */
+  private void restoreBesideWitnesses(String option, Object... change) throws Exception {
+    open(1, 10, "");
+    mirror("copy", 1);
+    Files.copy(secret(1), secret(0));
+    roll(0, 1, change);
+    small.awaitStatus("Open until");
+    small.stop("r1", "r2", "r3");
+    export(0, 0, "copy", "list", option, "--wait=1");
+    assertHolds("Restored 2 entries", restore(0, "r1", list("list"), "--registrar-file-lost"));
+  }
+
+  @Test
+  void aRevocationThatSheRemembersIsTheVeryEntryThatWasLost() throws Exception {
+    restoreBesideWitnesses("--revoked=01", "revoke", "01");
+  }
+
+  @Test
+  @KnownBug(id = "B1550", failsWith = "her newest file")
+  void aReplacementThatSheRemembersIsRestoredThoughANodeSawTheLostOne() throws Exception {
+    restoreBesideWitnesses("--replaced=01", "replace", "01", SITE);
   }
 }

@@ -29,11 +29,10 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
     }
   }
 
-  private enum Answer {
-    LOGGED,
-    KEPT_OUT,
-    OVER_LIMIT
-  }
+  /** An answer is a position in the log, or one of these. */
+  private static final long KEPT_OUT = 0;
+
+  private static final long OVER_LIMIT = -1;
 
   /**
    * Returns true on a receipt, and false once f + 1 replicas say that the log keeps it out for
@@ -43,23 +42,30 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
    * @throws LimitReached if that is why they keep it out
    */
   public boolean send(Duration patience) throws IOException {
-    Definition definition = board.manifest().definition();
-    Request post = Request.post("/amendments", entry);
-    if (isLoggedAtOnce(definition, post)) {
-      return true;
-    }
-    int needed = definition.faults() + 1;
-    List<Answer> answers = board.ask(post, this::read, needed, patience);
-    if (!answers.contains(Answer.LOGGED) && answers.size() < needed) {
-      throw new IOException("the board did not answer within " + patience.toSeconds() + " s");
-    }
-    if (answers.stream().allMatch(Answer.OVER_LIMIT::equals)) {
-      throw new LimitReached();
-    }
-    return answers.contains(Answer.LOGGED);
+    return place(patience) > 0;
   }
 
-  private boolean isLoggedAtOnce(Definition definition, Request post) {
+  /** The same, with its position in the log for true, and 0 for false. */
+  public long place(Duration patience) throws IOException {
+    Definition definition = board.manifest().definition();
+    Request post = Request.post("/amendments", entry);
+    long atOnce = firstAnswer(definition, post);
+    if (atOnce > 0) {
+      return atOnce;
+    }
+    int needed = definition.faults() + 1;
+    List<Long> answers = board.ask(post, this::read, needed, patience);
+    long best = answers.stream().max(Long::compare).orElse(KEPT_OUT);
+    if (best <= 0 && answers.size() < needed) {
+      throw new IOException("the board did not answer within " + patience.toSeconds() + " s");
+    }
+    if (best == OVER_LIMIT) {
+      throw new LimitReached();
+    }
+    return best;
+  }
+
+  private long firstAnswer(Definition definition, Request post) {
     int any = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
     int replicas = definition.replicas().size();
     Endpoint worker =
@@ -67,20 +73,18 @@ public record AmendmentPost(BoardQuery board, byte[] entry) {
             .get()
             .publicPort(1 + any % replicas, any / replicas);
     try {
-      return read(Futures.join(board.network().send(worker, post, FIRST_TRY), FIRST_TRY))
-          == Answer.LOGGED;
+      return read(Futures.join(board.network().send(worker, post, FIRST_TRY), FIRST_TRY));
     } catch (CompletionException | IllegalArgumentException e) {
-      return false;
+      return KEPT_OUT;
     }
   }
 
-  private Answer read(Response reply) {
+  private long read(Response reply) {
     if (reply.status() == 403) {
-      return Answer.OVER_LIMIT;
+      return OVER_LIMIT;
     }
-    return reply.status() != 409
-            && Receipt.verify(reply.body(), entry, board.manifest().policy()).index() > 0
-        ? Answer.LOGGED
-        : Answer.KEPT_OUT;
+    return reply.status() == 409
+        ? KEPT_OUT
+        : Receipt.verify(reply.body(), entry, board.manifest().policy()).index();
   }
 }

@@ -1,7 +1,9 @@
 package org.quorate.client.orders;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +19,7 @@ import org.quorate.protocol.entries.Amendment;
 public final class SignedAmendments {
   private final int registrars;
 
-  /** By registrar. They are in the order of the last registrar, who posts them. */
+  /** By registrar. The surest come first, and then as the last registrar has them. */
   private final Map<Amendment, SortedMap<Integer, byte[]>> signatures = new LinkedHashMap<>();
 
   private final Set<Amendment> logged = new HashSet<>();
@@ -28,37 +30,57 @@ public final class SignedAmendments {
     Require.that(
         lists.stream().map(AmendmentList::registrar).distinct().count() == lists.size(),
         "one registrar's list of amendments is given twice.");
-    for (AmendmentList list :
-        lists.stream()
-            .sorted(Comparator.comparingInt(AmendmentList::registrar).reversed())
-            .toList()) {
-      for (AmendmentList.Signed one : list.amendments()) {
-        SortedMap<Integer, byte[]> onIt =
-            signatures.computeIfAbsent(one.amendment(), _ -> new TreeMap<>());
-        onIt.put(list.registrar(), one.signature());
-        one.others()
-            .ifPresent(
-                theirs -> onIt.putIfAbsent(AmendmentList.otherThan(list.registrar()), theirs));
-        if (one.givenUp()) {
-          givenUp.add(one.amendment());
-        }
-        if (one.logged()) {
-          logged.add(one.amendment());
-        }
-      }
+    record Item(int registrar, AmendmentList.Signed one) {}
+    lists.stream()
+        .flatMap(list -> list.amendments().stream().map(one -> new Item(list.registrar(), one)))
+        .sorted(
+            Comparator.comparingInt((Item item) -> doubtOf(item.one))
+                .thenComparingInt(item -> -item.registrar))
+        .forEachOrdered(item -> add(item.registrar, item.one));
+  }
+
+  /** An entry as the log had it comes before a new signature, which may be for another member. */
+  private static int doubtOf(AmendmentList.Signed one) {
+    return !one.logged() ? 2 : one.others().isEmpty() ? 1 : 0;
+  }
+
+  private void add(int registrar, AmendmentList.Signed one) {
+    SortedMap<Integer, byte[]> onIt =
+        signatures.computeIfAbsent(one.amendment(), _ -> new TreeMap<>());
+    onIt.putIfAbsent(registrar, one.signature());
+    one.others().ifPresent(theirs -> onIt.putIfAbsent(AmendmentList.otherThan(registrar), theirs));
+    if (one.givenUp()) {
+      givenUp.add(one.amendment());
+    }
+    if (one.logged()) {
+      logged.add(one.amendment());
     }
   }
 
   /**
    * Those that a registrar saw logged, and those that may have been: a board can fail between
    * logging one and answering. The former come first, so that no other takes their room under a
-   * cap.
+   * cap. But none comes before the one that activates its code.
    */
   public List<Amendment> history(CredentialStates log) {
-    return signatures.keySet().stream()
-        .filter(one -> logged.contains(one) || (isWhole(one) && isOpen(one, log)))
-        .sorted(Comparator.comparing(one -> !wasLogged(one)))
-        .toList();
+    List<Amendment> all =
+        signatures.keySet().stream()
+            .filter(one -> logged.contains(one) || (isWhole(one) && isOpen(one, log)))
+            .toList();
+    Map<Integer, Amendment> bySpare = new HashMap<>();
+    all.forEach(one -> bySpare.putIfAbsent(one.activate(), one));
+    bySpare.remove(Amendment.NONE);
+    Set<Amendment> seen = new HashSet<>();
+    List<Amendment> ordered = new ArrayList<>();
+    for (Amendment one : all) {
+      int place = ordered.size();
+      for (Amendment step = one;
+          step != null && seen.add(step);
+          step = bySpare.get(step.revoke())) {
+        ordered.add(place, step);
+      }
+    }
+    return ordered;
   }
 
   private boolean isOpen(Amendment one, CredentialStates log) {

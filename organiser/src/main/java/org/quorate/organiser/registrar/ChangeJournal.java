@@ -7,7 +7,6 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,7 @@ final class ChangeJournal {
   /** The same in an election whose log cannot say so. See {@link CancelledLetters}. */
   static final String VOIDING = "voiding";
 
-  /** An amendment with both registrars' signatures, in hex. */
+  /** A {@link KeptEntry}. */
   static final String ENTRY = "entry";
 
   static final String DOUBTED = "doubted";
@@ -111,7 +110,7 @@ final class ChangeJournal {
 
   private int followed;
 
-  private final Map<Amendment, byte[]> entries = new HashMap<>();
+  private final Map<Amendment, KeptEntry> entries = new HashMap<>();
 
   /** The spares of replacements that a lost file had made, and that an export made again. */
   private final Set<Integer> recalled = new HashSet<>();
@@ -133,8 +132,8 @@ final class ChangeJournal {
           rename(Holder.read(fields.subList(1, fields.size() - 1)), fields.getFirst(), standing);
       case RENAMING -> renaming.put(fields.get(0), fields.get(1));
       case ENTRY -> {
-        byte[] entry = HexFormat.of().parseHex(fields.getFirst());
-        entries.put(Amendment.claimed(entry), entry);
+        KeptEntry kept = KeptEntry.read(fields);
+        entries.put(kept.amendment(), kept);
       }
       case CARRIED -> carried.add(fields.getFirst());
       case SETTLED -> {
@@ -168,9 +167,7 @@ final class ChangeJournal {
       // Formats 1 and 2 have "begun", whose signature has no mark.
       case "promised", "begun" -> {
         promise(change);
-        marks.put(
-            new Marked(change),
-            kind.equals("begun") ? new byte[32] : Sha256.of(CheckedLines.body(kind, fields)));
+        marks.put(new Marked(change), kind.equals("begun") ? new byte[32] : markOf(fields));
       }
       case "withdrawn" -> {
         withdrawn.put(change.amendment(), new Withdrawn(change, idToBe(id)));
@@ -369,7 +366,7 @@ final class ChangeJournal {
     return recalled.contains(spare);
   }
 
-  Map<Amendment, byte[]> entries() {
+  Map<Amendment, KeptEntry> entries() {
     return Collections.unmodifiableMap(entries);
   }
 
@@ -450,6 +447,10 @@ final class ChangeJournal {
 
   BitSet everPromised() {
     return (BitSet) everPromised.clone();
+  }
+
+  static byte[] markOf(List<String> fields) {
+    return Sha256.of(CheckedLines.body("promised", fields));
   }
 
   byte[] mark(Change change) {

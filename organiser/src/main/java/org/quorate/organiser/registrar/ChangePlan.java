@@ -31,7 +31,7 @@ final class ChangePlan {
 
   private final HelpDesk desk;
   private final Register register;
-  private final CredentialStates states;
+  final CredentialStates states;
   private final Banding banding;
   private final Action action;
   private final Doubts doubts;
@@ -164,7 +164,7 @@ final class ChangePlan {
             register.voidLetters(cancels && !logCancels ? changes : List.of());
             register.begin(changes);
             if (requests != null) {
-              register.keep(changes.stream().map(this::entry).toList());
+              register.keep(changes.stream().map(one -> new KeptEntry(entry(one), 0, 0)).toList());
             }
             register.correct(corrected);
             register.settle(addressed);

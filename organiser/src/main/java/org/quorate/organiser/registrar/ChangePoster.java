@@ -20,6 +20,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.client.orders.AmendmentPost;
+import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Banding;
@@ -76,8 +77,19 @@ record ChangePoster(HelpDesk desk) {
 
   /** Records what the board shows of the changes that were interrupted, or left to another. */
   void settle(Register register, CredentialStates states) throws IOException {
-    if (desk.board().manifest().definition().registrars() == 2 && !states.closed()) {
-      keepEntries(register, states);
+    if (!states.closed()) {
+      keep(
+          register,
+          states.restoredRound(),
+          states.activated(),
+          Amendment::activate,
+          spare -> () -> desk.board().activation(spare, desk.patience()));
+      keep(
+          register,
+          states.restoredRound(),
+          states.revoked(),
+          Amendment::revoke,
+          code -> () -> desk.board().revocation(code, desk.patience()));
     }
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();
@@ -101,34 +113,25 @@ record ChangePoster(HelpDesk desk) {
     new MissedChanges(desk, register, states).follow();
   }
 
-  /** Each of two registrars keeps every amendment's entry, before she counts it as logged. */
-  private void keepEntries(Register register, CredentialStates states) throws IOException {
-    keep(
-        register,
-        states.activated(),
-        Amendment::activate,
-        spare -> () -> desk.board().activation(spare, desk.patience()));
-    keep(
-        register,
-        states.revoked(),
-        Amendment::revoke,
-        code -> () -> desk.board().revocation(code, desk.patience()));
-  }
-
+  /** Keeps the entries that these codes are in, unless the register has them. */
   private static void keep(
       Register register,
+      long restore,
       BitSet codes,
       Function<Amendment, Integer> codeOf,
-      IntFunction<Callable<byte[]>> entryOf)
+      IntFunction<Callable<BoardQuery.Logged>> entryOf)
       throws IOException {
     Set<Integer> kept =
-        register.journal().entries().keySet().stream().map(codeOf).collect(Collectors.toSet());
-    List<byte[]> entries = new ArrayList<>();
-    for (Future<byte[]> answer :
+        register.journal().entries().entrySet().stream()
+            .filter(one -> one.getValue().isLogged())
+            .map(one -> codeOf.apply(one.getKey()))
+            .collect(Collectors.toSet());
+    List<KeptEntry> entries = new ArrayList<>();
+    for (var answer :
         askAll(
             register,
             codes.stream().filter(code -> !kept.contains(code)).mapToObj(entryOf).toList())) {
-      entries.add(shown(answer));
+      entries.add(new KeptEntry(shown(answer).entry(), restore, shown(answer).position()));
     }
     register.keep(entries);
   }
@@ -149,34 +152,44 @@ record ChangePoster(HelpDesk desk) {
         Arrays.equals(
             own,
             Amendment.signatureIn(
-                desk.board().activation(change.activate(), desk.patience()), registrar));
+                desk.board().activation(change.activate(), desk.patience()).entry(), registrar));
   }
 
   void post(Register register, List<Change> changes, ChangePlan plan, List<String> refusals)
       throws IOException {
-    List<Callable<Boolean>> posts = new ArrayList<>();
+    List<Callable<KeptEntry>> posts = new ArrayList<>();
     for (Change change : changes) {
       byte[] signed = plan.entry(change);
-      posts.add(() -> send(change, signed, plan.time));
+      posts.add(
+          () ->
+              new KeptEntry(signed, plan.states.restoredRound(), send(change, signed, plan.time)));
     }
     List<Change> logged = new ArrayList<>();
     List<Change> refused = new ArrayList<>();
     List<Change> overLimit = new ArrayList<>();
     List<Change> neverPosted = new ArrayList<>();
     List<Change> cutShort = new ArrayList<>();
+    List<KeptEntry> entries = new ArrayList<>();
 
     Iterator<Change> each = changes.iterator();
-    for (Future<Boolean> answer : askAll(register, posts)) {
+    for (Future<KeptEntry> answer : askAll(register, posts)) {
       Change change = each.next();
       if (answer.state() == Future.State.SUCCESS) {
-        (answer.resultNow() ? logged : refused).add(change);
+        entries.add(answer.resultNow());
+        (answer.resultNow().isLogged() ? logged : refused).add(change);
       } else if (answer.exceptionNow() instanceof AmendmentPost.LimitReached) {
         overLimit.add(change);
       } else if (answer.exceptionNow() instanceof TooLate late) {
         (late.wasPosted || plan.resumes(change) ? cutShort : neverPosted).add(change);
       }
     }
-    register.logged(logged);
+    if (!logged.isEmpty()) {
+      register.file.atOnce(
+          () -> {
+            register.keep(entries.stream().filter(KeptEntry::isLogged).toList());
+            register.logged(logged);
+          });
+    }
     register.erase(logged.stream().map(change -> change.holder().index()).toList());
     register.refused(refused);
     register.refused(overLimit);
@@ -231,13 +244,13 @@ record ChangePoster(HelpDesk desk) {
     }
   }
 
-  private boolean send(Change change, byte[] entry, TimeToVote time) throws IOException, TooLate {
+  private long send(Change change, byte[] entry, TimeToVote time) throws IOException, TooLate {
     Duration patience = change.activate() == Amendment.NONE ? desk.patience() : time.left();
     if (!patience.isPositive()) {
       throw new TooLate(false);
     }
     try {
-      return new AmendmentPost(desk.board(), entry).send(patience);
+      return new AmendmentPost(desk.board(), entry).place(patience);
     } catch (IOException unanswered) {
       if (patience.equals(desk.patience())) {
         throw unanswered;

@@ -48,6 +48,9 @@ final class LatestBackup {
   private Seen level = new Seen(Map.of(), 0, new BitSet());
   private String lastTrouble = "";
 
+  /** Why this turn could not compare the two, or nothing. */
+  private String uncompared = "";
+
   LatestBackup(Path register, Consumer<String> tell) {
     this(register, BackupDisk.LIMIT, tell);
   }
@@ -102,6 +105,7 @@ final class LatestBackup {
                   notes.nameLatest(next.get());
                 } else if (disk.get(() -> notes.wasMovedIntoPlace(disk.path))) {
                   PendingFile.delete(notes.own());
+                  visited.add(disk.path);
                   tell.accept(
                       "%s was put back, and has no backup now. Run `quorate roll backup`."
                           .formatted(register));
@@ -113,9 +117,35 @@ final class LatestBackup {
     }
   }
 
-  /** Takes what only a backup has, as it does if the register was put back from a snapshot. */
-  void restore(RegisterTables own) {
-    var _ = visitUpToNewest(disk -> restore(own, disk));
+  /**
+   * Begins a turn. It takes what only a backup has, as after a snapshot, or a kill between the two
+   * writes.
+   *
+   * @param isAsLeft whether the register is as this program's last turn left it
+   */
+  synchronized void restore(RegisterTables own, boolean isAsLeft) {
+    uncompared =
+        visitUpToNewest(
+            disk -> {
+              if (!isAsLeft
+                  || !uncompared.isEmpty()
+                  || !level.state.equals(disk.get(() -> stateOf(disk.path)))) {
+                restore(own, disk);
+              }
+            });
+  }
+
+  private static Map<String, Object> stateOf(Path backup) throws IOException {
+    Require.that(Files.isRegularFile(backup), backup + " is not there.");
+    return RegisterTurns.touched(backup);
+  }
+
+  /**
+   * Call it before any line is written, since a backup that was not compared may have another in
+   * its place.
+   */
+  synchronized void requireCompared() throws IOException {
+    requireNo(uncompared);
   }
 
   synchronized void restore(RegisterTables own, BackupDisk disk) throws IOException {
@@ -129,6 +159,7 @@ final class LatestBackup {
     sent.and(own.spares());
     sent.andNot(copy.seen.spares);
     own.take(List.of(), sent);
+    level = copy.seen;
     if (!copy.lines.isEmpty() || !sent.isEmpty()) {
       tell.accept(
           "%s was older than its backup %s, and has taken the later changes."
@@ -138,7 +169,10 @@ final class LatestBackup {
 
   /** Gives the backup a change whose transaction is still open, or throws. */
   synchronized void require(RegisterTables own, BitSet spares) throws IOException {
-    String trouble = troubleOf(disk -> bringUp(disk, own, spares));
+    requireNo(troubleOf(disk -> bringUp(disk, own, spares)));
+  }
+
+  private static void requireNo(String trouble) throws IOException {
     if (!trouble.isEmpty()) {
       throw new IOException(
           "this needs the backup, which cannot be used: %s Attach its disk, or make another with `quorate roll backup`, and try again."
@@ -226,7 +260,7 @@ final class LatestBackup {
     return disk.get(
         more,
         () -> {
-          Require.that(Files.isRegularFile(path), path + " is not there.");
+          var _ = stateOf(path);
           try (var _ = RegisterBackup.lockIfUsed(path)) {
             Require.that(
                 RegisterBackup.hasSealing(path, sealing),

@@ -48,7 +48,8 @@ record MissedChanges(HelpDesk desk, Register register, CredentialStates states) 
 
   private Map<Integer, byte[]> entriesOf(List<Integer> spares) throws IOException {
     List<Callable<byte[]>> questions = new ArrayList<>();
-    spares.forEach(spare -> questions.add(() -> desk.board().activation(spare, desk.patience())));
+    spares.forEach(
+        spare -> questions.add(() -> desk.board().activation(spare, desk.patience()).entry()));
     Map<Integer, byte[]> entries = new HashMap<>();
     for (Future<byte[]> answer : ChangePoster.askAll(register, questions)) {
       entries.put(spares.get(entries.size()), ChangePoster.shown(answer));

@@ -35,7 +35,7 @@ record RecalledChanges(
         "name a member in --revoked or in --replaced, by her last change.");
     List<Holder> named =
         Stream.concat(revoked.stream(), replaced.stream()).map(this::member).toList();
-    register.noteIfCopy();
+
     List<String> news = new ArrayList<>();
     for (Holder member : named) {
       takeFromCopy(member).ifPresent(news::add);
@@ -50,8 +50,7 @@ record RecalledChanges(
           });
     }
     return revoked.stream()
-        .map(id -> new Amendment(member(id).index(), Amendment.NONE))
-        .map(one -> new AmendmentList.Signed(one, true, register.signer.signature(one)))
+        .map(id -> register.signer.again(new Change(member(id), Amendment.NONE)))
         .toList();
   }
 
@@ -70,6 +69,7 @@ record RecalledChanges(
    * registrar remembers.
    */
   private Optional<String> takeFromCopy(Holder member) throws IOException {
+    register.noteIfCopy();
     Holder now = member;
     for (Amendment step : inCopy) {
       if (now.hasCode() && step.revoke() == now.index()) {

@@ -100,12 +100,12 @@ final class Register implements AutoCloseable {
    */
   void rename(String former, String id) throws IOException {
     if (journal().pending(former).isPresent()) {
-      file.atOnce(() -> appendLine(ChangeJournal.RENAMING, List.of(former, id)));
+      file.atOnce(() -> file.append(ChangeJournal.RENAMING, List.of(former, id)));
       return;
     }
     List<String> fields = new ArrayList<>(List.of(id));
     fields.addAll(ChangeJournal.fields(Change.none(row(former).orElseThrow())));
-    file.atOnce(() -> appendLine(ChangeJournal.RENAMED, fields));
+    file.atOnce(() -> file.append(ChangeJournal.RENAMED, fields));
   }
 
   /** The member with exactly this id. */
@@ -305,19 +305,19 @@ final class Register implements AutoCloseable {
     for (Holder member : members) {
       if (journal().doubted().containsKey(member.id())
           || journal().wasChangedElsewhere(member.id())) {
-        file.atOnce(() -> appendLine(ChangeJournal.SETTLED, List.of(member.id())));
+        file.atOnce(() -> file.append(ChangeJournal.SETTLED, List.of(member.id())));
       }
     }
   }
 
   /** A member has at most one proposal. */
   void propose(DeskProposal proposal) throws IOException {
-    file.onBothDisks(() -> appendLine(ChangeJournal.ASKED, proposal.fields()));
+    file.onBothDisks(() -> file.append(ChangeJournal.ASKED, proposal.fields()));
   }
 
   /** Ends the proposal for this member, whether it was carried out or not. */
   void decide(String id) throws IOException {
-    file.atOnce(() -> appendLine(ChangeJournal.DECIDED, List.of(id)));
+    file.atOnce(() -> file.append(ChangeJournal.DECIDED, List.of(id)));
   }
 
   /** Those of these whose fate is still not recorded, each as it stands now. */
@@ -430,13 +430,12 @@ final class Register implements AutoCloseable {
     return moves(new Change(member, activate)) ? member.placedAt(activate, banding) : member;
   }
 
-  /** With the other registrar's signature in it, this file alone can put the change back. */
-  void keep(List<byte[]> entries) throws IOException {
+  void keep(List<KeptEntry> entries) throws IOException {
     if (!entries.isEmpty()) {
       file.atOnce(
           () -> {
-            for (byte[] entry : entries) {
-              appendLine(ChangeJournal.ENTRY, List.of(HexFormat.of().formatHex(entry)));
+            for (KeptEntry entry : entries) {
+              file.append(ChangeJournal.ENTRY, entry.fields());
             }
           });
     }
@@ -447,14 +446,10 @@ final class Register implements AutoCloseable {
       file.atOnce(
           () -> {
             for (Change change : changes) {
-              appendLine(kind, ChangeJournal.fields(change));
+              file.append(kind, ChangeJournal.fields(change));
             }
           });
     }
-  }
-
-  private void appendLine(String kind, List<String> fields) throws IOException {
-    file.tables().apply(journal(), kind, fields);
   }
 
   /** Overwrites the secrets of whichever of these are unsent spares. */

@@ -2,6 +2,7 @@ package org.quorate.organiser.registrar;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.LockFile;
 import org.quorate.organiser.Database;
@@ -108,6 +109,12 @@ final class RegisterAccess implements AutoCloseable {
   /** The spares whose secrets the file still has. */
   BitSet unsent() {
     return unsent;
+  }
+
+  /** Call it in a transaction. */
+  void append(String kind, List<String> fields) throws IOException {
+    turns.backup.requireCompared();
+    tables.apply(journal, kind, fields);
   }
 
   boolean mayBeCopy() {

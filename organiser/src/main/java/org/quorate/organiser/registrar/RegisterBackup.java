@@ -122,10 +122,10 @@ public final class RegisterBackup {
 
   /**
    * A link at {@code out} stays, and the file that it names is replaced. It is the {@link
-   * LatestBackup} from then on, unless the register's owner could not write to it. Returns whether
-   * it is.
+   * LatestBackup} from then on, or else this returns why not.
    */
-  public static boolean make(Path path, Path out, Consumer<String> tell) throws IOException {
+  public static Optional<String> make(Path path, Path out, Consumer<String> tell)
+      throws IOException {
     return make(path, out, null, tell);
   }
 
@@ -176,7 +176,7 @@ public final class RegisterBackup {
   }
 
   /** {@code older} is what {@link #replaceable} gave, before the register got a new passphrase. */
-  static boolean make(Path path, Path out, @Nullable Copy older, Consumer<String> tell)
+  static Optional<String> make(Path path, Path out, @Nullable Copy older, Consumer<String> tell)
       throws IOException {
     RegisterFiles.requireRegister(path);
     Path folder = out.toAbsolutePath().resolveSibling("");
@@ -190,16 +190,27 @@ public final class RegisterBackup {
             || Files.isSameFile(path, target))) {
       throw new FileAlreadyExistsException(out.toString());
     }
+    if (replaces) {
+      // A disk that hangs must show before the register is locked.
+      var _ = new BackupDisk(target).get(() -> Copy.at(target));
+    }
     // A change that was made before the copy is named would be in no latest backup.
     try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
       LatestBackup latest = new LatestBackup(path, tell);
       catchUp(path, latest, tell);
       copy(path, target, replaces, older);
-      boolean isHers = Ownership.ownerMayChange(path, target);
-      if (isHers) {
-        latest.name(target.toRealPath());
+      if (Copy.at(path).format != RegisterTables.VERSION) {
+        return Optional.of(
+            "it has an earlier release's format. Make another after your next `quorate roll` command, which migrates "
+                + path
+                + ".");
       }
-      return isHers;
+      if (!Ownership.ownerMayChange(path, target)) {
+        return Optional.of(
+            "the owner of " + path + " cannot write there. Any backup of hers stays the latest.");
+      }
+      latest.name(target.toRealPath());
+      return Optional.empty();
     }
   }
 
@@ -216,7 +227,18 @@ public final class RegisterBackup {
       }
       // What a kill left beside an earlier backup would be played back into the new one.
       RegisterFiles.eraseRollbackFile(target);
-      SecretDraft.Check sound = written -> requireSound(written, path, replaces);
+      SecretDraft.Check sound =
+          written -> {
+            requireSound(written, path, replaces);
+            if (replaces
+                && Ownership.ownerMayChange(path, target)
+                && !Ownership.ownerMayChange(path, written)) {
+              throw new IOException(
+                  "this would take "
+                      + target
+                      + " from its owner, so it was not replaced. Run this as her.");
+            }
+          };
       if (replaces) {
         HexFields.scrub(target, () -> draft.commitIf(sound, StandardCopyOption.ATOMIC_MOVE));
       } else {

@@ -108,8 +108,8 @@ public final class RegisterTurns {
         migrateIfOld();
       }
       tables = connect();
+      backup.restore(tables, last != null && last.fileState.equals(fileState(tables)));
       if (last == null || !last.fileState.equals(fileState(tables))) {
-        backup.restore(tables);
         last = new Kept(List.of(), replay(tables), tables.spares());
         generation.incrementAndGet();
       }

@@ -177,6 +177,8 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   private RegisterBuilder newRegister(
       Manifest manifest, CredentialSeed seed, int number, RollColumns columns) throws IOException {
     Credential key = seed.credential(manifest.definition().registrarIndex(number));
+    // A rehearsal may have left one under this name.
+    PendingFile.delete(new BackupNotes(secret).own());
     return new RegisterBuilder(
         secret.toRealPath(),
         RegisterFormat.head(manifest, key, columns),

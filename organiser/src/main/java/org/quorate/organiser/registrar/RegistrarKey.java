@@ -1,6 +1,7 @@
 package org.quorate.organiser.registrar;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.quorate.client.orders.AmendmentList;
@@ -46,7 +47,11 @@ final class RegistrarKey {
   /** Every amendment that she has signed and not seen refused. */
   AmendmentList list(Optional<TreeHead> copy) {
     List<AmendmentList.Signed> all = new ArrayList<>();
-    register.journal().logged().forEach(change -> all.add(signed(change, true, false)));
+    // A change with no entry is from an earlier release, and so is older than the rest.
+    KeptEntry none = new KeptEntry(new byte[0], 0, 0);
+    register.journal().logged().stream()
+        .sorted(Comparator.comparing(change -> entryOf(change).orElse(none), KeptEntry.AS_LOGGED))
+        .forEachOrdered(change -> all.add(signed(change, true, false)));
     register
         .journal()
         .pending()
@@ -60,13 +65,28 @@ final class RegistrarKey {
   }
 
   private AmendmentList.Signed signed(Change change, boolean logged, boolean givenUp) {
+    Optional<KeptEntry> kept = entryOf(change);
     return new AmendmentList.Signed(
         change.amendment(),
         logged,
-        signature(change),
-        Optional.ofNullable(register.journal().entries().get(change.amendment()))
-            .map(entry -> Amendment.signatureIn(entry, AmendmentList.otherThan(number()))),
+        kept.filter(_ -> logged)
+            .map(one -> Amendment.signatureIn(one.entry(), number()))
+            .orElseGet(() -> signature(change)),
+        kept.filter(_ -> manifest.definition().registrars() == 2)
+            .map(one -> Amendment.signatureIn(one.entry(), AmendmentList.otherThan(number()))),
         givenUp);
+  }
+
+  private Optional<KeptEntry> entryOf(Change change) {
+    return Optional.ofNullable(register.journal().entries().get(change.amendment()));
+  }
+
+  /** The signature that a lost copy gave this change, if her row was the same there. */
+  AmendmentList.Signed again(Change lost) {
+    return new AmendmentList.Signed(
+        lost.amendment(),
+        true,
+        lost.amendment().sign(manifest, key, ChangeJournal.markOf(ChangeJournal.fields(lost))));
   }
 
   byte[] sign(AmendmentList list) {

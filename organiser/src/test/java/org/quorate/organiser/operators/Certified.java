@@ -1,5 +1,6 @@
 package org.quorate.organiser.operators;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -36,9 +37,20 @@ public final class Certified {
 
   /** A receipt for the entry at position 1, under a head that this many replicas signed. */
   public static byte[] receipt(LocalElection election, byte[] entry, int signers) {
-    Hash first = Merkle.leaf(election.folder().manifest().encode());
-    TreeHead head = new TreeHead(2, Merkle.node(first, Merkle.leaf(entry)));
-    return new Receipt(1, List.of(first), head(election, head, signers)).encode();
+    return receipt(election, entry, signers, 1);
+  }
+
+  /** The same, for the last entry of a made-up log. */
+  public static byte[] receipt(LocalElection election, byte[] entry, int signers, long position) {
+    List<Hash> earlier =
+        Collections.nCopies(
+            Long.bitCount(position), Merkle.leaf(election.folder().manifest().encode()));
+    Hash root = Merkle.leaf(entry);
+    for (Hash left : earlier) {
+      root = Merkle.node(left, root);
+    }
+    return new Receipt(position, earlier, head(election, new TreeHead(position + 1, root), signers))
+        .encode();
   }
 
   /** A worker's answer to the probe at this path. */

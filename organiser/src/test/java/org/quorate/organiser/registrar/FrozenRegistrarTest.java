@@ -342,4 +342,14 @@ class FrozenRegistrarTest {
       return all.filter(file -> file.endsWith(name)).findFirst().orElseThrow();
     }
   }
+
+  @Test
+  void aBackupFromBeforeTheMigrationStaysAsItIsAndStopsNoChange() throws IOException {
+    Path copy = folder.resolve("before");
+    OpenRoll.assertHolds("earlier release", RegisterBackup.make(toMend().path(), copy, _ -> {}));
+    try (Register register = toMend().open()) {
+      register.correct(List.of(register.find("12").orElseThrow().withEmail("new@example.org")));
+    }
+    assertEquals(RegisterTables.UNKEYED_VERSION, RegisterBackup.Copy.at(copy).format());
+  }
 }

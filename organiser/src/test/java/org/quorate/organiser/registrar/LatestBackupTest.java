@@ -14,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,7 +108,7 @@ class LatestBackupTest {
     assertEquals(0, new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor());
     LatestBackup latest = new LatestBackup(roll.secret(1), Duration.ofMillis(200), roll.notes::add);
     try (RegisterTables own = RegisterTables.open(roll.secret(1), RegisterKey.NONE)) {
-      latest.restore(own);
+      latest.restore(own, false);
       assertRefused("does not answer", () -> latest.require(own, own.spares()));
     } finally {
       try (var _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
@@ -239,10 +241,11 @@ class LatestBackupTest {
     Path secret = Files.copy(roll.secret(1), trial.resolve("secret"));
     Files.copy(Path.of(roll.secret(1) + ".backed-up"), trial.resolve("secret.backed-up"));
     try (Register copy = new RegisterTurns(secret, roll.manifest, roll.notes::add).open()) {
-      copy.correct(List.of(roll.member("M1").withEmail("trial@example.net")));
+      assertRefused(
+          "moved or copied",
+          () -> copy.correct(List.of(roll.member("M1").withEmail("trial@example.net"))));
     }
     assertEquals(before, content(backup));
-    assertHolds("moved or copied", roll.notes);
   }
 
   @Test
@@ -289,5 +292,62 @@ class LatestBackupTest {
     roll.correct(CORRECTED);
     assertEquals(CORRECTED.email(), roll.member("M2").email());
     assertEquals(moves, roll.notes.toString().contains("no backup now"));
+  }
+
+  @Test
+  void aDeskTakesTheLineOfACommandThatWasKilledBetweenTheTwoWrites() throws IOException {
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      Holder seen = roll.member("M1");
+      var asked =
+          DeskProposal.change(
+              "carl", DeskProposal.Kind.CORRECTION, seen, seen.withEmail("x@example.net"));
+      var killed = Register.Change.none(roll.member("M2").withEmail(CORRECTED.email()));
+      desk.propose(asked);
+      try (RegisterTables copy = RegisterTables.open(backup, RegisterKey.NONE)) {
+        copy.apply(new ChangeJournal(), "corrected", ChangeJournal.fields(killed));
+      }
+      Files.move(Files.copy(backup, dir.resolve("later")), backup, StandardCopyOption.ATOMIC_MOVE);
+      desk.decline(asked);
+      desk.mailed(desk.replace(seen));
+    }
+    assertEquals(content(roll.secret(1)), content(backup));
+  }
+
+  @Test
+  void aDeskThatStartsOnASnapshotWritesNothingUntilItIsBack() throws IOException {
+    byte[] snapshot = Files.readAllBytes(roll.secret(1));
+    roll.correct(CORRECTED);
+    roll.amend(Amender.Action.REPLACE, M1);
+    Files.write(roll.secret(1), snapshot);
+    Path away = Files.move(backup, dir.resolve("away"));
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      assertRefused("needs the backup", desk::refresh);
+      Files.move(away, backup);
+      desk.refresh();
+      assertEquals(CORRECTED.email(), desk.replace(roll.member("M2")).holder().email());
+    }
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "user.name", matches = "root")
+  void rootLeavesHersAloneInAFolderWhereAnyoneMayWrite(@TempDir Path shared) throws IOException {
+    Path hers = shared.resolve("backup");
+    RegisterBackup.make(roll.secret(1), hers, _ -> {});
+    Files.setPosixFilePermissions(shared, PosixFilePermissions.fromString("rwxrwxrwx"));
+    for (Path path : List.of(hers, roll.secret(1))) {
+      Files.setAttribute(path, "unix:uid", 1234);
+    }
+    assertRefused("Run this as her", () -> RegisterBackup.make(roll.secret(1), hers, _ -> {}));
+    assertEquals(1234, Files.getAttribute(hers, "unix:uid"));
+  }
+
+  @Test
+  void aRehearsalsBackupIsNotTheNextRegisters(@TempDir Path again) throws IOException {
+    Files.writeString(
+        again.resolve("secret-1.backed-up"),
+        "quorate-backup/1 " + again.toRealPath().resolve("secret-1") + "\n" + backup);
+    OpenRoll real = new OpenRoll(again, 1, 6, 3);
+    real.correct(CORRECTED);
+    assertEquals(Optional.empty(), LatestBackup.of(real.secret(1)));
   }
 }

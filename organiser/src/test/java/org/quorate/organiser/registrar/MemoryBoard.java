@@ -90,6 +90,7 @@ public final class MemoryBoard implements Network {
   synchronized void loseAmendments() {
     restores++;
     log.clear();
+    receipts.clear();
     states.revoked().clear();
     states.activated().clear();
   }
@@ -167,7 +168,13 @@ public final class MemoryBoard implements Network {
 
   private byte[] receipt(byte[] entry) {
     return receipts.computeIfAbsent(
-        HexFormat.of().formatHex(entry), _ -> Certified.receipt(parties, entry, 1));
+        HexFormat.of().formatHex(entry),
+        _ ->
+            Certified.receipt(
+                parties,
+                entry,
+                1,
+                1 + log.stream().takeWhile(one -> !Arrays.equals(one, entry)).count()));
   }
 
   @Override

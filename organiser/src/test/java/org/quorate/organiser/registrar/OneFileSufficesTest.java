@@ -7,14 +7,20 @@ import static org.quorate.organiser.registrar.OpenRoll.id;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.client.orders.AmendmentList;
+import org.quorate.client.orders.SignedAmendments;
 import org.quorate.protocol.entries.Amendment;
 
-/** Either of two registrars' files has all that it takes to put their changes back. */
+/** A registrar's file has all that it takes to put the log's amendments back as they were. */
 class OneFileSufficesTest {
   private OpenRoll roll;
 
@@ -46,5 +52,55 @@ class OneFileSufficesTest {
     both(Amender.Action.REPLACE, id("M1"));
     assertEquals(5, roll.board.amendments());
     assertTrue(roll.board.canVote(roll.handed.getLast().holder().index()));
+  }
+
+  private AmendmentList listOf(int registrar) throws IOException {
+    try (Register register = roll.desk(registrar).open()) {
+      return register.signer.list(Optional.empty());
+    }
+  }
+
+  private List<String> putBack(int registrars, AmendmentList... lists) {
+    SignedAmendments signed = new SignedAmendments(registrars, List.of(lists));
+    return signed.history(roll.board.shown).stream()
+        .map(signed::entry)
+        .map(HexFormat.of()::formatHex)
+        .toList();
+  }
+
+  private List<String> lose() {
+    List<String> log = roll.board.entries().stream().map(HexFormat.of()::formatHex).toList();
+    roll.board.loseAmendments();
+    return log;
+  }
+
+  @Test
+  void aListComesBackInTheLogsOrder(@TempDir Path dir) throws IOException {
+    roll = new OpenRoll(dir, 1, 100, 50);
+    roll.amend(
+        Amender.Action.REPLACE,
+        IntStream.rangeClosed(1, 100).mapToObj(i -> id("M" + i)).toArray(Holder[]::new));
+    assertEquals(lose(), putBack(1, listOf(1)));
+  }
+
+  @Test
+  void aNewRequestForALostSpareDoesNotPassForTheLostEntry(@TempDir Path dir) throws IOException {
+    roll = new OpenRoll(dir, 2, 6, 6);
+    byte[] backup = Files.readAllBytes(roll.secret(1));
+    both(Amender.Action.ADD, id("N1").with(Map.of("Branch", "North")));
+    List<String> lost = lose();
+    Files.write(roll.secret(1), backup);
+    roll.amend(Amender.Action.ADD, id("N2").with(Map.of("Branch", "North")));
+    assertEquals(lost, putBack(2, listOf(1), listOf(2)));
+  }
+
+  @Test
+  void aRevocationComesAfterItsAddition(@TempDir Path dir) throws IOException {
+    roll = new OpenRoll(dir, 1, 6, 6);
+    roll.amend(Amender.Action.ADD, id("N1").with(Map.of("Branch", "North")));
+    roll.amend(Amender.Action.REVOKE, id("N1"));
+    assertEquals(
+        lose(),
+        putBack(1, new AmendmentList(1, Optional.empty(), listOf(1).amendments().reversed())));
   }
 }
