@@ -9,3 +9,4 @@ State: fixed
   A file of format 4 is built again from its rows when it is first opened. If a missed member's id went to a second code, her first code stays under `ID (first code)`, so that it can be revoked. Every command that asks the board names such pairs, and those alike under two ids, while both have codes. An addition of that kind that was interrupted can be neither finished nor corrected, so a correction goes to the id that has her code.
 - **Test:** `EveryMemberFoundTest`, whose roll crosses two batches, and `FrozenRegistrarTest.aMemberWhomFormat4MissedAndAddedAgainIsReportedUntilOneCodeIsRevoked`.
 - **Cost:** A new format, and about 45 bytes a member. A ballot that such a member has already cast twice stands, since no ballot can be taken out.
+- **At full size:** A register of 4,200,000 members, with a passphrase, was issued by `scripts/measure-desk`. Every one was found by id, by e-mail address, by name, and by street and town. That was one run.

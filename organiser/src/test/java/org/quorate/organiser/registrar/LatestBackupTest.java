@@ -110,6 +110,7 @@ class LatestBackupTest {
     try (RegisterTables own = RegisterTables.open(roll.secret(1), RegisterKey.NONE)) {
       latest.restore(own, false);
       assertRefused("does not answer", () -> latest.require(own, own.spares()));
+      assertRefused("does not answer", () -> RegisterBackup.make(roll.secret(1), backup, _ -> {}));
     } finally {
       try (var _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
         Files.delete(pipe);
