@@ -261,14 +261,19 @@ test("a dropped mark fails with no question to her, and starting again does not 
     const second = await secondDevice(0);
     await follow(second, await square(first, "mark"));
     await choose(second, choice);
-    if (choice === "I will test it") {
-      await press(second, "Start again");
-      await typeIndex(second, 0);
-    }
     await press(first, "Change my answers");
     await follow(second, await checkAnew(first, "I have not scanned it"));
     await failsFor(second, "neither tested nor cast");
   }
+  const second = await secondDevice(0);
+  await follow(second, await square(first, "mark"));
+  await press(second, "I will test it");
+  await press(second, "Start again");
+  await failsFor(second, "it was not finished");
+  await press(second, "Start again");
+  await typeIndex(second, 0);
+  await follow(second, await square(await firstDevice(0), "mark"));
+  await heading(second, "Test it, or cast it?");
 });
 
 test("a slip in her seven characters is noticed, and only she can mend it", async () => {

@@ -134,7 +134,7 @@ export class CheckerPage {
       if (member === undefined) return false;
       permitted(() => localStorage.removeItem(this.key));
       this.lastHeard = "";
-      this.go(this.check?.member === member ? this.check : { member });
+      this.go({ member });
       return true;
     };
     this.show(
@@ -240,9 +240,10 @@ export class CheckerPage {
     );
   }
 
-  /** A test that she has chosen is still due when her characters are typed again. */
+  /** Giving up a test that she has chosen fails the device, or it could talk her into that. */
   private restart(beside?: HTMLElement): HTMLElement {
-    const again = () => (this.check?.chosen === "test" ? this.askIndex() : this.go(undefined));
+    const again = () =>
+      this.check?.chosen === "test" ? this.fail("checker.untested") : this.go(undefined);
     return actions(beside, button(t("checker.restart"), again, true));
   }
 

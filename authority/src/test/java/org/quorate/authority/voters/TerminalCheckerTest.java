@@ -68,6 +68,25 @@ class TerminalCheckerTest {
   }
 
   @Test
+  void aLinkOutOfTurnFailsAtEveryPrompt() {
+    byte[] other = new byte[49];
+    other[0] = 1;
+    String disclosure = new CheckLink.Disclosure(new byte[49]).fragment();
+    for (List<String> typed :
+        List.of(
+            List.of(disclosure),
+            List.of(mark, next),
+            List.of(mark, disclosure),
+            List.of(mark, "cast", disclosure),
+            List.of(mark, "test", disclosure, next),
+            List.of(mark, "test", disclosure, new CheckLink.Disclosure(other).fragment()))) {
+      String end = endOf(start(7), String.join("\n", typed));
+      assertTrue(end.startsWith("the check has failed"), () -> typed + ": " + end);
+    }
+    assertEquals(CLOSED, endOf(start(7), mark, mark, "cast", mark, ""));
+  }
+
+  @Test
   void aRevokedCodeIsNoFaultOfTheDevice() {
     verdict = new Verdict.Revoked(1, false);
     assertEquals(

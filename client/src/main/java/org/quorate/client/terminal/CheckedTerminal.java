@@ -34,7 +34,8 @@ final class CheckedTerminal {
       next = new CompletableFuture<>();
       Point mark = held.session().mark();
       show(new CheckLink.Mark(mark, member));
-      if (!dialogue.choosesTest("Once the second device has that, and has asked you:")) {
+      if (!Dialogue.choosesTest(
+          dialogue::ask, "Once the second device has that, and has asked you:")) {
         var _ = visit.seal(answers);
         continue;
       }

@@ -113,10 +113,14 @@ public final class Dialogue {
     }
   }
 
-  boolean choosesTest(String when) throws IOException {
+  interface Asker {
+    String ask(String prompt) throws IOException;
+  }
+
+  static boolean choosesTest(Asker her, String when) throws IOException {
     String typed;
     do {
-      typed = ask(when + " test or cast? ").strip().toLowerCase(Locale.ROOT);
+      typed = her.ask(when + " test or cast? ").strip().toLowerCase(Locale.ROOT);
     } while (!typed.equals("test") && !typed.equals("cast"));
     return typed.equals("test");
   }

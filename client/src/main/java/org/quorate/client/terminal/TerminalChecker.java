@@ -2,10 +2,12 @@ package org.quorate.client.terminal;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.terminal.CheckLink.Disclosure;
@@ -20,11 +22,30 @@ import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.DisclosureKey;
 
 /** The second device of "Check this device", at a terminal. */
-public record TerminalChecker(
-    Manifest manifest,
-    IntFunction<CompletableFuture<Optional<Verdict>>> lookUp,
-    Dialogue dialogue) {
+public final class TerminalChecker {
   private static final Duration BOARD_PATIENCE = Duration.ofMinutes(2);
+
+  private final Manifest manifest;
+  private final IntFunction<CompletableFuture<Optional<Verdict>>> lookUp;
+  private final Dialogue dialogue;
+  private int member;
+
+  /** The mark that is neither opened nor found yet. */
+  private @Nullable Point unsettled;
+
+  private boolean awaitsDisclosure;
+
+  /** She may paste it twice. */
+  private byte[] lastDisclosure = {};
+
+  public TerminalChecker(
+      Manifest manifest,
+      IntFunction<CompletableFuture<Optional<Verdict>>> lookUp,
+      Dialogue dialogue) {
+    this.manifest = manifest;
+    this.lookUp = lookUp;
+    this.dialogue = dialogue;
+  }
 
   static String address(Definition definition) {
     return definition
@@ -36,17 +57,18 @@ public record TerminalChecker(
   /** Takes marks until one is cast. Throws if the check fails. */
   public void run() throws IOException, InterruptedException {
     var _ = address(manifest.definition());
-    int member = askIndex();
+    member = askIndex();
     while (true) {
-      Mark mark = askMark(member);
+      Mark mark = askLink(Mark.class, "#mark");
+      unsettled = mark.point();
       while (member != mark.claimed()) {
         dialogue.say(
             "That mark is for another code than the one that you typed. If you had the characters"
                 + " right, the check has failed: do not vote on that device.");
         member = askIndex();
       }
-      if (!seeTested(member, mark.point())) {
-        find(member, mark.point());
+      if (!seeTested(mark.point())) {
+        find(mark.point());
         return;
       }
     }
@@ -60,39 +82,25 @@ public record TerminalChecker(
   /**
    * False once she says that it is cast. She can turn a cast into a test, but never the reverse.
    */
-  private boolean seeTested(int member, Point mark) throws IOException {
-    boolean tests = dialogue.choosesTest("Toss a coin, and then tell the first device too:");
-    while (true) {
+  private boolean seeTested(Point mark) throws IOException {
+    awaitsDisclosure =
+        Dialogue.choosesTest(this::ask, "Toss a coin, and then tell the first device too:");
+    while (!awaitsDisclosure) {
       String typed =
-          dialogue.ask(
-              tests
-                  ? "The link with #disclosure from the first device: "
-                  : "Press Enter once the first device shows its receipt, or type test instead: ");
-      switch (read(typed, member).orElse(null)) {
-        case Mark next when !next.point().equals(mark) ->
-            throw failure("the last mark was neither tested nor cast");
-        case Mark _ -> {}
-        case Disclosure(byte[] encrypted) -> {
-          if (!tests) {
-            throw failure("that link is from a test that you had not chosen");
-          }
-          showAnswers(member, mark, decrypt(mark, encrypted));
-          return true;
-        }
-        case null -> {
-          if (!tests && typed.isBlank()) {
-            return false;
-          } else if (typed.strip().equalsIgnoreCase("test")) {
-            tests = true;
-          } else {
-            complainOf(typed);
-          }
-        }
+          ask("Press Enter once the first device shows its receipt, or type test instead: ");
+      if (typed.isBlank()) {
+        return false;
       }
+      awaitsDisclosure = typed.strip().equalsIgnoreCase("test");
     }
+    lastDisclosure = askLink(Disclosure.class, "#disclosure").encrypted();
+    awaitsDisclosure = false;
+    showAnswers(mark, decrypt(mark, lastDisclosure));
+    unsettled = null;
+    return true;
   }
 
-  private void showAnswers(int member, Point mark, byte[] disclosure) {
+  private void showAnswers(Point mark, byte[] disclosure) {
     OwnQuestions own = OwnQuestions.of(manifest, member, Entropy.secure());
     boolean[] answers = DeviceMark.open(manifest.parameters().shape(member), mark, disclosure);
     dialogue.say("These answers were sealed. If they are not yours, do not vote on that device.");
@@ -104,7 +112,7 @@ public record TerminalChecker(
             .toList());
   }
 
-  private void find(int member, Point mark) throws IOException, InterruptedException {
+  private void find(Point mark) throws IOException, InterruptedException {
     Verdict verdict = Futures.awaitIo(lookUp.apply(member), BOARD_PATIENCE).orElse(null);
     if (verdict instanceof Verdict.Closed) {
       throw new IllegalStateException("voting has closed, with no ballot for your code");
@@ -127,7 +135,7 @@ public record TerminalChecker(
   private byte[] decrypt(Point mark, byte[] encrypted) throws IOException {
     while (true) {
       var opened =
-          new DisclosureKey(dialogue.ask("The key that the first device shows with it: "))
+          new DisclosureKey(ask("The key that the first device shows with it: "))
               .decrypt(mark, encrypted);
       if (opened.isPresent()) {
         return opened.get();
@@ -137,26 +145,33 @@ public record TerminalChecker(
     }
   }
 
-  private Mark askMark(int member) throws IOException {
+  private <L extends CheckLink> L askLink(Class<L> kind, String name) throws IOException {
     while (true) {
-      String typed = dialogue.ask("The link with #mark from the first device: ");
-      CheckLink link = read(typed, member).orElse(null);
-      if (link instanceof Mark mark) {
-        return mark;
-      } else if (link == null) {
-        complainOf(typed);
+      String typed = ask("The link with " + name + " from the first device: ");
+      Optional<CheckLink> link = read(typed);
+      if (link.filter(kind::isInstance).isPresent()) {
+        return kind.cast(link.orElseThrow());
+      } else if (link.isEmpty() && !typed.isBlank()) {
+        dialogue.say("That is not a whole link. Copy all of it.");
       }
     }
   }
 
-  private Optional<CheckLink> read(String typed, int member) {
-    return CheckLink.read(typed, manifest.parameters().shape(member).layout().answers());
+  /** A link out of turn fails the check, at whichever prompt she gives it. */
+  private String ask(String prompt) throws IOException {
+    String typed = dialogue.ask(prompt);
+    return switch (read(typed).orElse(null)) {
+      case Mark next when unsettled != null && !next.point().equals(unsettled) ->
+          throw failure("the last mark was neither tested nor cast");
+      case Disclosure(byte[] encrypted)
+          when !awaitsDisclosure && !Arrays.equals(encrypted, lastDisclosure) ->
+          throw failure("that link is from a test that you had not chosen");
+      case null, default -> typed;
+    };
   }
 
-  private void complainOf(String noLink) {
-    if (!noLink.isBlank()) {
-      dialogue.say("That is not a whole link. Copy all of it.");
-    }
+  private Optional<CheckLink> read(String typed) {
+    return CheckLink.read(typed, manifest.parameters().shape(member).layout().answers());
   }
 
   private static IllegalStateException failure(String why) {
