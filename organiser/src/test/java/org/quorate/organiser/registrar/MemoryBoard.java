@@ -89,6 +89,11 @@ public final class MemoryBoard implements Network {
   /** As a restore from an early copy does. */
   synchronized void loseAmendments() {
     restores++;
+    beginAgain();
+  }
+
+  /** As snapshots or a second late start do. */
+  synchronized void beginAgain() {
     log.clear();
     receipts.clear();
     states.revoked().clear();

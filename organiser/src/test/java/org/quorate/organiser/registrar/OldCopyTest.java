@@ -92,6 +92,7 @@ class OldCopyTest {
     for (int i = 1; i <= lost; i++) {
       roll.amend(Amender.Action.ADD, OpenRoll.id("N" + i).with(Map.of("Branch", "North")));
     }
+    roll.board.beginAgain();
     for (int i = 0; i < restores; i++) {
       roll.board.loseAmendments();
     }
@@ -114,5 +115,12 @@ class OldCopyTest {
   @KnownBug(id = "B1540", failsWith = "two members hold one code")
   void noLostCodeGoesOutAgainThoughTheSparesRunOut(@TempDir Path dir) throws IOException {
     assertNoCodeIsShared(dir, 4, 1);
+  }
+
+  @Test
+  @KnownBug(id = "B1540", failsWith = "two members hold one code")
+  void noLostCodeGoesOutAgainOnABoardThatBeganAgainWithNoRestore(@TempDir Path dir)
+      throws IOException {
+    assertNoCodeIsShared(dir, 1, 0);
   }
 }
