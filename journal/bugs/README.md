@@ -500,7 +500,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1126](B1126.md) | Typing into a form for 31 minutes loses all of it | fixed |
 | [B1127](B1127.md) | Ordinary member lists are refused, or blamed for the wrong cause | fixed |
 | [B1128](B1128.md) | Some of the desk's pages are stale, or lead nowhere | fixed |
-| [B1200](B1200.md) | With no backup in reach, a lost disk takes corrections with it, and a snapshot can go unnoticed | open |
+| [B1200](B1200.md) | With no backup that knows of them, a snapshot loses corrections and can print a code twice | open |
 | [B1201](B1201.md) | With the board silent, a letter with a replaced code goes to her old address | fixed |
 | [B1202](B1202.md) | One garbled heading in the member list stops every change at the desk | fixed |
 | [B1203](B1203.md) | A release that is unpacked over another runs a mixture of both | fixed |
@@ -515,12 +515,12 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1240](B1240.md) | A mirror whose own paper counts are damaged takes older ones | fixed |
 | [B1241](B1241.md) | With a node off, a result with paper cannot be published | fixed |
 | [B1242](B1242.md) | The count sheet and the list of envelopes are refused as spreadsheets save them | fixed |
-| [B1243](B1243.md) | The search for a Schulze question's stand-ins may give up | open |
-| [B1244](B1244.md) | An election of version 1 of paper voting keeps its faults | open |
+| [B1243](B1243.md) | The search for a Schulze question's stand-ins may give up | fixed |
+| [B1244](B1244.md) | An election of version 1 of paper voting keeps two faults | open |
 | [B1245](B1245.md) | With a full disk, the monitor stops at a changed page and does not report it | fixed |
 | [B1246](B1246.md) | A mirror cannot mend its own manifest | fixed |
 | [B1270](B1270.md) | A batch's upload counts against its time-out, so a short burst jams the links between replicas | fixed |
-| [B1271](B1271.md) | Two lying authorities can put enough of a chosen member's shares in escrow | open |
+| [B1271](B1271.md) | Two lying authorities can put enough of a chosen member's shares in escrow | fixed |
 | [B1300](B1300.md) | A board that begins again, with no node that remembers, does not ask the registrar | open |
 | [B1301](B1301.md) | One liar, or a flood, holds the officer's close for its whole wait | a limit |
 | [B1302](B1302.md) | An old hold, or a slow clock, lets a counter close before the time that its operator signed | fixed |
@@ -544,15 +544,52 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1380](B1380.md) | With many sections every counter ran out of memory, and there was no result | fixed |
 | [B1381](B1381.md) | The alerts about the line stayed silent while it stood still | fixed |
 | [B1382](B1382.md) | No alert told of a disk that is nearly full, or slow | fixed |
-| [B1420](B1420.md) | Firefox saves a picture of the voting page if it is pinned | open |
-| [B1421](B1421.md) | The receipt page checks only the first of several receipts | open |
-| [B1422](B1422.md) | `status` exits with 0 though a replica runs an old release | open |
+| [B1420](B1420.md) | Firefox saves a picture of the voting page if it is pinned | fixed |
+| [B1421](B1421.md) | The receipt page checks only the first of several receipts | fixed |
+| [B1422](B1422.md) | `status` exits with 0 though a replica runs an old release | fixed |
 | [B1423](B1423.md) | A list that is copied into the folder is read with the last upload's encoding | fixed |
-| [B1424](B1424.md) | Overview counts a failed mail after its member was reached | open |
-| [B1425](B1425.md) | The file of a signed election with two like sections is refused | open |
-| [B1426](B1426.md) | A register from a snapshot knows only its backup's earlier name | open |
-| [B1427](B1427.md) | With the board and a registrar's file lost, a replacement is not put back | open |
-| [B1428](B1428.md) | Root's backup into its own folder ends the registrar's | open |
-| [B1429](B1429.md) | With the board and the registrar's file lost, a lost new code can go to another member | open |
-| [B1430](B1430.md) | A longer burst of casts still jams slow links between replicas | open |
-| [B1431](B1431.md) | A lying device escapes a test if she is talked into "yes" | open |
+| [B1424](B1424.md) | Overview counts a failed mail after its member was reached | fixed |
+| [B1425](B1425.md) | The file of a signed election with two like sections is refused | fixed |
+| [B1426](B1426.md) | A register from a snapshot knows only its backup's earlier name | fixed |
+| [B1427](B1427.md) | With the board and a registrar's file lost, a replacement is not put back | fixed |
+| [B1428](B1428.md) | Root's backup into its own folder ends the registrar's | fixed |
+| [B1429](B1429.md) | With the board and the registrar's file lost, a lost new code can go to another member | fixed |
+| [B1430](B1430.md) | A longer burst of casts still jams slow links between replicas | fixed |
+| [B1431](B1431.md) | A lying device escapes a test if she is talked into "yes" | fixed |
+| [B1500](B1500.md) | A dead peer's unfinished bodies are kept for five minutes | fixed |
+| [B1501](B1501.md) | Liars with several workers can take every verifier's place | fixed |
+| [B1502](B1502.md) | One replica can fill the queue of reads that all replicas share | fixed |
+| [B1503](B1503.md) | After a pause, a server can divide by zero as it quotes a wait | fixed |
+| [B1520](B1520.md) | Reloading hastens the tries of a member who waits for her receipt | fixed |
+| [B1521](B1521.md) | `status` blames the count when only the board is off | fixed |
+| [B1540](B1540.md) | With the board, the register and its latest backup all lost, a lost code can still go to a second member | open |
+| [B1541](B1541.md) | A refused move leaves her new street with her old state | fixed |
+| [B1542](B1542.md) | A replacement that is logged just after the deadline leaves her no code that can vote | open |
+| [B1543](B1543.md) | Changes are confirmed though the backup is out of reach | fixed |
+| [B1544](B1544.md) | A backup's disk that hangs blocks every command of the registrar | fixed |
+| [B1545](B1545.md) | After a migration, a member's id says that she has no code, but her first one votes | fixed |
+| [B1546](B1546.md) | After a migration, her first code is mailed to an address that was corrected | fixed |
+| [B1547](B1547.md) | An interrupted second addition can be neither finished nor revoked | fixed |
+| [B1548](B1548.md) | A restore puts back an addition that was withdrawn | fixed |
+| [B1549](B1549.md) | After one `roll replace --list`, a restore is refused even with her newest file | fixed |
+| [B1550](B1550.md) | A restore is refused if a node saw an amendment that no list has exactly | open |
+| [B1551](B1551.md) | Faults in the fixes of the register's backup and of lost changes | fixed |
+| [B1570](B1570.md) | `check-device` blames the device for a revoked code | fixed |
+| [B1571](B1571.md) | "Stay" at the browser's prompt leaves a spinner | fixed |
+| [B1572](B1572.md) | With storage blocked, a scanned square never reaches the checker | fixed |
+| [B1573](B1573.md) | Firefox's Ctrl+Tab saves a picture of her answers | fixed |
+| [B1574](B1574.md) | Ctrl+Tab saves a picture where Firefox gives the page no service worker | open |
+| [B1575](B1575.md) | With storage blocked, a reload makes a member who came in time late | fixed |
+| [B1576](B1576.md) | `check-device` passes over a link that comes out of turn | fixed |
+| [B1577](B1577.md) | The checker fails the honest device that she was told to move to | fixed |
+| [B1600](B1600.md) | A sound list is refused if it has the very bytes of one with a stray comma | a limit |
+| [B1601](B1601.md) | One clerk's unsaved form is shown to whoever signs in next | fixed |
+| [B1602](B1602.md) | In version 1 of paper voting the desk cannot cancel a letter | fixed |
+| [B1603](B1603.md) | The desk's staff and log are in no backup | fixed |
+| [B1604](B1604.md) | The portal turns away a member whose mailbox is full | fixed |
+| [B1605](B1605.md) | A connection that breaks during the login ends the mailing | fixed |
+| [B1606](B1606.md) | With a spent mail quota, her address changes with no warning to the old one | fixed |
+| [B1607](B1607.md) | Paper counts that the user may not read are taken for none | fixed |
+| [B1608](B1608.md) | After an edit of election.toml in the folder, the desk still calls it signed | fixed |
+| [B1630](B1630.md) | `confirm` and `start-late` do not say that an unanswered word may have been taken | fixed |
+| [B1631](B1631.md) | Anyone can undo `extend --withdraw`, and keep the election from closing | fixed, and never released |
