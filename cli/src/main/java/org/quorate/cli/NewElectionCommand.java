@@ -84,7 +84,7 @@ final class NewElectionCommand implements Callable<Integer> {
       Progress progress = Progress.to(System.err);
       RollCommand.report(list.check(progress).warning(Census.unreadWeights(list, draft.columns())));
       draft
-          .count(Census.tables(list, draft.columns(), progress, RollCommand::warn))
+          .count(Census.tables(list, draft.columns(), progress))
           .forEach(note -> System.err.println("note: " + note));
     }
     Definition definition = ElectionFile.read(file, draft.text(), new StandIns(), new byte[32]);

@@ -181,11 +181,7 @@ final class RollCommand {
 
   static void report(MemberList.Checked list) {
     System.err.println(list.columns());
-    list.warnings().forEach(RollCommand::warn);
+    list.warnings().forEach(warning -> System.err.println("warning: " + warning));
     System.out.println(list.members() + " members");
-  }
-
-  static void warn(String warning) {
-    System.err.println("warning: " + warning);
   }
 }

@@ -45,7 +45,7 @@ final class SectionOptions {
       banding.requireFit(list, checked, progress);
       columns = banding.columns();
     }
-    String tables = counts ? Census.tables(list, columns, progress, RollCommand::warn) : "";
+    String tables = counts ? Census.tables(list, columns, progress) : "";
     RollCommand.report(checked.warning(Census.unreadWeights(list, columns)));
     if (counts) {
       System.out.println(

@@ -240,9 +240,13 @@ class DeskPrepareTest extends ServedDeskFixture {
     assertHolds("letters-", press(organiser, "codes", "write_letters", "address", "Street+Town"));
     String letters = organiser.page.replaceFirst("(?s).*(/prepare/files/letters/[^\"]+).*", "$1");
     assertHolds("Cy\n3 Elm Rd York", organiser.get(letters));
-    rename("1", "Alf");
+    correct("1", "--name=Alf");
     assertHolds(letters, organiser.get("/prepare/codes"));
-    rename("3", "Cyd");
+    correct("1", "--email=none");
+    assertHolds("out of date", organiser.get("/prepare/codes"));
+    correct("1", "--email=al@example.org");
+    assertHolds(letters, organiser.get("/prepare/codes"));
+    correct("3", "--name=Cyd");
     assertHolds("out of date", organiser.get("/prepare/codes"));
     assertFalse(organiser.page.contains(letters), "the old letters are offered");
     organiser.get(letters);
@@ -279,14 +283,13 @@ class DeskPrepareTest extends ServedDeskFixture {
     small.vote(0, kits);
   }
 
-  private void rename(String id, String name) {
+  private void correct(String id, String option) {
     Cli.run(
         0,
         "roll",
         "correct",
         id,
-        "--name",
-        name,
+        option,
         "--election",
         small.election,
         "--secret",

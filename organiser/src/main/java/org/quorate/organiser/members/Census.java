@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
@@ -30,11 +29,10 @@ public final class Census {
   private Census() {}
 
   /** The settings and [[section]] tables that describe this list, in TOML. */
-  public static String tables(
-      MemberList list, ListColumns columns, Progress progress, Consumer<String> warn)
+  public static String tables(MemberList list, ListColumns columns, Progress progress)
       throws IOException {
     Census census = new Census();
-    Placing.forEach(list, columns, progress, census::add).ifPresent(warn);
+    Placing.forEach(list, columns, progress, census::add);
     List<String> lines = new ArrayList<>();
     if (!columns.section().isEmpty()) {
       lines.add("section_column = " + toml(columns.section()));

@@ -2,11 +2,11 @@ package org.quorate.organiser.members;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.ListColumns;
@@ -20,6 +20,9 @@ record Placing(String section, int weight) {
   /** A spreadsheet or a database may write 5 as 5.00. But 5.000 could be five thousand. */
   static final Pattern WEIGHT =
       Pattern.compile("0*+(?!\\d{1,3}[.,]000$)([1-9][0-9]{0,8})(?:[.,]0+)?");
+
+  private static final Pattern THOUSANDS = Pattern.compile("\\d{1,3},\\d{3}(\\.\\d+)?");
+  private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
 
   /** Throws with words that can follow a member's id. */
   static Placing of(ListColumns columns, UnaryOperator<String> cellByHeading) {
@@ -43,23 +46,21 @@ record Placing(String section, int weight) {
     return new Placing(section, Integer.parseInt(weight.group(1)));
   }
 
-  /**
-   * Gives each row's to the visitor. Then it throws, with the lines, if either refused any. Returns
-   * a warning, if there is one.
-   */
-  static Optional<String> forEach(
+  /** Gives each row's to the visitor. Then it throws, with the lines, if either refused any. */
+  static void forEach(
       MemberList list, ListColumns columns, Progress progress, Consumer<Placing> visitor)
       throws IOException {
     int section = column(list, columns.section());
     int weight = column(list, columns.weight());
-    StraySeparators strays = new StraySeparators(list.header(), weight);
+    int fewestCells =
+        list.header().rowsNearTop().stream().mapToInt(row -> row.texts().size()).min().orElse(0);
     Findings findings = new Findings(_ -> false, false);
     list.forEach(
         "Reading sections and weights",
         progress,
         row -> {
           try {
-            strays.requireNone(row);
+            requireOneReading(row, weight, fewestCells);
             visitor.accept(
                 of(
                     columns,
@@ -70,7 +71,32 @@ record Placing(String section, int weight) {
           }
         });
     findings.requireNoProblem(list.file());
-    return strays.warning();
+  }
+
+  /**
+   * A row with cells to spare may have a stray separator, which moves her weight to the right or
+   * splits it.
+   */
+  private static void requireOneReading(Member row, int weight, int fewestCells) {
+    if (weight < 0 || row.header.source.separator().isEmpty()) {
+      return;
+    }
+    int cells = row.cells.texts().size();
+    // Where rows leave out their empty last cells, a longer row is usual, and only thousands are
+    // suspect.
+    boolean maySplit =
+        cells > fewestCells
+            && THOUSANDS
+                .matcher(
+                    row.cell(weight) + row.header.source.separator().get() + row.cell(weight + 1))
+                .matches();
+    if (maySplit
+        || IntStream.rangeClosed(1, cells - row.header.width())
+            .anyMatch(spare -> NUMBER.matcher(row.cell(weight + spare)).matches())) {
+      throw new IllegalArgumentException(
+          "has more cells than the header or other rows, so %s may not be her weight. Write a weight in digits alone, quote a cell that holds the separator, and give all rows as many cells, as a spreadsheet does when it saves"
+              .formatted(DisplayText.quoted(row.cell(weight))));
+    }
   }
 
   private static int column(MemberList list, String heading) throws IOException {

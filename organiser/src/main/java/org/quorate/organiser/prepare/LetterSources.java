@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import org.quorate.organiser.mail.SingleMails;
 import org.quorate.organiser.registrar.CorrectedAddresses;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Holder;
@@ -29,11 +29,18 @@ final class LetterSources {
     changes = register.changes();
   }
 
-  /** Whether each letter would still say the same. */
+  /** Whether each letter would still say the same, and nobody else has come to need one. */
   boolean areUnchanged(Instant deadlineNow) throws IOException {
     Map<Integer, Optional<Holder>> now = register.changes();
     return !deadlineNow.isAfter(deadline)
         && electionFile.equals(folder.text())
-        && codes.stream().allMatch(index -> Objects.equals(changes.get(index), now.get(index)));
+        && now.entrySet().stream()
+            .filter(one -> !one.getValue().equals(changes.get(one.getKey())))
+            .noneMatch(
+                one ->
+                    codes.get(one.getKey())
+                        || one.getValue()
+                            .filter(member -> !SingleMails.canReach(member.email()))
+                            .isPresent());
   }
 }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
@@ -185,11 +184,10 @@ public final class OrganiserSteps implements AutoCloseable {
           MemberList.Checked checked =
               list.check(job.progress()).warning(Census.unreadWeights(list, columns));
           job.say(checked.columns());
-          Consumer<String> warn = warning -> job.say("warning: " + warning);
-          checked.warnings().forEach(warn);
+          checked.warnings().forEach(warning -> job.say("warning: " + warning));
           ElectionDraft draft = folder.draft();
           draft
-              .count(Census.tables(list, columns, job.progress(), warn))
+              .count(Census.tables(list, columns, job.progress()))
               .forEach(note -> job.say("note: " + note));
           folder.write(draft.text());
           folder.noteCounted(true);

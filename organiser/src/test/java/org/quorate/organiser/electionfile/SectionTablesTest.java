@@ -225,7 +225,7 @@ class SectionTablesTest {
               .formatted(id, marks.get(section % marks.size()), section, 1 + random.nextInt(3)));
     }
     MemberList list = list(rows.toString());
-    String tables = Census.tables(list, new ListColumns("Region", "Votes"), Progress.NONE, _ -> {});
+    String tables = Census.tables(list, new ListColumns("Region", "Votes"), Progress.NONE);
     Definition definition = read("questions = ['Merge?']\n" + tables);
     assertEquals(800, definition.sections().sections().size());
     assertEquals(20_000, Banding.of(definition).bandsOfRows(list, Progress.NONE).length);
@@ -234,7 +234,7 @@ class SectionTablesTest {
   @Test
   void aFinalStopMakesNoNewSection() throws IOException {
     MemberList list = list("Member ID,Region\n1,South\n2,South.\n3,south .\n4,1.1\n5,11\n");
-    String tables = Census.tables(list, new ListColumns("Region", ""), Progress.NONE, _ -> {});
+    String tables = Census.tables(list, new ListColumns("Region", ""), Progress.NONE);
     assertTrue(tables.contains("name = \"South\"\nmembers = 3"), tables);
     assertEquals(3, tables.lines().filter("[[section]]"::equals).count());
   }

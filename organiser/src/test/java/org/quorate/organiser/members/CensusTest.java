@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +19,6 @@ import org.quorate.protocol.definition.ListColumns;
 /** Sections and weights as people write them. */
 class CensusTest {
   @TempDir Path dir;
-  private final List<String> warnings = new ArrayList<>();
 
   private Path file(String list) throws IOException {
     return Files.writeString(dir.resolve("members.csv"), list);
@@ -29,7 +26,7 @@ class CensusTest {
 
   private String count(String list, String section, String weight) throws IOException {
     return Census.tables(
-        MemberList.of(file(list)), new ListColumns(section, weight), Progress.NONE, warnings::add);
+        MemberList.of(file(list)), new ListColumns(section, weight), Progress.NONE);
   }
 
   private void assertCounted(String wanted, String list, String section, String weight)
@@ -129,18 +126,12 @@ class CensusTest {
     assertCounted("5 = 1", "id,Shares,name\n1,5,Al,\n", "", "Shares");
   }
 
-  @Test
-  void aColumnOfNumbersMayFollowTheWeightsInRowsOfAnyLength() throws IOException {
-    String list = "id,Shares,Branch,Notes\n1,5,101\n2,3,102,paid\n";
-    assertCounted("{ 3 = 1, 5 = 1 }", list, "", "Shares");
-    assertTrue(warnings.toString().contains("3,102, which is read as the weight 3"), "" + warnings);
-    assertRefused("line 4", list + "3,1,200,101\n", "", "Shares");
-    assertRefused("line 4", list + "3,1,200,101,paid\n", "", "Shares");
-  }
-
-  /** B1600. */
-  @Test
-  void butNotIfSomeRowLacksItsNumber() {
-    assertRefused("line 4", "id,Shares,Branch,Notes\n1,5\n2,3,102\n3,1,200\n", "", "Shares");
+  /** B1600. Her room may be empty or no number, though every other row has one. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "B12", "101"})
+  void norDoesItBeforeAColumnOfNumbers(String room) throws IOException {
+    String list = "id,Shares,Room,Notes\n1,5,101\n2,1,200," + room + "\n";
+    assertRefused("line 3", list, "", "Shares");
+    assertCounted("{ 5 = 1 }", list.replace("5,101", "5,101,"), "", "Shares");
   }
 }

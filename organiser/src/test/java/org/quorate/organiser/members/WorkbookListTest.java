@@ -177,7 +177,7 @@ class WorkbookListTest {
         "Members",
         "visible",
         row("Member No", "Votes") + row("1001", "<c s='1'><v>" + stored + "</v></c>"));
-    return Census.tables(list("", ""), new ListColumns("", "Votes"), Progress.NONE, _ -> {});
+    return Census.tables(list("", ""), new ListColumns("", "Votes"), Progress.NONE);
   }
 
   @ParameterizedTest

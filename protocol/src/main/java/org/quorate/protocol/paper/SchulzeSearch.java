@@ -1,5 +1,6 @@
 package org.quorate.protocol.paper;
 
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -7,9 +8,11 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.quorate.protocol.definition.Pairwise;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionCount.Decision;
+import org.quorate.protocol.definition.QuestionRule;
 
 /**
  * Finds stand-ins for Schulze's rule, which has no formula for them, by branch and bound. Each pair
@@ -27,6 +30,10 @@ final class SchulzeSearch {
 
   private final QuestionCount online;
   private final List<Decision> decisions;
+
+  /** What each of its figures has been divided by. */
+  private final long unit;
+
   private final long weight;
   private final long voting;
   private final int options;
@@ -40,7 +47,8 @@ final class SchulzeSearch {
 
   private long stepsLeft;
 
-  private SchulzeSearch(QuestionCount online, List<Decision> decisions, long weight) {
+  private SchulzeSearch(QuestionCount online, List<Decision> decisions, long weight, long unit) {
+    this.unit = unit;
     this.online = online;
     this.decisions = decisions;
     this.weight = weight;
@@ -52,24 +60,40 @@ final class SchulzeSearch {
   }
 
   /**
-   * Empty only if no table of these weights gives the decisions. An early choice can hide a dead
-   * end, so the weights take turns to start again, with ever more steps. Each turn begins with a
-   * guess.
+   * Empty only if no table of at most this weight gives the decisions. An early choice can hide a
+   * dead end, so the weights take turns to start again, with ever more steps. Each turn begins with
+   * a guess.
    */
   static Optional<PaperVotes> find(
-      QuestionCount online, List<Decision> decisions, LongStream weights) {
-    Queue<SchulzeSearch> open =
-        new ArrayDeque<>(
-            weights.mapToObj(weight -> new SchulzeSearch(online, decisions, weight)).toList());
+      QuestionRule rule, PaperVotes online, long cast, List<Decision> decisions) {
+    // Ties are far easier to hit among the multiples of the weights' common factor.
+    long common =
+        Stream.concat(Stream.of(online.valid()), online.counts().stream())
+            .map(BigInteger::valueOf)
+            .reduce(BigInteger.valueOf(cast), BigInteger::gcd)
+            .max(BigInteger.ONE)
+            .longValueExact();
+    Queue<SchulzeSearch> open = new ArrayDeque<>();
+    for (long unit : LongStream.of(common, 1).distinct().toArray()) {
+      QuestionCount inUnits =
+          new PaperVotes(
+                  online.valid() / unit,
+                  online.counts().stream().map(count -> count / unit).toList())
+              .decide(rule, true);
+      for (long weight = cast / unit; weight >= Math.max(1, cast / unit - 1); weight--) {
+        open.add(new SchulzeSearch(inUnits, decisions, weight, unit));
+      }
+    }
     for (long turn = 0; !open.isEmpty(); turn++) {
       SchulzeSearch search = open.remove();
-      Optional<PaperVotes> guess = new SchulzeWalk(online, decisions, search.weight, turn).run();
+      Optional<PaperVotes> guess =
+          new SchulzeWalk(search.online, decisions, search.weight, turn).run();
       if (guess.isPresent()) {
-        return guess;
+        return guess.map(search::inFull);
       }
       Ending ending = search.start(FIRST_STEPS + turn / 10);
       if (ending == Ending.FOUND) {
-        return Optional.of(search.votes());
+        return Optional.of(search.inFull(search.votes()));
       }
       if (ending == Ending.OUT_OF_STEPS) {
         open.add(search);
@@ -215,5 +239,9 @@ final class SchulzeSearch {
       }
     }
     return paper.votes(online.rule());
+  }
+
+  private PaperVotes inFull(PaperVotes inUnits) {
+    return PaperVotes.none(online.rule()).plus(unit, inUnits);
   }
 }

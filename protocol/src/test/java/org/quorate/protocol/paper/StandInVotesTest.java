@@ -91,6 +91,26 @@ class StandInVotesTest {
     }
   }
 
+  /** B1609. */
+  @Test
+  void manyTiesAtOneLargeWeightAreFoundAmongItsMultiples() {
+    QuestionRule rule =
+        QuestionRule.counted(
+            CountingMethod.SCHULZE, IntStream.range(0, 12).mapToObj(o -> "O" + o).toList(), 2, 0);
+    BallotLayout layout = new BallotLayout(List.of(rule));
+    PaperVotes online = PaperVotes.none(rule);
+    List<Integer> order = new ArrayList<>(IntStream.range(0, 12).boxed().toList());
+    for (int ballot = 0; ballot < 11; ballot++) {
+      Collections.rotate(order, 1);
+      online = online.plus(1000, PaperVotes.of(layout.mark(List.of(order))));
+    }
+    List<Decision> decisions = new ArrayList<>(Collections.nCopies(12, Decision.TIED));
+    decisions.set(4, Decision.CARRIED);
+
+    PaperVotes found = StandInVotes.of(rule, true, online, 3000, decisions).orElseThrow();
+    assertTrue(found.counts().stream().allMatch(count -> count % 1000 == 0), found.toString());
+  }
+
   private <T> T oneOf(List<T> all) {
     return all.get(random.nextInt(all.size()));
   }
