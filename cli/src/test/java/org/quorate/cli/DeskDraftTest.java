@@ -352,4 +352,18 @@ class DeskDraftTest extends ServedDeskFixture {
     tab.get(letters);
     assertEquals(404, tab.status);
   }
+
+  @Test
+  void twoSectionsOfOneNameAreAFaultOfAnUnsignedFile() throws Exception {
+    String section = "\n[[section]]\nmembers = 100\nname = ";
+    Files.writeString(
+        dir.resolve("election.toml"),
+        "section_column = 'Region'\n"
+            + unweighted.replaceAll("(?m)^members .*", "")
+            + section
+            + "'Gießen'"
+            + section
+            + "'GIESSEN'");
+    assertHolds("have one name", as("organiser").get("/prepare/setup"));
+  }
 }

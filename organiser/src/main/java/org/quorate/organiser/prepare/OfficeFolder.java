@@ -17,6 +17,7 @@ import org.quorate.client.site.Picture;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.organiser.members.MemberList;
+import org.quorate.organiser.members.SectionNames;
 import org.quorate.organiser.registrar.RegisterFiles;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Sha256;
@@ -165,8 +166,9 @@ public final class OfficeFolder implements AutoCloseable {
     }
     try {
       Require.that(Files.exists(electionFile), "the election's form has not been saved.");
-      var _ = ElectionFile.explanations(electionFile, ElectionFile.sketch(electionFile));
-      return Optional.empty();
+      var sketch = ElectionFile.sketch(electionFile);
+      var _ = ElectionFile.explanations(electionFile, sketch);
+      return isSigned() ? Optional.empty() : SectionNames.twins(sketch.sections());
     } catch (IllegalArgumentException e) {
       return Optional.of(shorten(String.valueOf(e.getMessage())));
     }

@@ -60,12 +60,12 @@ final class SchulzeSearch {
   }
 
   /**
-   * Empty only if no table of at most this weight gives the decisions. An early choice can hide a
-   * dead end, so the weights take turns to start again, with ever more steps. Each turn begins with
-   * a guess.
+   * Empty only if the turns run out, or no table of at most this weight gives the decisions. An
+   * early choice can hide a dead end, so the weights take turns to start again, with ever more
+   * steps. Each turn begins with a guess.
    */
   static Optional<PaperVotes> find(
-      QuestionRule rule, PaperVotes online, long cast, List<Decision> decisions) {
+      QuestionRule rule, PaperVotes online, long cast, List<Decision> decisions, long turns) {
     // Ties are far easier to hit among the multiples of the weights' common factor.
     long common =
         Stream.concat(Stream.of(online.valid()), online.counts().stream())
@@ -84,7 +84,7 @@ final class SchulzeSearch {
         open.add(new SchulzeSearch(inUnits, decisions, weight, unit));
       }
     }
-    for (long turn = 0; !open.isEmpty(); turn++) {
+    for (long turn = 0; turn < turns && !open.isEmpty(); turn++) {
       SchulzeSearch search = open.remove();
       Optional<PaperVotes> guess =
           new SchulzeWalk(search.online, decisions, search.weight, turn).run();

@@ -46,7 +46,8 @@ public final class StandInVotes {
       case VOTES -> weights.mapToObj(weight -> new StandInMarks(online, decisions, weight).votes());
       case SCORE -> Stream.of(scores(online, levels, cast));
       case BORDA -> weights.limit(2).mapToObj(weight -> bordaPairs(online, levels, weight));
-      case SCHULZE -> SchulzeSearch.find(online.rule(), sums, cast, decisions).stream();
+      case SCHULZE ->
+          SchulzeSearch.find(online.rule(), sums, cast, decisions, Long.MAX_VALUE).stream();
     };
   }
 

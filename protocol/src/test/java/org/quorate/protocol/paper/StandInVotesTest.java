@@ -15,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.CountingMethod;
 import org.quorate.protocol.definition.Majority;
@@ -94,11 +95,22 @@ class StandInVotesTest {
   /** B1609. */
   @Test
   void manyTiesAtOneLargeWeightAreFoundAmongItsMultiples() {
+    assertManyTiesAreFoundSoon(0);
+  }
+
+  @Test
+  @KnownBug(id = "B1610", failsWith = "none in 400 turns")
+  void soTheyAreIfTheWeightsHaveNoCommonFactor() {
+    assertManyTiesAreFoundSoon(1);
+  }
+
+  private static void assertManyTiesAreFoundSoon(long abstaining) {
     QuestionRule rule =
         QuestionRule.counted(
             CountingMethod.SCHULZE, IntStream.range(0, 12).mapToObj(o -> "O" + o).toList(), 2, 0);
     BallotLayout layout = new BallotLayout(List.of(rule));
-    PaperVotes online = PaperVotes.none(rule);
+    PaperVotes online =
+        PaperVotes.none(rule).plus(abstaining, PaperVotes.of(layout.mark(List.of(List.of()))));
     List<Integer> order = new ArrayList<>(IntStream.range(0, 12).boxed().toList());
     for (int ballot = 0; ballot < 11; ballot++) {
       Collections.rotate(order, 1);
@@ -107,8 +119,9 @@ class StandInVotesTest {
     List<Decision> decisions = new ArrayList<>(Collections.nCopies(12, Decision.TIED));
     decisions.set(4, Decision.CARRIED);
 
-    PaperVotes found = StandInVotes.of(rule, true, online, 3000, decisions).orElseThrow();
-    assertTrue(found.counts().stream().allMatch(count -> count % 1000 == 0), found.toString());
+    Optional<PaperVotes> found = SchulzeSearch.find(rule, online, 3000, decisions, 400);
+    assertTrue(found.isPresent(), "none in 400 turns");
+    assertEquals(decisions, online.plus(1, found.get()).decide(rule, true).decisions());
   }
 
   private <T> T oneOf(List<T> all) {
