@@ -204,12 +204,13 @@ class HelpDeskTest {
     Path three = Files.writeString(dir.resolve("three.csv"), "member_id\n01\n02\n03\n");
     assertHolds("at most 2 members", roll(1, "revoke", "--list", three));
     assertEquals(-1, Files.mismatch(old, secret));
-    Path away = Files.move(old, dir.resolve("away"));
+    Path away = Files.copy(old, dir.resolve("away"));
     roll(0, "revoke", "01");
     roll(0, "revoke", "02");
     assertHolds("at most 2 members", roll(1, "revoke", "03"));
 
     // An old copy takes them from the board, and so counts them too.
+    Files.delete(Path.of(secret + ".backed-up"));
     Files.copy(away, secret, StandardCopyOption.REPLACE_EXISTING);
     assertHolds("at most 2 members", roll(1, "revoke", "03"));
     assertEquals(1, codesIn(roll(0, "replace", "03", SITE)).size());
