@@ -25,6 +25,8 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [scores-and-rankings](scores-and-rankings.md) | Their bits, abstention, ties, and the control on the page |
 | [firefox-pictures](firefox-pictures.md) | Keeping Firefox from saving a picture of her answers |
 | [leads-page](leads-page.md) | How leads on the voting page and on secrecy ended |
+| [leads-preparing](leads-preparing.md) | How leads on preparing an election and on the desk ended |
+| [leads-results](leads-results.md) | How leads on results, paper and the monitor ended |
 | [paper-and-device-check](paper-and-device-check.md) | Envelope codes, groups and stand-in counts for paper; closing the device check's holes |
 | [presentation](presentation.md) | Which of logo, photos and order are signed, and what each could leak |
 | [amendments](amendments.md) | Replacing codes in the log, and two registrars |
@@ -55,6 +57,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |
 | [review-of-the-line](review-of-the-line.md) | What liars, a coercer and a greedy member could do to the line |
 | [review-of-the-early-seal](review-of-the-early-seal.md) | What a model's review of the early seal, the purse and the exact cap found, and what it left unread |
+| [witnesses-for-escrow](witnesses-for-escrow.md) | Why an escrow slot needs four authorities' word, and how she gets it without waiting |
 | [lingering](lingering.md) | How long a sealer waits for a late authority's note, and how it measures that |
 | [who-stays-stuck](who-stays-stuck.md) | The line's order after a fault, and what takes the CPU past capacity |
 | [carrying-and-links](carrying-and-links.md) | Carrying other sealers' ballots, and keeping a server's links few |
@@ -120,6 +123,8 @@ The line replaced these three designs. They show what it had to avoid.
 | [handshakes-and-sockets](handshakes-and-sockets.md) | A share of the CPU for handshakes, whom to close for room, and what a member costs |
 | [what-a-connection-costs](what-a-connection-costs.md) | One sealer's handshakes, packets and CPU for each ballot, and what was removed |
 | [masks-ordered-twice](masks-ordered-twice.md) | Why receipts collapsed past capacity |
+| [slow-links](slow-links.md) | Why a burst jammed slow links between replicas |
+| [leads-board](leads-board.md) | How testers' leads on the board ended |
 | [handshakes-by-turns](handshakes-by-turns.md) | Keeping receipts level past capacity, and the gate's windows |
 | [resting-loops](resting-loops.md) | Where a warm server's CPU goes, and why its loops do not sleep between turns |
 | [congested-connections](congested-connections.md) | Four faults that showed only when a connection was full |
