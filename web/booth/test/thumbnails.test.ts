@@ -173,9 +173,11 @@ async function assertCtrlTabSavesNoPicture(prefs: Record<string, unknown>): Prom
     await eventually("a picture of the control", isPictured);
     for (const file of picturesIn(userDataDir)) rmSync(file);
     for (const visit of ["first", "second"]) {
-      await paintedTab(other, cluster.site, "Enter your voting code");
+      const page = await paintedTab(other, cluster.site, "Enter your voting code");
+      const hasWorker = await page.evaluate("Boolean(navigator.serviceWorker?.controller)");
+      const cause = hasWorker ? "" : ", since the worker was refused or late";
       await sleep(STAY);
-      assert.equal(await isPictured(), false, `a picture was saved at her ${visit} visit`);
+      assert.equal(await isPictured(), false, `a picture was saved at her ${visit} visit${cause}`);
     }
   }).finally(tidy);
 }
