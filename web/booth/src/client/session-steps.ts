@@ -53,7 +53,10 @@ export class SessionSteps<S extends Session = Session> {
         const key = new UnwrapKey(this.manifest);
         const read = (reply: Bytes) => {
           const delivery = readMasks(this.manifest, reply);
-          return delivery ? this.takeNotes(key, delivery) : FAILED;
+          if (!delivery) return FAILED;
+          // A mask that she did not ask for may be a proven liar's, and would spoil her commit.
+          const notes = new Map([...delivery.notes].filter(([j]) => step.wanted.includes(j)));
+          return this.takeNotes(key, { ...delivery, notes });
         };
         return { path: "/mask", body: session.maskRequest(to, key.order(step.wanted)), read };
       }

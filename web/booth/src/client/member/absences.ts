@@ -6,7 +6,7 @@ import type { Masks, World } from "./world.ts";
 /**
  * The masks that her session at one sealer lacks. She may go without that of an authority which has
  * lied to her, or which t authorities have said they lack, in a note or by answering her without it.
- * She asks helpers to fetch any other. Silence and slowness never count.
+ * She asks helpers to fetch any other. A node's silence to her never counts.
  */
 export class Absences {
   lacking: number[] = [];

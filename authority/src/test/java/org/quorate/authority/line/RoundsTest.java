@@ -8,6 +8,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.line.Rounds.Lane;
+import org.quorate.authority.line.escrow.LingerRule;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.protocol.masking.CastingRequest.Step;
 
 final class RoundsTest {
@@ -93,6 +95,20 @@ final class RoundsTest {
     assertEquals(2, Collections.frequency(taken, "flood"));
     assertEquals(2, Collections.frequency(taken, "forgery"));
     assertTrue(taken.contains("honest"));
+  }
+
+  /** A frame waits for the round in progress and its own. A core was seen to make 2 masks a ms. */
+  @Test
+  @KnownBug(id = "B1522", failsWith = "an honest frame waits")
+  void threePeersThatFloodAServerDoNotMakeItLateForTheOthers() {
+    for (int i = 0; i < 24; i++) {
+      assertTrue(rounds.addFrame(5 + i % 3, "flood", 47, false));
+    }
+    int frames = Collections.frequency(rounds.take(0), "flood");
+    assertTrue(rounds.addFrame(2, "honest", 1, false));
+    frames += Collections.frequency(rounds.take(1), "flood");
+    int wait = 47 * frames / 2;
+    assertTrue(wait < LingerRule.SHORT, "an honest frame waits " + wait + " ms");
   }
 
   /** B954. */

@@ -39,7 +39,10 @@ import org.quorate.net.Unreachable;
 import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.escrow.EscrowCommit;
+import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.MaskJob;
+import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.protocol.masking.WrapKey;
 
@@ -108,6 +111,23 @@ class EscrowTest extends ClientFixture {
     assertAllFresh(receipt(patientlyAt(1)));
     assertEquals(1, count("opens"));
     assertEquals(1, hers("/mask").size());
+  }
+
+  @Test
+  void aHelperCannotSpoilHerSessionWithAMaskThatSheDidNotAskFor() {
+    Cluster.Conduct lying = BadNote.WRONG_MASK.from(5, cluster);
+    cluster.conduct =
+        (call, honest) -> {
+          if (call.is("/open")) {
+            return meddle(honest, real -> Altered.notes(real, real.notes().headMap(7)));
+          }
+          if (call.is("/mask") && hers("/mask").size() <= 3) {
+            return honest.get().thenApply(real -> withWrongMaskOf(5, decode(call), real));
+          }
+          return call.is("/relay") ? lying.answer(call, honest) : honest.get();
+        };
+    assertEquals(Set.of(5), absent(receipt(patientlyAt(1))));
+    assertTrue(hers("/commit").size() <= 2, hers("/commit").size() + " commits");
   }
 
   /** The honest three answer no order until she has found out the liars. */
@@ -253,6 +273,14 @@ class EscrowTest extends ClientFixture {
       assertThrows(
           IllegalArgumentException.class, () -> devices.vote(two.credential(1), Parties.answers()));
     }
+  }
+
+  private Response withWrongMaskOf(int liar, CastingRequest fetch, Response reply) {
+    Delivery real = Delivery.decode(parameters, fetch.step(), reply.body());
+    SortedMap<Integer, byte[]> notes = new TreeMap<>(real.notes());
+    MaskJob job = MaskRequest.of(parameters, fetch).job(fetch);
+    notes.put(liar, parties.note(liar, job, List.of(), Parties::spoiled));
+    return Response.ok(Altered.notes(real, notes).encode());
   }
 
   private Visit patientlyAt(int sealer) {

@@ -120,11 +120,14 @@ sealed class SessionSteps permits StandbySteps {
                         signed ->
                             new Exchange(
                                 Request.post("/mask", Objects.requireNonNull(signed.get(helper))),
-                                reply ->
-                                    masks(
-                                        unwrap,
-                                        delivery(CastingRequest.Step.MASK, reply),
-                                        Set.of()))));
+                                reply -> fetched(unwrap, wanted, reply))));
+  }
+
+  /** A mask that she did not ask for may be a proven liar's, and would spoil her commit. */
+  private CompletableFuture<Answer> fetched(UnwrapKey unwrap, List<Integer> wanted, byte[] reply) {
+    Delivery delivery = delivery(CastingRequest.Step.MASK, reply);
+    delivery.notes().keySet().retainAll(wanted);
+    return masks(unwrap, delivery, Set.of());
   }
 
   CompletableFuture<Exchange> commit(Ask.Commit commit) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * it. One of those is honest. She asks helpers to fetch any other, and each honest helper either
  * brings it or is one more witness.
  *
- * <p>Silence and slowness never count, so neither load nor her own link can leave a mask out.
+ * <p>A node's silence to her never counts, so her own link can leave no mask out.
  */
 public final class Absences {
   record Help(Peer helper, Ask.Fetch fetch) {}
