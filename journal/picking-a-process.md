@@ -30,3 +30,10 @@ The simulated crowd was offered ten times its servers' capacity for 5 s, once ea
 | Handshakes for a ballot | 1.47, 1.51 | 1.43, 1.73 |
 | Dials that the kernel drops, for a ballot | 12, 32 | 11, 78 |
 | Longest wait, s | 56, 57 | 60, 67 |
+
+## Whole elections on three cores
+
+At `4c8fc037`, `workloads/greedy-liars.json` kept every promise, with 1,193 ballots. Its 17 nodes were short of CPU, and the longest wait was 93 s.
+
+A tester's election that loses as many processes as the promises allow did not pass there. It ran so slowly that voting had closed before its last fault, and `status` once got no answer from four counters. Its script also cut the envelope codes short, so no paper was counted.
+The checker found no fault in its 754 ballots' receipts or counts. In a second run the set-up outlasted the deadline. So that case is still unchecked.
