@@ -15,7 +15,7 @@ The rest was the sequencers'. Each sent every uncommitted certificate to every p
 
 | rule | why |
 |---|---|
-| One envelope of repeats is under way to a peer at a time (`Repeats`) | Delivery paces them, so they cannot outrun any link |
+| One envelope of repeats is under way to a peer at a time (`RepeatQueue`) | Delivery paces them, so they cannot outrun any link |
 | Repeated certificates rest eight times as long as they took | They would otherwise keep a slow link busy |
 | A worker has about a second's worth of ballots uncertified (`SendWindow`) | Its own batches then cannot bury the votes, and they do not all end together |
 | Other ballots are given back after a second | A sealer posts a slow ballot elsewhere. If it stayed here too, it would be spread twice |

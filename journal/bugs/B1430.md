@@ -7,5 +7,5 @@ State: fixed
 - **Cause:** While a round dragged, every sequencer sent every waiting certificate to every peer five times a second, and its votes ten times. That alone filled the links, so the round never ended.
   Besides, each worker sent all that it was offered at once, and full connections were cut as dead ones.
 - **Fix:** A sequencer has one envelope of repeats under way to each peer. A worker sends about a second's worth of ballots, and gives the rest back. A silence is judged by the connection's round trip. All 400 now have receipts in 44 s. [The design](../slow-links.md) has the figures.
-- **Test:** `SlowLinksTest`, `SilentPeerTest`, `RepeatsTest` and `SendWindowTest`.
+- **Test:** `SlowLinksTest`, `SilentPeerTest`, `RepeatQueueTest` and `SendWindowTest`.
 - **Cost:** An idle worker needs a few round trips to reach a high rate. In a stall, a post can get its 503 after 1 s and not 10. Where a round trip is over 190 ms, a dead connection is replaced later.

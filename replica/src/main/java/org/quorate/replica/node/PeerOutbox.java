@@ -12,7 +12,7 @@ import org.quorate.replica.sequencer.Envelope;
 import org.quorate.replica.sequencer.Outbox;
 import org.quorate.replica.worker.PeerPorts;
 
-/** A sequencer's way to the others. News leaves at once, and {@link Repeats} take turns. */
+/** A sequencer's way to the others. News leaves at once, and repeats by a {@link RepeatQueue}. */
 final class PeerOutbox implements Outbox {
   /** It counts from the envelope's arrival, as for any request that listens for beats. */
   private static final Duration TIMEOUT = Duration.ofMillis(300);
@@ -20,7 +20,7 @@ final class PeerOutbox implements Outbox {
   private final PeerPorts peers;
   private final String path;
   private final List<Endpoint> sequencers;
-  private final List<Repeats> repeats;
+  private final List<RepeatQueue> repeats;
 
   PeerOutbox(PeerPorts peers, String path) {
     this.peers = peers;
@@ -28,7 +28,7 @@ final class PeerOutbox implements Outbox {
     sequencers = IntStream.rangeClosed(1, peers.count()).mapToObj(peers::sequencer).toList();
     repeats =
         sequencers.stream()
-            .map(to -> new Repeats(envelope -> deliver(to, envelope), PeerOutbox::millis))
+            .map(to -> new RepeatQueue(envelope -> deliver(to, envelope), PeerOutbox::millis))
             .toList();
   }
 

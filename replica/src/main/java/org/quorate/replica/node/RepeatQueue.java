@@ -18,7 +18,7 @@ import org.quorate.replica.sequencer.HeadVote;
  * several times a second while a round drags, which could fill a slow link and so make every round
  * drag. So one envelope is under way at a time, and the next has each message once. Thread-safe.
  */
-final class Repeats {
+final class RepeatQueue {
   /** Batches' certificates are the bulk, so they rest this many times as long as they took. */
   private static final int REST_FACTOR = 8;
 
@@ -36,7 +36,7 @@ final class Repeats {
   private boolean underWay;
 
   /** {@code send} ends once the peer has the envelope, or it is lost. */
-  Repeats(Function<Envelope, CompletableFuture<?>> send, LongSupplier millis) {
+  RepeatQueue(Function<Envelope, CompletableFuture<?>> send, LongSupplier millis) {
     this.send = send;
     this.millis = millis;
   }

@@ -13,7 +13,7 @@ import org.quorate.replica.sequencer.Envelope;
 import org.quorate.replica.sequencer.HeadVote;
 import org.quorate.replica.sequencer.Item;
 
-class RepeatsTest {
+class RepeatQueueTest {
   private static final BatchHeader BATCH =
       new BatchHeader(1, 0, List.of(new Item(Item.Kind.BALLOT, 0, new byte[32])));
   private static final Envelope CERTIFICATE =
@@ -22,7 +22,7 @@ class RepeatsTest {
   private final List<Envelope> sent = new ArrayList<>();
   private CompletableFuture<Boolean> arrival = new CompletableFuture<>();
   private long now;
-  private final Repeats repeats = new Repeats(this::send, () -> now);
+  private final RepeatQueue repeats = new RepeatQueue(this::send, () -> now);
 
   private CompletableFuture<?> send(Envelope envelope) {
     sent.add(envelope);
