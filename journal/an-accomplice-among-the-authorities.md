@@ -93,3 +93,9 @@ Its cost, counted and not measured, for 18 plain questions with every share encr
 
 Bits could no longer be packed before the last turn. Options, scores and rankings would need a turn to permute whole valid answers, which this sketch does not solve.
 It needs a new ballot, opening, page and both verifiers, and a review of its own. It was not built, and B132 stays open.
+
+This section was model-reviewed too, on paper. That version 3 cannot help, the odds of 1 and 3 in 4, and the table's sums hold. The sketch is not yet a sound design:
+
+- **Step 3 lets him force a random vote, with no accomplice.** He demands that every public flip be 0, and reads the board. She would have to repeat turns until they gave her answers. Letting her choose each authority's flip in private, with no public one, avoids that.
+- **Two conditions are missing.** She must be able to forge each private proof though his program draws her keys and challenges. And four different authorities must sign the turns for her credential, or his program takes them all itself.
+- **The cost is this sketch's, and not the least possible.** At the planned peak it is 10 million equations and 250 MB a second. She would also no longer split her own answers, as the brief has her do.

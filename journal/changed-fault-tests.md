@@ -127,3 +127,39 @@ These verdicts are model-reviewed, by a model that made none of the changes. The
 | `locks.test.ts`, `profiles.test.ts` | One more press | As strict. The new screen must lock too. |
 | The four mends of `f724a927` | | Each does what the second review asked. |
 | `PaperCountTest`, `EnvelopeOwnersTest`, `PaperAuditTest` (`ec61f719`) | B1048 to B1050 | Stands. The frozen codes are unchanged, B937's case runs on the new ones, and the envelope that no longer counts was B1049's leak. |
+
+### What that review left out
+
+These verdicts and the next section's are model-reviewed, by a model that made none of the changes. They are by reading, except where a row gives a planted fault or a figure. Nobody else has checked its own mends. It ran them, except that of `relay.test.ts`.
+
+| test | verdict |
+|---|---|
+| `LargestBallotsTest`, `ConnectionLifeTest`, `ElectionRepairTest`, `CoordinatorTest`, `ForkTest` | As strict. Endless waits got limits of 2 or 15 minutes, with the same conditions. Two have a new case. |
+| `RoundsTest` | Stricter. The old cases have requests of no bytes, so the count still bounds them. |
+| `browsers.test.ts`, `next-person.test.ts` | Helpers moved. The search of a profile now unpacks files too. |
+| The mend of `EscrowRuleTest` | Holds. Two cases still fail with the two checks taken out, after B1271's fix. |
+| That of `RegistrarModelTest` | Holds. With 12 acts a seed makes its former draws. |
+| That of `AckBeatsTest` | Holds, and its waits have limits. It shows that beats are sent and listened for, and still counts no verifications. |
+| Those of `WithdrawnRequestTest`, `device-check.test.ts`, `paper.test.ts` and `sections.test.ts` | Each does what its row says. |
+| `HomeTest`, `DetectorTest`, `MailTroubleTest`, `RelayTroubleTest`, `SentLogLockTest`, `tabs.test.ts` | Stricter: more cases, or fewer marks. |
+
+## From `180e2c86` on
+
+| test | change | verdict |
+|---|---|---|
+| `LingerRuleTest` | Peers name the absent | **Weaker:** notes that name nobody wait anyway, so it passed with a linger 150 ms too short. Two liars no longer had a case in which they wrong one sealer alone. **Mended:** it fails with that fault, and those cases allow the 250 ms more that [B1271](bugs/B1271.md) costs. |
+| `OrElseTest` | No honest slot in escrow; 9 fetches for 7 members, not 0 | Stricter about slots. **Weaker** about fetches: nine cases make none, five at most 42 for 1,000 members, and three 422 to 881. **Mended:** each group has its own bound. |
+| `relay.test.ts` | No slot in escrow | Stricter, but it raced the linger. **Mended:** an authority that was really late may be escrowed, as before. |
+| `WithheldMasksTest`, `EscrowTest`, `EscrowRuleTest` | Helpers for a second sealer | Stricter. Each bounds the helpers, or names the fetch. |
+| The traces | Made again, with witnesses | Stands. |
+| `PlantedBug`, `TestBoard`, `OwnHoldTest`, the fuzz targets | Follow new names and formats | As strict. |
+| `PeakTest` | One mark went, and the other expects 50 ms, not 49 | Stands. Limit and seed are unchanged. The case that passes is no fix of [B811](bugs/B811.md). |
+| `StatusProbeTest` | B1422's case asks with `--all-up` | It now asserts the opposite of plain `status`. Stands, since one liar must not fail that. |
+| `OldCopyTest`, `MemoryBoard` | B1429's mark went | **Narrower:** the board now says of every loss that it was a restore. A loss with none still gives two members one code. **Put back,** as an expected failure of [B1540](bugs/B1540.md). |
+| `LatestBackupTest` | A change is refused without the backup | Stricter, but it lost a backup that is in use, and one that is behind. **Put back.** |
+| `HelpDeskTest` | The backup stays, and its note goes | Stands. The copy is as old, and still learns from the board alone. |
+| `MemberRowTest`, `CancelledLettersTest` | A refused move keeps her whole address; a refusal went | Stands. Each had asserted a bug. |
+| `device-check.test.ts`, `TerminalCheckerTest` | A dropped mark fails with no question | Stricter. |
+| `thumbnails.test.ts` | The real page, and a search for its paint | Stands, with its control. It looks once for each address, where it looked repeatedly. The case of Ctrl+Tab races the page's 10 s for its worker, and says so if it loses. |
+| `RestoredRollTest`, `RelayTroubleTest`, `MailTroubleTest`, `SectionTablesTest`, `DeskPrepareTest`, `FrozenSentLogTest`, `mishaps.test.ts` | Marks went; more assertions | Stricter. |
+| `PaperCountTest` | Has the registrar's list by default | Stands. A new case has none. |

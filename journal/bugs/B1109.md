@@ -9,3 +9,4 @@ State: partly fixed
 - **Still open:** Ballots that leave her devices while the board shows none of hers. [No client alone can prevent that](../what-old-formats-keep.md) and still let her vote after a lost device. Only a store that the sequencers agree on and repair could, and it has not been built.
 - **Test:** `HomeTest.sheLooksHerselfUpAgainBeforePostingStandbySlots`. `SecondBallotTest.aBallotThatNeverReachedTheBoardShowsNothingOfHerNext` is expected to fail.
 - **Cost:** In an election of version 2, while an authority is on standby, each post first asks f + 1 replicas. A member must then reach those herself. It was not timed.
+- **Model-reviewed:** That no client alone can prevent it holds. That only the sequencers' store could is not shown: it is the one of four designs in which no fault was found. So a fix is left to try.

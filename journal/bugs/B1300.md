@@ -22,3 +22,5 @@ The registrar has no address, so nothing can ask her even when she is there. So 
 
 The one fix is therefore to demand a list from each registrar, as `restore` does. It was not built. It would break every operator's documented command, and hold each rightful late start for her with voting already open.
 Operators would still need a way to go on without her, which would be the word that they give now. And a false word would still lose any ballots, of which she knows nothing.
+
+This section was model-reviewed. The two runs hold, but they show that a fix has a cost, not that there is none: one is left to try. Nor is her list the only one, since `start-late` could demand any record that outlived the nodes, such as a mirror's.

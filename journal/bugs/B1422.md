@@ -8,3 +8,4 @@ State: fixed
 - **Fix:** `status --all-up` answers the second, and [the upgrade's steps](../../docs/operators.md#upgrading) use it.
 - **Why it takes an option:** A liar can run the old release, so nothing tells it from a replica that was left behind. Plain `status` promises that one liar cannot fail it, and so must pass both.
 - **Test:** `StatusProbeTest.oneReplicaOnAnOlderReleaseIsAProblemOnlyIfAllMustBeUp`.
+- **Model-reviewed:** The argument holds. Plain `status` still exits with 0, so a script gains only once it has the option. `--all-up` takes each node's word for its release, and no test runs the command with it.

@@ -90,6 +90,22 @@ class LatestBackupTest {
   }
 
   @Test
+  void noChangeIsMadeWhileACommandHasItOpen() throws IOException {
+    try (var _ = new RegisterTurns(backup, roll.manifest, _ -> {}).open()) {
+      assertRefused("is using", () -> roll.correct(CORRECTED));
+    }
+  }
+
+  @Test
+  void oneThatIsBehindCatchesUpAtALookUp() throws IOException {
+    byte[] earlier = Files.readAllBytes(backup);
+    roll.correct(CORRECTED);
+    Files.write(backup, earlier);
+    assertHolds(CORRECTED.email(), roll.desk(1).lookUp("M2"));
+    assertEquals(content(roll.secret(1)), content(backup));
+  }
+
+  @Test
   void aCodeWaitsIfItGoesAwayDuringThePost() throws IOException {
     roll.board.afterPost = () -> backup.toFile().delete();
     assertRefused("needs the backup", () -> roll.amend(Amender.Action.REPLACE, M1));
