@@ -44,7 +44,7 @@ public final class BackupDisk {
       hung = thread;
       try {
         if (thread.join(limit.plus(more))) {
-          return Futures.awaitIo(task);
+          return Futures.awaitIo(task, limit);
         }
       } catch (InterruptedException e) {
         throw Futures.interrupted();
