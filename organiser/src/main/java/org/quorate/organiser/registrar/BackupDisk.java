@@ -3,7 +3,7 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 
@@ -39,8 +39,8 @@ public final class BackupDisk {
   /** Long work gets {@code more} time. */
   synchronized <T> T get(Duration more, Work<T> work) throws IOException {
     if (hung == null || !hung.isAlive()) {
-      FutureTask<T> task = new FutureTask<>(work::get);
-      Thread thread = Thread.ofPlatform().daemon().name("backup-disk").start(task);
+      CompletableFuture<T> task = new CompletableFuture<>();
+      Thread thread = Thread.ofPlatform().daemon().name("backup-disk").start(() -> run(work, task));
       hung = thread;
       try {
         if (thread.join(limit.plus(more))) {
@@ -53,5 +53,13 @@ public final class BackupDisk {
       }
     }
     throw new IOException("the disk of " + path + " does not answer.");
+  }
+
+  private static <T> void run(Work<T> work, CompletableFuture<T> task) {
+    try {
+      task.complete(work.get());
+    } catch (IOException | RuntimeException | Error e) {
+      task.completeExceptionally(e);
+    }
   }
 }
