@@ -147,3 +147,20 @@ The median CPU is 12% higher, but the ranges overlap, and the host took more fro
 | Wait for the host's cores, s | 353, 11, 10 | 37, 35, 8 |
 
 The longest wait after the cut is about 100 to 150 ms higher in every pair. The authorities' median CPU is 3% higher, and the ranges overlap. The host took cores from the first run.
+
+## While sites 60 ms apart fail, with the fixes of B1271, B1430, B1500 and B1520
+
+`180e2c86` and `6817a840`, which has those fixes among other changes, ran `scripts/measure-drill` on the same workload with `'.round_trip_ms = 60'`, in turn, three times each, on 32 shared cores of a busy host.
+Every run kept every promise. The first pair cast 54,647 ballots before and 43,537 after, and the other runs about 59,300.
+
+| in the order of the runs | before | after | median (range) before | median (range) after |
+|---|---|---|---|---|
+| Healthy median wait, ms | 755, 889, 506 | 4,009, 355, 356 | 755 (506 to 889) | 356 (355 to 4,009) |
+| Healthy p99, ms | 10,663, 3,000, 1,396 | 40,005, 803, 741 | 3,000 (1,396 to 10,663) | 803 (741 to 40,005) |
+| p99 of the worst 5 s, ms | 24,367, 3,829, 2,138 | 69,980, 2,545, 909 | 3,829 (2,138 to 24,367) | 2,545 (909 to 69,980) |
+| Authorities' warmed CPU for each ballot, µs | 16,030, 14,694, 13,555 | 19,903, 13,186, 12,222 | 14,694 (13,555 to 16,030) | 13,186 (12,222 to 19,903) |
+| Replicas' warmed CPU for each ballot, µs | 10,876, 11,141, 11,368 | 14,214, 11,196, 10,572 | 11,141 (10,876 to 11,368) | 11,196 (10,572 to 14,214) |
+| Wait for the host's cores, s | 1,566, 1,249, 853 | 2,238, 603, 320 | 1,249 (853 to 1,566) | 603 (320 to 2,238) |
+
+Every range overlaps, so these runs show neither a cost nor a gain. The host took cores from every run: 320 to 2,238 s, against 3 to 14 s in the earlier runs at 60 ms. In each pair, the build that lost more had the longer healthy waits and the worse 5 s.
+The later build's first run lost the most, and its backlog reached 17,218, against 6,293 in the run before it. The runs do not tell whether the fixes add to that when cores are short. The comparison needs repeating on a quiet host.
