@@ -123,7 +123,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [handshakes-and-sockets](handshakes-and-sockets.md) | A share of the CPU for handshakes, whom to close for room, and what a member costs |
 | [what-a-connection-costs](what-a-connection-costs.md) | One sealer's handshakes, packets and CPU for each ballot, and what was removed |
 | [masks-ordered-twice](masks-ordered-twice.md) | Why receipts collapsed past capacity |
-| [slow-links](slow-links.md) | Why a burst jammed slow links between replicas |
+| [a-board-on-slow-links](a-board-on-slow-links.md) | Why a burst jammed slow links between replicas |
 | [leads-board](leads-board.md) | How testers' leads on the board ended |
 | [handshakes-by-turns](handshakes-by-turns.md) | Keeping receipts level past capacity, and the gate's windows |
 | [resting-loops](resting-loops.md) | Where a warm server's CPU goes, and why its loops do not sleep between turns |

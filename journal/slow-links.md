@@ -1,50 +1,43 @@
-# A board on slow links
+# Slow links
 
 ## The problem
 
-A burst of casts stopped a board whose links were slow, and it did not recover ([B1430](bugs/B1430.md)).
-We ran ten replicas and three authorities on five cores, in one network namespace. The kernel limited each replica's packets to its peers, with `tc`'s `htb` and a `bfifo` queue. Members waited at their review, and all pressed Cast within a second.
+A reader fetched 16 to 64 bundles at once, asked a second replica after at most 2 s, and gave up after 10. At 5 Mbit/s one bundle takes 0.9 s alone.
+So every request was late, each late one started another, and the link was full of copies that would all time out.
 
-## The wrong guess
+## What was built
 
-We blamed the batches, and first changed only how those travel. Each of the three workers that we looked at then sent ten ballots at most, and the links still stayed full for 152 s.
+- Time-outs count from the last progress.
+- `DownloadWindow` adds a place when a bundle took under a second, and takes one away otherwise, between 2 and 32. It needs no estimate of speed or
+  round trip. Places go to the lowest bundle first: a counter starts 16 ranges at once, and otherwise none finishes until nearly all do.
+- A source is late only when it is silent, or has taken four times the median. Progress alone will not do, since a liar can trickle.
+- The first right answer cancels the others.
+- Sequencers size each request for stretches to take under a second, and need no progress signal.
 
-The rest was the sequencers'. Each sent every uncommitted certificate to every peer five times a second. Forty certificates make about 1 MB a second, which is twice the link. Votes queued behind those, further with every second.
+## A wrong guess
 
-## What was chosen
+We let 250 ms of silence start a second request, as for heads. Cancelling the loser does not recall what its sender has already written to the socket,
+and the next answer on that connection waits behind those bytes, in silence. So one false alarm caused the next: `mirror` ran at 57% of the link,
+which carried the log 1.7 times. Silence is now measured in bundles, as twice the median.
 
-| rule | why |
-|---|---|
-| One envelope of repeats is under way to a peer at a time (`RepeatQueue`) | Delivery paces them, so they cannot outrun any link |
-| Repeated certificates rest eight times as long as they took | They would otherwise keep a slow link busy |
-| A worker has about a second's worth of ballots uncertified (`SendWindow`) | Its own batches then cannot bury the votes, and they do not all end together |
-| Other ballots are given back after a second | A sealer posts a slow ballot elsewhere. If it stayed here too, it would be spread twice |
-| A second verifier gets a digest. A batch whose ballots were logged another way is called back | Those bytes were of no use |
-| A silence of up to 16 round trips is no fault | A cut loses every unfinished body |
-
-We did not build two other options. A back-off by time needs a cap, so that an outage ends promptly, and any cap jams some link. A smaller queue for one-way messages drops new votes along with the repeats.
-
-At first every answer to a lagging peer's status counted as a repeat. On a healthy board that took 245 envelopes a round, where `PeakTest` allows 230. Now only an answer to a peer that has got no further does.
+The first benchmark had only settled history, and hid a second fault. With recent blocks at the peers, consensus asked a new peer for a megabyte every
+200 ms, and a wiped replica ran at 37%. Chunks are now 256 KiB, a replica that is far behind waits twice as long as the last chunk took, and peers keep
+1 MiB of old blocks instead of 4, since stretches say the same in a fourteenth of the bytes.
 
 ## Figures
 
-Each is one run, on a busy machine. First, 400 ballots of 25 KB at 4 Mbit/s, with a queue of 1 s. They need 91 MB.
+`scripts/measure-storage link 5 32`: 8,191 real ballots, ten replicas, and a proxy on loopback of 5 Mbit/s and 60 ms. The machine was shared and busy. The share
+counts only the log's bytes, and for the mirror the roll and tables, from the start of the process's work to its end.
 
-| | receipts | MB | new dials |
-|---|---|---|---|
-| Before | none in 92 s | 455 | 382 |
-| With the last four rules | none in 152 s | 755 | 18 |
-| With all six | all in 44 s | 174 | 0 |
+| reader | share of the link | bytes carried for each useful one |
+|---|---|---|
+| `mirror` | 96% | 1.01 |
+| wiped counter | 94% | 1.00 |
+| wiped replica | 89% | 1.06 |
+| wiped replica, just after 3,584 ballots were cast nearly one to a block (`recent 5 14`) | 83% | 1.10 |
 
-The first two rules were not measured alone. Those runs used BBR, and so did the last two of these. The others used CUBIC.
+## The quiet hours
 
-| ballots | Mbit/s | queue, s | all receipts in, s | MB |
-|---|---|---|---|---|
-| 400 of 25 KB | 4 | 1 | 45 | 168 |
-| 400 of 25 KB | 4 | 0.05 | 41 | 175 |
-| 400 of 25 KB | 4 | 5 | 41 | 164 |
-| 100 of 25 KB | 1 | 1 | 69 | 82 |
-| 3,000 of 3 KB, short of CPU | 10 | 1 | 68 | 145 |
-| 1,000 of 3 KB | 2 | 1 | 49 | 93 |
-
-So a full link carries two to four times the ballots' own bytes. We did not divide that among sealers' spare copies, consensus and TCP.
+A counter looks at the board twice a second, and fetched the last, partial bundle whole each time. At 24 ballots a second that is 280 KB on average for 12
+new ballots, or 4.5 Mbit/s for a log that grows by 0.4 (by arithmetic). Waiting for full bundles would have delayed the tally. Replicas now serve a range of entries,
+which the reader checks against the hash tile that it holds anyway.

@@ -34,12 +34,13 @@ public final class LockFile implements AutoCloseable {
   /** A shorter wait is not worth a message. */
   private static final Duration QUIET = Duration.ofSeconds(2);
 
+  private static final Duration RETRY = Duration.ofMillis(10);
   private static final int NAME_BYTES = 100;
 
   private final Path path;
   private final Path guarded;
   private final Semaphore threads;
-  private final FutureTask<FileLock> locking = new FutureTask<>(() -> channel().lock());
+  private final FutureTask<FileLock> locking = new FutureTask<>(this::waitForLock);
   private @Nullable FileChannel file;
   private boolean isFirstInProcess;
 
@@ -129,6 +130,24 @@ public final class LockFile implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while waiting for " + path + ".");
+    }
+  }
+
+  /**
+   * The kernel looks for deadlocks by process, and so refuses a wait that another thread would end.
+   * A try is never refused for that, so it throws only for a real fault.
+   */
+  private FileLock waitForLock() throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return channel().lock();
+      } catch (IOException refused) {
+        FileLock lock = channel().tryLock();
+        if (lock != null) {
+          return lock;
+        }
+        Thread.sleep(RETRY);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package org.quorate.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -31,19 +32,53 @@ class LockFileTest {
     }
   }
 
-  @Test
-  void aWaitNamesTheHolderAndEnds() throws Exception {
-    Path file = dir.resolve("lock");
-    Process other =
-        new ProcessBuilder(
+  /** Takes one lock, and then a second. */
+  static final class TakesTwoLocks {
+    private TakesTwoLocks() {}
+
+    public static void main(String[] args) throws IOException {
+      try (var _ = LockFile.take(Path.of(args[0]), "taken")) {
+        System.out.println("held");
+        LockFile.await(Path.of(args[1]), Path.of("it"), Duration.ofMinutes(1), _ -> {}).close();
+      }
+    }
+  }
+
+  private static Process start(Class<?> main, String... args) throws IOException {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
                 ProcessHandle.current().info().command().orElseThrow(),
                 "-cp",
                 System.getProperty("java.class.path"),
-                LockHolder.class.getName(),
-                "roll",
-                "waiting",
-                file.toString())
-            .start();
+                main.getName()));
+    command.addAll(List.of(args));
+    return new ProcessBuilder(command).start();
+  }
+
+  @Test
+  void twoProcessesMayWaitForEachOtherIfOneThenLetsGo() throws Exception {
+    Path first = dir.resolve("first");
+    Path second = dir.resolve("second");
+    try (LockFile mine = LockFile.take(second, "taken")) {
+      Process other = start(TakesTwoLocks.class, first.toString(), second.toString());
+      try {
+        assertTrue(other.inputReader(UTF_8).lines().anyMatch("held"::equals));
+        LockFile.await(
+                first, Path.of("it"), Duration.ofMinutes(1), _ -> assertDoesNotThrow(mine::close))
+            .close();
+        assertTrue(other.waitFor(Duration.ofMinutes(1)), "the other still waits");
+        assertEquals(0, other.exitValue());
+      } finally {
+        other.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void aWaitNamesTheHolderAndEnds() throws Exception {
+    Path file = dir.resolve("lock");
+    Process other = start(LockHolder.class, "roll", "waiting", file.toString());
     try {
       assertTrue(other.inputReader(UTF_8).lines().anyMatch("held"::equals));
       List<String> told = new ArrayList<>();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.election.Progress;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.MemberList;
@@ -106,6 +107,21 @@ class MemberRowTest {
     assertRefused("To move her", () -> roll.correct(moved.withId("M2")));
     mover.run(List.of(moved), _ -> {});
     assertEquals(1, banding.sectionAt(roll.member("M1").index()));
+  }
+
+  @Test
+  @KnownBug(id = "B1633", failsWith = "the refused move was repeated")
+  void aMoveThatNamesNoSectionRepeatsNoRefusedOne() throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "State");
+    Amender mover = roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE);
+    roll.board.posts = MemoryBoard.Posts.OVER_LIMIT;
+    mover.run(
+        List.of(M1.with(Map.of("Street", "2 Oak St", "Town", "Dayton", "State", "South"))),
+        _ -> {});
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    mover.run(List.of(M1), _ -> {});
+    int section = Banding.of(roll.manifest.definition()).sectionAt(roll.member("M1").index());
+    assertEquals(0, section, "the refused move was repeated");
   }
 
   @Test

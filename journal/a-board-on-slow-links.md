@@ -1,0 +1,50 @@
+# A board on slow links
+
+## The problem
+
+A burst of casts stopped a board whose links were slow, and it did not recover ([B1430](bugs/B1430.md)).
+We ran ten replicas and three authorities on five cores, in one network namespace. The kernel limited each replica's packets to its peers, with `tc`'s `htb` and a `bfifo` queue. Members waited at their review, and all pressed Cast within a second.
+
+## The wrong guess
+
+We blamed the batches, and first changed only how those travel. Each of the three workers that we looked at then sent ten ballots at most, and the links still stayed full for 152 s.
+
+The rest was the sequencers'. Each sent every uncommitted certificate to every peer five times a second. Forty certificates make about 1 MB a second, which is twice the link. Votes queued behind those, further with every second.
+
+## What was chosen
+
+| rule | why |
+|---|---|
+| One envelope of repeats is under way to a peer at a time (`RepeatQueue`) | Delivery paces them, so they cannot outrun any link |
+| Repeated certificates rest eight times as long as they took | They would otherwise keep a slow link busy |
+| A worker has about a second's worth of ballots uncertified (`SendWindow`) | Its own batches then cannot bury the votes, and they do not all end together |
+| Other ballots are given back after a second | A sealer posts a slow ballot elsewhere. If it stayed here too, it would be spread twice |
+| A second verifier gets a digest. A batch whose ballots were logged another way is called back | Those bytes were of no use |
+| A silence of up to 16 round trips is no fault | A cut loses every unfinished body |
+
+We did not build two other options. A back-off by time needs a cap, so that an outage ends promptly, and any cap jams some link. A smaller queue for one-way messages drops new votes along with the repeats.
+
+At first every answer to a lagging peer's status counted as a repeat. On a healthy board that took 245 envelopes a round, where `PeakTest` allows 230. Now only an answer to a peer that has got no further does.
+
+## Figures
+
+Each is one run, on a busy machine. First, 400 ballots of 25 KB at 4 Mbit/s, with a queue of 1 s. They need 91 MB.
+
+| | receipts | MB | new dials |
+|---|---|---|---|
+| Before | none in 92 s | 455 | 382 |
+| With the last four rules | none in 152 s | 755 | 18 |
+| With all six | all in 44 s | 174 | 0 |
+
+The first two rules were not measured alone. Those runs used BBR, and so did the last two of these. The others used CUBIC.
+
+| ballots | Mbit/s | queue, s | all receipts in, s | MB |
+|---|---|---|---|---|
+| 400 of 25 KB | 4 | 1 | 45 | 168 |
+| 400 of 25 KB | 4 | 0.05 | 41 | 175 |
+| 400 of 25 KB | 4 | 5 | 41 | 164 |
+| 100 of 25 KB | 1 | 1 | 69 | 82 |
+| 3,000 of 3 KB, short of CPU | 10 | 1 | 68 | 145 |
+| 1,000 of 3 KB | 2 | 1 | 49 | 93 |
+
+So a full link carries two to four times the ballots' own bytes. We did not divide that among sealers' spare copies, consensus and TCP.
