@@ -15,3 +15,12 @@ Models, as testers, left these leads after release 0.6.0. Each was seen once, or
 | A token answer with no ID token gives a 500 | Fixed: the sign-in fails, and the desk's output says why. |
 | A provider changes its only key with no `kid`, or sends an empty `refresh_token` | Not changed. The library refuses the sign-in, and no code is changed. |
 | A provider that is down keeps `desk serve` from starting. Entra's `?appid=` cannot be given | Read. The message names the provider, and the desk starts without `--portal`. Nothing is lost. |
+
+Each kind of list was also saved again as people and spreadsheets do. None was misread.
+
+| file | variants | read alike | refused |
+|---|---|---|---|
+| A member list with sections and weights | 58 | 45 | 13 |
+| The envelopes | 11 | 10 | 1 |
+| The count sheet, a few kinds only | 3 | 2 | 1 |
+| Cancelled letters, a few kinds only | 4 | 3 | 1 |

@@ -28,8 +28,8 @@ public final class BookBackup {
   }
 
   /**
-   * Whichever is behind takes the other's staff and lines. So call it before a book is used too,
-   * since that may be lost or from a snapshot. If it cannot, it says so once.
+   * Brings the copy up to date, or says once why it cannot. A copy with other lines is kept aside
+   * and never taken, since it may be another election's.
    */
   public synchronized void level() {
     String trouble = "";
@@ -67,15 +67,11 @@ public final class BookBackup {
         copy.follow(own);
         return "";
       }
-      if (copy.continues(own)) {
-        own.follow(copy);
-        return "the help desk has taken its later staff and log from " + file + ".";
-      }
     }
     Path aside = Path.of(file + "." + clock.millis());
     PendingFile.rename(file, aside);
-    return "the backup had another log of the help desk, which is now %s. Check `quorate desk staff`."
-            .formatted(aside)
+    return "the backup had another log of the help desk, which is now %s. If that is this election's and is later, stop the desk and copy it to %s."
+            .formatted(aside, DeskBook.beside(secret))
         + levelWith(latest);
   }
 }

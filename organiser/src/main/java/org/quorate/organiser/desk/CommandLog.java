@@ -66,7 +66,6 @@ public final class CommandLog implements AutoCloseable {
       if (Files.exists(secret) && Files.exists(DeskBook.beside(secret.toRealPath()))) {
         if (backup == null) {
           backup = new BookBackup(secret.toRealPath(), desk.clock(), desk.warn());
-          backup.level();
         }
         try (DeskBook book = new DeskBook(secret.toRealPath(), desk.clock())) {
           writing.to(book);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
@@ -19,6 +20,14 @@ import org.quorate.organiser.registrar.Links;
 public final class SingleMails {
   /** Mail servers turn a sender away who opens many more. */
   private static final int CONNECTIONS = 8;
+
+  /** RFC 3463's codes for a bad destination, and for a mailbox that is disabled or full. */
+  private static final Pattern FULL_OR_GONE =
+      Pattern.compile("\\d{3}[ -](\\d\\.1\\.([1236]|10)|5\\.2\\.1|\\d\\.2\\.2)\\b");
+
+  /** Those for the sender's address, the mail system, and congestion, which quotas use. */
+  private static final Pattern OF_THE_SENDER =
+      Pattern.compile("\\d{3}[ -]\\d\\.(1\\.[78]|3\\.\\d|4\\.5)\\b");
 
   private final MailServer server;
   private final Messages messages;
@@ -66,7 +75,7 @@ public final class SingleMails {
   public void requireServer(Holder member) {
     SmtpConnection.Attempt offer = offer(member);
     if (offer.ending() != SmtpConnection.Ending.SENT
-        && !offer.isAboutRecipient()
+        && !isFullOrGone(offer)
         && !refusesHerAddress(offer)) {
       throw new DeskRefusal(Reason.MAIL_DOWN, offer.reason());
     }
@@ -77,7 +86,13 @@ public final class SingleMails {
   }
 
   private static boolean refusesHerAddress(SmtpConnection.Attempt offer) {
-    return offer.ending() == SmtpConnection.Ending.REFUSED && !offer.isAboutPolicy();
+    return offer.ending() == SmtpConnection.Ending.REFUSED
+        && !offer.isAboutPolicy()
+        && !OF_THE_SENDER.matcher(offer.reason()).lookingAt();
+  }
+
+  private static boolean isFullOrGone(SmtpConnection.Attempt attempt) {
+    return FULL_OR_GONE.matcher(attempt.reason()).lookingAt();
   }
 
   /**
@@ -123,7 +138,7 @@ public final class SingleMails {
       return true;
     }
     if (mustArrive && attempt.ending() != SmtpConnection.Ending.SENT) {
-      if (attempt.isAboutRecipient()
+      if (isFullOrGone(attempt)
           || (attempt.ending() == SmtpConnection.Ending.REFUSED
               && refusesHerAddress(offer(member)))) {
         return false;

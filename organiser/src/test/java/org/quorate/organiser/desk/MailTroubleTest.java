@@ -216,11 +216,18 @@ class MailTroubleTest {
         new Holder(seen.index(), "M1", seen.name(), CORRECTED.email(), "", seen.details()));
     Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
     var asked = work.live().proposals().getFirst();
-    // B1606: these two say nothing about her mailbox.
+    // B1606: these say nothing about her mailbox.
     relay.onDot = _ -> "550 5.4.5 daily sending limit exceeded";
     assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
-    relay.onRecipient = _ -> "554 5.7.1 relay access denied";
-    assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
+    for (String answer :
+        List.of(
+            "554 5.7.1 relay access denied",
+            "550 5.4.5 daily limit",
+            "450 4.1.8 bad sender",
+            "450 4.2.0 greylisted")) {
+      relay.onRecipient = _ -> answer;
+      assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
+    }
     relay.onRecipient = _ -> "452 4.2.2 mailbox full";
     assertFalse(work.approve(olive, asked));
   }
