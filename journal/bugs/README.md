@@ -593,3 +593,12 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1608](B1608.md) | After an edit of election.toml in the folder, the desk still calls it signed | fixed |
 | [B1630](B1630.md) | `confirm` and `start-late` do not say that an unanswered word may have been taken | fixed |
 | [B1631](B1631.md) | Anyone can undo `extend --withdraw`, and keep the election from closing | fixed, and never released |
+| [B1522](B1522.md) | Three lying authorities can flood an honest one until its slots go into escrow | open |
+| [B1523](B1523.md) | A lying helper can spoil her session with a mask that she did not ask for | fixed |
+| [B1609](B1609.md) | With many ties at a large weight, `paper sign` searches for minutes | fixed |
+| [B1610](B1610.md) | The search for a Schulze question's stand-ins has no bound on its time | open |
+| [B1611](B1611.md) | After a snapshot, a clerk who was removed since can sign in again | open |
+| [B1632](B1632.md) | Beside a busy desk, `roll replace` fails with "Resource deadlock avoided" | fixed, and never released |
+| [B1633](B1633.md) | After a refused move, any later `--move` repeats it | open |
+| [B1634](B1634.md) | Beside a busy desk, a command says that the board has lost a change | fixed, and never released |
+| [B1635](B1635.md) | In Firefox, "Change my answers" can drop her answers and her code | open |

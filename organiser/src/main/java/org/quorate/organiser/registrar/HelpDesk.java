@@ -244,6 +244,11 @@ public record HelpDesk(
         .orElse("");
   }
 
+  /** What another command saw logged during a wait is newer than the states, and was not lost. */
+  private static void markNewer(Register register, int seen, CredentialStates states) {
+    register.journal().logged().stream().skip(seen).forEach(change -> change.markIn(states));
+  }
+
   /** Asks the board, and records what it shows of any changes that were interrupted. */
   View catchUp(Register register) throws IOException {
     TimeToVote time = new TimeToVote(this);
@@ -260,10 +265,10 @@ public record HelpDesk(
               // A replica gives its states only once it has every entry with a receipt.
               return CredentialStates.ask(board, patience);
             });
-    // What another command saw logged meanwhile is newer than the answer, and was not lost.
-    register.journal().logged().stream().skip(seen).forEach(change -> change.markIn(states));
+    markNewer(register, seen, states);
     register.noteIfCopy();
     new ChangePoster(this).settle(register, states);
+    markNewer(register, seen, states);
     LostChanges lost = LostChanges.in(register, states);
     lost.lines().forEach(warn);
     SecondCodes.twinsIn(register).forEach(warn);

@@ -51,6 +51,9 @@ public final class MemoryBoard implements Network {
   /** Runs once, when the next states have been read and are not yet sent. */
   public final AtomicReference<Runnable> afterStates = new AtomicReference<>(() -> {});
 
+  /** The same, for the next entry that activated a spare. */
+  final AtomicReference<Runnable> afterEntry = new AtomicReference<>(() -> {});
+
   private final LocalElection parties;
   private final CredentialStates states =
       new CredentialStates(false, new BitSet(), new BitSet(), new BitSet());
@@ -115,6 +118,8 @@ public final class MemoryBoard implements Network {
     } finally {
       if (request.path().equals(CredentialStates.PATH)) {
         afterStates.getAndSet(() -> {}).run();
+      } else if (request.path().startsWith("/spares/")) {
+        afterEntry.getAndSet(() -> {}).run();
       } else if (request.path().equals("/amendments")) {
         beforeReceipt.run();
       }

@@ -105,6 +105,19 @@ class SharedRegisterTest {
   }
 
   @Test
+  void norIsOneThatIsMadeWhileAnEarlierOneIsLookedUp() throws IOException {
+    roll.board.posts = MemoryBoard.Posts.TAKEN_UNANSWERED;
+    OpenRoll.assertRefused(
+        "did not answer", () -> roll.amend(Amender.Action.REPLACE, OpenRoll.id("M2")));
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    roll.board.afterEntry.set(
+        () -> assertDoesNotThrow(() -> roll.amend(Amender.Action.REPLACE, M1)));
+    assertHolds("has not voted", roll.desk(1).lookUp("M1"));
+    assertEquals(2, roll.board.amendments());
+    assertEquals(List.of(), roll.notes);
+  }
+
+  @Test
   void exportDoesNotTakeABoardThatIsSlowToConnectForAStoppedOne(@TempDir Path copy)
       throws IOException {
     Files.write(copy.resolve("checkpoint"), roll.board.head);
