@@ -95,7 +95,14 @@ final class BatchFetcher {
 
   /** Those of the batches that one worker sends in one answer. */
   Map<Digest, Batch> from(Endpoint holder, Set<Digest> wanted, Duration patience) {
-    return batchesIn(ask(holder, fetching(wanted), patience), holder, wanted);
+    return from(holder, wanted, patience, new CompletableFuture<>());
+  }
+
+  /** The same, but it waits no longer than until {@code enough} is done. */
+  Map<Digest, Batch> from(
+      Endpoint holder, Set<Digest> wanted, Duration patience, CompletableFuture<?> enough) {
+    Map<Endpoint, byte[]> answers = askAll(Map.of(holder, fetching(wanted)), patience, enough);
+    return batchesIn(answers.getOrDefault(holder, new byte[0]), holder, wanted);
   }
 
   /** From a random one on, but last those whose first worker to be asked has failed lately. */
@@ -201,6 +208,11 @@ final class BatchFetcher {
 
   /** Asks them all at once, and gives the bodies of the good answers that come in time. */
   Map<Endpoint, byte[]> askAll(Map<Endpoint, Request> questions, Duration patience) {
+    return askAll(questions, patience, new CompletableFuture<>());
+  }
+
+  private Map<Endpoint, byte[]> askAll(
+      Map<Endpoint, Request> questions, Duration patience, CompletableFuture<?> enough) {
     Map<Endpoint, CompletableFuture<Response>> answers = new LinkedHashMap<>();
     questions.forEach(
         (holder, request) ->
@@ -212,16 +224,16 @@ final class BatchFetcher {
                     patience)));
     Map<Endpoint, byte[]> bodies = new LinkedHashMap<>();
     try {
-      Futures.awaitAll(answers.values(), patience);
+      Futures.awaitAll(answers.values(), patience, enough);
     } catch (InterruptedIOException stopping) {
       return bodies;
     }
     answers.forEach(
         (holder, answer) -> {
           Response response = Futures.answer(answer).orElse(null);
-          if (response == null) {
+          if (response == null && !enough.isDone()) {
             peers.shun(holder);
-          } else if (response.status() == 200) {
+          } else if (response != null && response.status() == 200) {
             bodies.put(holder, response.body());
           }
         });

@@ -6,11 +6,11 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.AwaitingRepair;
@@ -35,6 +35,12 @@ import org.quorate.replica.worker.Admission.Verdict;
 final class UndecidedBatches {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
   private static final Duration RETRY = Duration.ofMillis(200);
+
+  /**
+   * Outlasts the longest answer that never stalls. Each other replica is asked on a thread of its
+   * own, so one that is slow on purpose holds up nobody.
+   */
+  private static final Duration WHILE_IT_FLOWS = Duration.ofHours(2);
 
   private final PeerPorts peers;
   private final int worker;
@@ -85,7 +91,7 @@ final class UndecidedBatches {
     int losses = store.losses();
     CountDownLatch lacking = new CountDownLatch(quorum - 1);
     AtomicReference<RuntimeException> failure = new AtomicReference<>();
-    BooleanSupplier over = () -> lacking.getCount() == 0 || failure.get() != null;
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
     // Those that lose the race end by themselves: an interrupt would close the store's files.
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int replica : IntStream.rangeClosed(1, peers.count()).toArray()) {
@@ -97,11 +103,13 @@ final class UndecidedBatches {
                 }
                 if (lacking.getCount() == 0) {
                   copiedAtLosses = losses;
+                  over.complete(true);
                 }
               } catch (InterruptedException stopping) {
                 Thread.currentThread().interrupt();
               } catch (RuntimeException e) {
                 failure.set(e);
+                over.complete(false);
               }
             });
       }
@@ -113,10 +121,11 @@ final class UndecidedBatches {
   }
 
   /** Any of its workers may have stood in for another, so each of the definition's must answer. */
-  private boolean copyFromReplica(int replica, BooleanSupplier over) throws InterruptedException {
+  private boolean copyFromReplica(int replica, CompletableFuture<?> over)
+      throws InterruptedException {
     for (int keeper = 0; keeper < peers.keeperCount(replica); keeper++) {
       while (!copy(replica, keeper, over)) {
-        if (over.getAsBoolean()) {
+        if (over.isDone()) {
           return false;
         }
         Thread.sleep(RETRY);
@@ -129,16 +138,16 @@ final class UndecidedBatches {
   void copyFromSiblings() {
     for (int sibling = 0; sibling < peers.workerCount(peers.self()); sibling++) {
       if (SiblingCopy.partners(peers, sibling).indexOf(worker) == 0) {
-        var _ = copy(peers.self(), sibling, () -> false);
+        var _ = copy(peers.self(), sibling, new CompletableFuture<>());
       }
     }
   }
 
   /** Tells whether this worker now holds all that one other lists. */
-  private boolean copy(int replica, int index, BooleanSupplier over) {
+  private boolean copy(int replica, int index, CompletableFuture<?> over) {
     Endpoint holder = peers.worker(replica, index, 0);
     Digest after = Digest.ZERO;
-    while (!over.getAsBoolean()) {
+    while (!over.isDone()) {
       List<Digest> page;
       try {
         Request next = Request.post(PeerProtocol.UNDECIDED, after.bytes());
@@ -162,15 +171,17 @@ final class UndecidedBatches {
     return false;
   }
 
-  private boolean fetch(int replica, Endpoint holder, List<Digest> listed, BooleanSupplier over) {
+  private boolean fetch(
+      int replica, Endpoint holder, List<Digest> listed, CompletableFuture<?> over) {
     TokenBucket allowance = allowances.get(replica - 1);
+    Duration patience = replica == peers.self() ? PATIENCE : WHILE_IT_FLOWS;
     Set<Digest> lacking = new LinkedHashSet<>(listed);
     lacking.removeIf(store::has);
     while (!lacking.isEmpty()) {
-      if (over.getAsBoolean() || allowance.balance() <= 0) {
+      if (over.isDone() || allowance.balance() <= 0) {
         return false;
       }
-      Collection<Batch> given = fetcher.from(holder, lacking, PATIENCE).values();
+      Collection<Batch> given = fetcher.from(holder, lacking, patience, over).values();
       long cost = given.stream().mapToLong(Quota::costWhileUndecided).sum();
       if (given.isEmpty() || (replica != peers.self() && !allowance.trySpend(cost))) {
         return false;

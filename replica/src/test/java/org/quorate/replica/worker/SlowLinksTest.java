@@ -1,20 +1,24 @@
 package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Request;
@@ -127,6 +131,45 @@ class SlowLinksTest {
       assertEquals(1, board.position(slow.join(), ballot));
       TestBoard.eventually(
           "it is called back", () -> held.stream().allMatch(one -> one.answer().isCancelled()));
+    }
+  }
+
+  /** B1781. Two holders' answers take 12 s, and the third's never ends. */
+  @Test
+  void aStartWaitsForUnorderedBatchesThatComeSlowlyButNotForOneHolder() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      board.startAll().awaitReady();
+      board.stop(1);
+      Batch unordered = Batch.of(4, 0, board.ballots(0, 1));
+      assertEquals(200, board.spread(PeerProtocol.STORE, unordered, 2).status());
+      assertEquals(200, board.spread(PeerProtocol.STORE, unordered, 3).status());
+      Batch another = Batch.of(3, 0, board.ballots(1, 2));
+      assertEquals(200, board.spread(PeerProtocol.STORE, another, 4).status());
+      var definition = board.election.folder().definition();
+      Endpoint endless = new AddressBook(definition).peerPorts(4).getFirst();
+      board.wrapper =
+          wire ->
+              new ForwardingNetwork(wire) {
+                @Override
+                public CompletableFuture<Response> send(
+                    Endpoint to, Request request, Duration time) {
+                  if (!request.path().equals(PeerProtocol.FETCH)) {
+                    return super.send(to, request, time);
+                  }
+                  if (to.equals(endless)) {
+                    held.add(new Upload(request.body(), new CompletableFuture<>()));
+                    return held.getLast().answer();
+                  }
+                  var later = CompletableFuture.delayedExecutor(12, TimeUnit.SECONDS);
+                  return super.send(to, request, time).thenApplyAsync(answer -> answer, later);
+                }
+              };
+      board.start(1, Clock.systemUTC());
+      board.awaitReady();
+      assertFalse(held.isEmpty(), "replica 4 was not asked");
+      TestBoard.eventually(
+          "the endless answer is given up",
+          () -> held.stream().allMatch(one -> one.answer().isCancelled()));
     }
   }
 }
