@@ -160,8 +160,7 @@ class SlowLinksTest {
                     held.add(new Upload(request.body(), new CompletableFuture<>()));
                     return held.getLast().answer();
                   }
-                  var later = CompletableFuture.delayedExecutor(12, TimeUnit.SECONDS);
-                  return super.send(to, request, time).thenApplyAsync(answer -> answer, later);
+                  return delayed(super.send(to, request, time), 12);
                 }
               };
       board.start(1, Clock.systemUTC());
@@ -171,5 +170,35 @@ class SlowLinksTest {
           "the endless answer is given up",
           () -> held.stream().allMatch(one -> one.answer().isCancelled()));
     }
+  }
+
+  /** B1782. Every answer with batches takes 6 s. */
+  @Test
+  void aStartGetsTheLastBundlesBallotsThoughTheyComeSlowly() throws IOException {
+    try (TestBoard board = new TestBoard(folder, 1)) {
+      board.startAll().awaitReady();
+      board.stop(1);
+      assertEquals(List.of(1L), board.cast(board.ballots(0, 1), 1, 2));
+      board.wrapper =
+          wire ->
+              new ForwardingNetwork(wire) {
+                @Override
+                public CompletableFuture<Response> send(
+                    Endpoint to, Request request, Duration time) {
+                  var answer = super.send(to, request, time);
+                  return Set.of(PeerProtocol.FETCH, PeerProtocol.REMAINS).contains(request.path())
+                      ? delayed(answer, 6)
+                      : answer;
+                }
+              };
+      board.start(1, Clock.systemUTC());
+      board.awaitReady();
+    }
+  }
+
+  private static CompletableFuture<Response> delayed(
+      CompletableFuture<Response> answer, int seconds) {
+    return answer.thenApplyAsync(
+        same -> same, CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS));
   }
 }
