@@ -46,6 +46,10 @@ final class ChangePlan {
   /** The log lacked their changes when this run began, so no copy had handed them out. */
   private final Set<Integer> pendingSpares;
 
+  /** By the register and the board. The second registrar takes the ones that she is asked for. */
+  private final BitSet sparesLeft;
+
+  private final FreeSpares free;
   private final List<Holder> corrected = new ArrayList<>();
   private final List<Holder> addressed = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
@@ -81,6 +85,8 @@ final class ChangePlan {
     this.requests = requests;
     pending = register.journal().pending();
     pendingSpares = pending.values().stream().map(Change::activate).collect(Collectors.toSet());
+    sparesLeft = HelpDesk.sparesLeft(register, states);
+    free = new FreeSpares(sparesLeft, banding::bandAt, states.restoredRound());
   }
 
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
@@ -96,7 +102,6 @@ final class ChangePlan {
     if (action == Action.ADD && missed > 0) {
       members.forEach(asked -> doubts.add(asked.id(), oldCopy(missed)));
     }
-    BitSet spares = HelpDesk.sparesLeft(register, states);
     Problems mistakes = new Problems();
     List<String> refusals = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
@@ -115,7 +120,7 @@ final class ChangePlan {
               "the election has closed, so its roll cannot be amended.");
         } else {
           Holder now = upToDate.apply(holder.get());
-          changes.add(new Change(now, takeSpare(now, spares), logCancels));
+          changes.add(new Change(now, takeSpare(asked, now), logCancels));
           Holder earlier = register.find(asked.id()).orElse(now);
           notes.addAll(now.changesFrom(earlier));
           if (now.hasCode() && !now.isStoredLike(earlier)) {
@@ -231,7 +236,7 @@ final class ChangePlan {
     Holder holder = action == Action.REVOKE ? earlier : asked.over(earlier, banding);
     Change begun = pending.get(asked.id());
     if (begun != null) {
-      if (Action.of(begun) != action || moves(holder.at(begun.activate()))) {
+      if (Action.of(begun) != action || moves(asked, holder.at(begun.activate()))) {
         throw new IllegalArgumentException(
             "%s for %s was interrupted. Run that again first."
                 .formatted(Action.of(begun).command(), who));
@@ -258,7 +263,7 @@ final class ChangePlan {
     boolean needsRequest =
         idChange != null && desk.board().manifest().definition().registrars() == 2;
     if (hasNewCode(earlier)
-        && !moves(holder)
+        && !moves(asked, holder)
         && !needsRequest
         && (!cancels || register.journal().hasCancelled(earlier.index()))) {
       boolean held = register.journal().isHeld(earlier.index());
@@ -323,15 +328,16 @@ final class ChangePlan {
           "%s is a member already, and her code may have gone to her former address."
               .formatted(DisplayText.quoted(member.id()));
       Require.that(
-          nextOf(HelpDesk.sparesLeft(register, states), banding.bandAt(member.index()))
-              == Amendment.NONE,
+          !free.hasOneOf(banding.bandAt(member.index())),
           doubt + " For a new code, use `quorate roll replace`.");
       notes.add(doubt + " No spare is left to replace it, so ask her to vote soon.");
     }
   }
 
-  private boolean moves(Holder member) {
-    return mayMove && member.needsMove(banding);
+  private boolean moves(Holder asked, Holder member) {
+    return mayMove
+        && member.hasCode()
+        && member.bandAsked(asked, banding) != banding.bandAt(member.index());
   }
 
   private void admit(Holder newcomer, Likeness like) {
@@ -401,8 +407,8 @@ final class ChangePlan {
     }
   }
 
-  private int takeSpare(Holder holder, BitSet spares) {
-    int asked =
+  private int takeSpare(Holder asked, Holder holder) {
+    int requested =
         requests == null ? Amendment.NONE : requested(requests, holder).amendment().activate();
     if (action == Action.REVOKE) {
       return Amendment.NONE;
@@ -411,9 +417,9 @@ final class ChangePlan {
     if (stays) {
       holder.requireNoMoveFrom(HelpDesk.require(register, holder.id()), banding);
     }
-    int band = stays ? banding.bandAt(holder.index()) : holder.band(banding);
-    int spare = requests == null ? nextOf(spares, band) : asked;
-    if (spare == Amendment.NONE || !spares.get(spare)) {
+    int band = stays ? banding.bandAt(holder.index()) : holder.bandAsked(asked, banding);
+    int spare = requests == null ? free.take(band) : requested;
+    if (spare == Amendment.NONE || !sparesLeft.get(spare)) {
       String who = DisplayText.quoted(holder.id());
       if (requests != null) {
         throw new IllegalArgumentException(
@@ -431,12 +437,8 @@ final class ChangePlan {
         banding.bandAt(spare) == band,
         "the request for %s names a spare of another section or weight."
             .formatted(DisplayText.quoted(holder.id())));
-    spares.clear(spare);
+    sparesLeft.clear(spare);
     return spare;
-  }
-
-  private int nextOf(BitSet spares, int band) {
-    return new FreeSpares(spares, banding, states.restoredRound()).nextOf(band);
   }
 
   /** The second registrar signs only what her own register shows to be this change for her. */

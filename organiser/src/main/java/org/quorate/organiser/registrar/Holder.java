@@ -4,6 +4,8 @@ import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
@@ -175,24 +177,50 @@ public record Holder(
 
   /** The band that her cells name. */
   int band(Banding banding) {
+    return bandOf(details::get, banding);
+  }
+
+  private int bandOf(UnaryOperator<String> cellByHeading, Banding banding) {
     try {
-      return banding.bandOf(details::get);
+      return banding.bandOf(cellByHeading);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(shown(id) + " " + e.getMessage() + ".", e);
     }
   }
 
-  /** Whether her cells name another section or weight than her code has. */
-  boolean needsMove(Banding banding) {
-    int band = band(banding);
+  /**
+   * The band that she is to have, if this is her record with {@code asked} laid {@link #over} it.
+   */
+  int bandAsked(Holder asked, Banding banding) {
+    Details given = asked.details.over(Details.blank(details.headings()));
+    return bandBy(heading -> !given.get(heading).isEmpty(), banding);
+  }
+
+  /** Whether a cell that has changed names another section or weight than her code has. */
+  public boolean needsMoveFrom(Holder earlier, Banding banding) {
+    if (equals(placedAs(earlier, banding))) {
+      return false;
+    }
+    int band = bandBy(heading -> differsIn(heading, earlier), banding);
     return hasCode() && band != banding.bandAt(index);
   }
 
+  boolean differsIn(String heading, Holder other) {
+    return !details.get(heading).equals(other.details.get(heading));
+  }
+
   /**
-   * Whether they have come to do so. After a refused move, her address may name another already.
+   * Her code gives the section and the weight that are not named. Her cells cannot: after a refused
+   * move, her address may be in another section.
    */
-  public boolean needsMoveFrom(Holder earlier, Banding banding) {
-    return !equals(placedAs(earlier, banding)) && needsMove(banding);
+  private int bandBy(Predicate<String> isNamed, Banding banding) {
+    if (!hasCode()) {
+      return band(banding);
+    }
+    Map<String, String> own = banding.cellsOf(banding.bandAt(index));
+    return own.keySet().stream().noneMatch(isNamed)
+        ? banding.bandAt(index)
+        : bandOf(one -> isNamed.test(one) ? details.get(one) : own.getOrDefault(one, ""), banding);
   }
 
   /** This member, with the section and the weight that the other's cells name. */

@@ -457,16 +457,19 @@ public final class LiveDesk implements AutoCloseable {
     return amend(
         proposal,
         new Amender(desk, Amender.Action.REPLACE, Amender.Permit.MOVE, null),
-        register ->
-            placeOf(proposal.requireAppliedTo(HelpDesk.require(register, proposal.member().id()))));
+        register -> {
+          var _ = proposal.requireAppliedTo(HelpDesk.require(register, proposal.member().id()));
+          return placeAskedIn(proposal);
+        });
   }
 
-  /** Her id, section and weight alone. */
-  private Holder placeOf(Holder member) {
+  /** Her id, with the section or the weight that the clerk changed. */
+  private Holder placeAskedIn(DeskProposal proposal) {
+    Holder member = proposal.member();
     return Holder.named(member.id(), "", "")
         .with(
             Stream.of(banding.columns().section(), banding.columns().weight())
-                .filter(heading -> !heading.isEmpty())
+                .filter(heading -> !heading.isEmpty() && member.differsIn(heading, proposal.seen()))
                 .distinct()
                 .collect(Collectors.toMap(heading -> heading, member.details()::get)));
   }

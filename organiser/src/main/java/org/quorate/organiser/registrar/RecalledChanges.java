@@ -130,8 +130,8 @@ record RecalledChanges(
       register.recall(member, asked.activate(), asked.cancels());
     } else {
       int spare =
-          new FreeSpares(free, register.banding, restore)
-              .nextOf(register.banding.bandAt(member.index()));
+          new FreeSpares(free, register.banding::bandAt, restore)
+              .take(register.banding.bandAt(member.index()));
       Require.that(spare != Amendment.NONE, "there are no spare codes left for " + who + ".");
       register.recall(member, spare, false);
     }

@@ -47,7 +47,7 @@ record SupersededRequests(
   private int bandFor(Holder asked) {
     Holder now = HelpDesk.require(register, asked.id());
     return mayMove
-        ? asked.over(now, register.banding).band(register.banding)
+        ? asked.over(now, register.banding).bandAsked(asked, register.banding)
         : register.banding.bandAt(now.index());
   }
 }

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.election.Progress;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.MemberList;
@@ -110,7 +109,6 @@ class MemberRowTest {
   }
 
   @Test
-  @KnownBug(id = "B1633", failsWith = "the refused move was repeated")
   void aMoveThatNamesNoSectionRepeatsNoRefusedOne() throws IOException {
     OpenRoll roll = new OpenRoll(dir, 1, 6, 2, "State");
     Amender mover = roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE);
@@ -160,5 +158,33 @@ class MemberRowTest {
     list.forEach("", Progress.NONE, _ -> {});
     Files.writeString(file, "member_id,name\n1,\"A");
     assertRefused("has changed", () -> list.forEach("", Progress.NONE, _ -> {}));
+  }
+
+  /** B1633, by the command and at the desk. */
+  @Test
+  void aNewWeightRepeatsNoRefusedMove() throws IOException {
+    OpenRoll roll = OpenRoll.weighted(dir);
+    Amender mover = roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE);
+    Holder m2 = OpenRoll.id("M2");
+    Map<String, String> south = Map.of("Street", "2 Oak St", "Town", "Dayton", "State", "South");
+    roll.board.posts = MemoryBoard.Posts.OVER_LIMIT;
+    mover.run(List.of(M1.with(south), m2.with(south)), _ -> {});
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+
+    mover.run(List.of(M1.with(Map.of("Votes", "2"))), _ -> {});
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      Holder seen = roll.member("M2");
+      Holder wanted = m2.with(Map.of("Votes", "2")).over(seen, desk.banding);
+      assertTrue(wanted.needsMoveFrom(seen, desk.banding));
+      var move = DeskProposal.change("carl", DeskProposal.Kind.MOVE, seen, wanted);
+      desk.propose(move);
+      var _ = desk.move(move);
+      for (Holder now : List.of(roll.member("M1"), roll.member("M2"))) {
+        assertEquals(List.of("2 Oak St", "Dayton", "South", "2"), now.details().cells());
+        assertEquals(
+            "the section \"North\" with weight 2",
+            desk.banding.describe(desk.banding.bandAt(now.index())));
+      }
+    }
   }
 }

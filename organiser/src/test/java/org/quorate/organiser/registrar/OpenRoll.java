@@ -61,6 +61,36 @@ public final class OpenRoll {
       String sectionHeading,
       UnaryOperator<Definition> withTerms)
       throws IOException {
+    this(
+        dir,
+        registrars,
+        List.of(
+            new Sections.Band(0, 1, members / 2, spares, false),
+            new Sections.Band(1, 1, members / 2, spares, false)),
+        new ListColumns(sectionHeading, ""),
+        withTerms);
+  }
+
+  /** Sections are states. M1 and M2 have one vote, M3 and M4 two, and the South's M5 and M6 one. */
+  static OpenRoll weighted(Path dir) throws IOException {
+    return new OpenRoll(
+        dir,
+        1,
+        List.of(
+            new Sections.Band(0, 1, 2, 2, false),
+            new Sections.Band(0, 2, 2, 2, false),
+            new Sections.Band(1, 1, 2, 2, false)),
+        new ListColumns("State", "Votes"),
+        UnaryOperator.identity());
+  }
+
+  private OpenRoll(
+      Path dir,
+      int registrars,
+      List<Sections.Band> bands,
+      ListColumns columns,
+      UnaryOperator<Definition> withTerms)
+      throws IOException {
     this.dir = dir;
     Sections halves =
         new Sections(
@@ -69,9 +99,7 @@ public final class OpenRoll {
             List.of(
                 new Sections.Section("North", List.of(0)),
                 new Sections.Section("South", List.of(0))),
-            List.of(
-                new Sections.Band(0, 1, members / 2, spares, false),
-                new Sections.Band(1, 1, members / 2, spares, false)),
+            bands,
             1);
     LocalElection parties =
         LocalElection.offline(2, 1).questions(1).sections(halves).begin(dir.resolve("parties"));
@@ -80,15 +108,22 @@ public final class OpenRoll {
         withTerms
             .apply(SetUp.readDefinition(election))
             .with(Term.REGISTRARS, registrars)
-            .with(Term.LIST_COLUMNS, new ListColumns(sectionHeading, ""));
+            .with(Term.LIST_COLUMNS, columns);
     Files.move(election, dir.resolve("draft"));
     SetUp.define(election, definition, Progress.NONE);
-    List<String> rows =
-        new ArrayList<>(List.of("member_id,name,email,Street,Town," + sectionHeading));
-    for (int i = 1; i <= members; i++) {
-      rows.add(
-          "M%d,Member %1$d,m%1$d@example.org,%1$d Pear Lane,Leeds,%s"
-              .formatted(i, i <= members / 2 ? "North" : "South"));
+    boolean weighs = !columns.weight().isEmpty();
+    List<String> rows = new ArrayList<>();
+    rows.add(
+        "member_id,name,email,Street,Town,"
+            + columns.section()
+            + (weighs ? "," + columns.weight() : ""));
+    for (Sections.Band band : bands) {
+      for (int i = 0; i < band.members(); i++) {
+        rows.add(
+            "M%d,Member %1$d,m%1$d@example.org,%1$d Pear Lane,Leeds,%s%s"
+                .formatted(
+                    rows.size(), halves.name(band.section()), weighs ? "," + band.weight() : ""));
+      }
     }
     MemberList list = MemberList.of(Files.write(dir.resolve("members.csv"), rows));
     for (int k : registrars == 1 ? List.of(1) : List.of(1, 2, 1)) {
