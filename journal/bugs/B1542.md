@@ -6,4 +6,4 @@ State: open
 - **How it showed:** A replacement was posted a second before the deadline, and logged after it. Her old code was revoked, so a ballot that she had open could not finish in the grace period, and the new one came too late. The command names her, and exits with 1 ([B1206](B1206.md)).
 - **Cause:** The registrar reads the clock before she posts, and the board orders the entry later.
 - **Test:** `LateCodesTest.aChangeThatIsLoggedAfterTheDeadlineLeavesHerOldCode` is expected to fail.
-- **Why it stays:** Nothing was built. The log has no clock, so an entry that a quorum has stored in time can be ordered at any later moment. An earlier last moment, at the registrar or at the replicas, only moves the case: a change can be logged just before it, and its mail can take longer than what is left. It would also turn away members whose new codes come in time. An extension makes her new code good.
+- **Why it stays:** No rule can prevent it, unless no code is ever replaced. Take any moment at which a replacement may be posted, and any moment before the deadline at which it may be logged. In one run her mail then comes in time. In another, the same up to that entry, it comes after the deadline. Nobody can tell the two apart when the entry is logged, so an earlier last moment, at the registrar or at the replicas, only moves the case. It would also turn away members whose new codes come in time. Nor can her old code stay good or come back: it may be stolen, and the command has confirmed that it cannot vote. An extension makes her new code good.

@@ -51,6 +51,12 @@ final class RecoveryCommands {
     private List<String> replaced = new ArrayList<>();
 
     @Option(
+        names = "--cancel-letters",
+        paramLabel = "ID",
+        description = "The same as --replaced, if that new code cancelled her letters.")
+    private List<String> cancelled = new ArrayList<>();
+
+    @Option(
         names = "--request",
         paramLabel = "FILE",
         description = "If this file is a backup, and there are two registrars: the other's list.")
@@ -61,18 +67,22 @@ final class RecoveryCommands {
       try (PublicRecord copy = PublicRecord.at(from)) {
         RollRecovery.Exported list =
             new RollRecovery(desk)
-                .export(copy, new RollRecovery.Recalled(revoked, replaced, request), out);
+                .export(
+                    copy, new RollRecovery.Recalled(revoked, replaced, cancelled, request), out);
         System.out.printf(
             "Amendments: %d. Give %s to every replica's operator.%n", list.amendments(), out);
         System.out.printf(
-            "%s If you have made one since, this file is a backup, and a restore would lose that change: export again from the newest, or name in --revoked each member who was taken off the roll, and in --replaced each who got a new code.%n",
+            "%s If you have made one since, this file is a backup, and a restore would lose that change: export again from the newest, or name in --revoked each member who was taken off the roll, and in --replaced each who got a new code%s.%n",
             list.latest()
                 .map(
                     id ->
                         "The last change that this file saw logged is for "
                             + DisplayText.quoted(id)
                             + ".")
-                .orElse("This file has seen no change logged."));
+                .orElse("This file has seen no change logged."),
+            desk.board().manifest().definition().paperVoting().isPresent()
+                ? ", or in --cancel-letters if that cancelled her letters"
+                : "");
         for (Holder member : list.takenOff()) {
           System.out.printf(
               "This list takes %s off the roll. If she is still a member, export again without her in --revoked.%n",

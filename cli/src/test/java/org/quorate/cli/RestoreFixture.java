@@ -9,6 +9,7 @@ import org.quorate.base.testing.Eventually;
 /** The steps of a restore, by the commands. */
 abstract class RestoreFixture extends DeskFixture {
   static final String[] REPLICAS = {"r1", "r2", "r3", "r4"};
+  static final String[] AUTHORITIES = {"a1", "a2", "a3"};
   private static final String NOBODY =
       "--without=authority-1,authority-2,authority-3,replica-1,replica-2,replica-3,replica-4";
 
@@ -46,7 +47,14 @@ abstract class RestoreFixture extends DeskFixture {
         with(options, "replica", "restore", small.keys(replica), data, from, NOBODY, "--wait=1"));
   }
 
+  /** For a board whose authorities are stopped. */
   void restoreAll(int entries, Object... options) throws Exception {
+    restoreReplicas(entries, options);
+    small.start(AUTHORITIES);
+    small.awaitStatus("Open until");
+  }
+
+  void restoreReplicas(int entries, Object... options) throws Exception {
     for (String replica : REPLICAS) {
       assertHolds("Restored " + entries + " entries", restore(0, replica, options));
     }
@@ -56,7 +64,5 @@ abstract class RestoreFixture extends DeskFixture {
       Files.move(dir.resolve(replica + "-new"), dir.resolve(replica + "-data"));
     }
     small.start(REPLICAS);
-    small.start("a1", "a2", "a3");
-    small.awaitStatus("Open until");
   }
 }

@@ -9,6 +9,7 @@ import static org.quorate.cli.SmallElection.codesIn;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,9 +17,14 @@ import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
 import org.quorate.base.testing.KnownBug;
 import org.quorate.client.orders.AmendmentList;
+import org.quorate.client.reading.LastEntries;
+import org.quorate.election.CounterFileNames;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.tlog.Policy;
 
 /** A board is restored from a copy that lacks the registrar's last amendments. */
 @Timeout(240)
@@ -305,26 +311,104 @@ class RestoredRollTest extends RestoreFixture {
     assertEquals(1, codesIn(roll(0, 1, replace)).size());
   }
 
-  /** Some nodes have seen the lost change, and her old copy makes it again. */
-  private void restoreBesideWitnesses(String option, Object... change) throws Exception {
+  /** Only a replica has seen the lost change, and her old copy makes it again. */
+  @Test
+  void aRevocationThatSheRemembersIsTheVeryEntryThatWasLost() throws Exception {
     open(1, 10, "");
     mirror("copy", 1);
     Files.copy(secret(1), secret(0));
-    roll(0, 1, change);
-    small.awaitStatus("Open until");
+    small.stop(AUTHORITIES);
+    roll(0, 1, "revoke", "01");
+    mirror("later", 2);
     small.stop("r1", "r2", "r3");
-    export(0, 0, "copy", "list", option, "--wait=1");
+    export(0, 0, "copy", "list", "--revoked=01", "--wait=1");
     assertHolds("Restored 2 entries", restore(0, "r1", list("list"), "--registrar-file-lost"));
   }
 
-  @Test
-  void aRevocationThatSheRemembersIsTheVeryEntryThatWasLost() throws Exception {
-    restoreBesideWitnesses("--revoked=01", "revoke", "01");
+  private Path lastEntriesIn(String folder) throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(small.election);
+    return dir.resolve(folder).resolve(CounterFileNames.of("last-entries", manifest));
   }
 
+  /** Every counter has counted so many entries. */
+  private void awaitCounted(int entries) throws IOException {
+    Policy policy = ElectionFolder.readManifest(small.election).policy();
+    for (String authority : AUTHORITIES) {
+      Path file = lastEntriesIn(authority + "-data");
+      Eventually.holds(file + " is written", () -> Files.exists(file));
+      Eventually.sees(
+          "the last entries of " + authority,
+          () -> LastEntries.decode(policy, Files.readAllBytes(file)).head().size(),
+          size -> size == entries);
+    }
+  }
+
+  /** B1550: no list has the lost changes, and the authorities have seen them. */
   @Test
-  @KnownBug(id = "B1550", failsWith = "her newest file")
   void aReplacementThatSheRemembersIsRestoredThoughANodeSawTheLostOne() throws Exception {
-    restoreBesideWitnesses("--replaced=01", "replace", "01", SITE);
+    open(1, 10, "");
+    mirror("copy", 1);
+    Files.copy(secret(1), secret(0));
+    String lost = codesIn(roll(0, 1, "replace", "01", SITE, "--email=new@example.org")).getFirst();
+    String forgotten = codesIn(roll(0, 1, "replace", "02", SITE)).getFirst();
+    String newcomers = codesIn(roll(0, 1, "add", "N1", "--name=Newcomer", SITE)).getFirst();
+    roll(0, 1, "revoke", "03");
+    awaitCounted(5);
+    loseDisks();
+    for (int run = 0; run < 2; run++) {
+      export(0, 0, "copy", "list", "--replaced=01", "--revoked=03");
+    }
+    assertHolds("old copy", restore(1, "r1", list("list")));
+    restoreReplicas(6, list("list"), "--registrar-file-lost");
+    small.awaitStatus("Open until");
+
+    for (String revoked : List.of(firstCode(0), firstCode(1), firstCode(2), lost)) {
+      small.vote(5, revoked);
+    }
+    small.vote(0, forgotten);
+    small.vote(0, codesIn(roll(0, 0, "replace", "01", SITE)).getFirst());
+    assertHolds("old copy", roll(1, 0, "add", "N1", "--name=Newcomer", SITE));
+    int spare = Credential.parse(ElectionFolder.readManifest(small.election), newcomers).member();
+    roll(0, 0, "correct", "N1", "--name=Newcomer", "--spare=" + spare);
+    roll(0, 0, "revoke", "N1");
+    small.vote(5, newcomers);
+  }
+
+  /** The authorities saw her new code, and not its revocation. */
+  @Test
+  void aNamedMemberLosesTheCodeThatACounterGivesBack() throws Exception {
+    open(1, 10, "");
+    mirror("copy", 1);
+    Files.copy(secret(1), secret(0));
+    String second = codesIn(roll(0, 1, "replace", "01", SITE)).getFirst();
+    awaitCounted(2);
+    small.stop(AUTHORITIES);
+    roll(0, 1, "revoke", "01");
+    loseDisks();
+    small.start(AUTHORITIES);
+    export(0, 0, "copy", "list", "--revoked=01");
+    restoreReplicas(3, list("list"));
+    small.awaitStatus("Open until");
+    small.vote(5, second);
+  }
+
+  /** The authorities are left as if the board had gone between its head and its entry. */
+  @Test
+  @KnownBug(id = "B1703", failsWith = "knows a certified log")
+  void aRestoreGoesOnThoughANodeHasOnlyTheHeadOfALostAmendment() throws Exception {
+    open(1, 10, "");
+    mirror("copy", 1);
+    Files.copy(secret(1), secret(0));
+    roll(0, 1, "replace", "01", SITE);
+    awaitCounted(2);
+    small.stop(AUTHORITIES);
+    for (String authority : AUTHORITIES) {
+      Files.delete(lastEntriesIn(authority + "-data"));
+      Files.deleteIfExists(lastEntriesIn(authority + ".key.signed"));
+    }
+    loseDisks();
+    small.start(AUTHORITIES);
+    export(0, 0, "copy", "list", "--replaced=01");
+    assertHolds("Restored 2 entries", restore(0, "r1", list("list"), "--registrar-file-lost"));
   }
 }

@@ -25,6 +25,7 @@ import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.CountRoom;
 import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.LastEntries;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Health;
@@ -80,6 +81,7 @@ public final class Counter implements AutoCloseable {
   private final CounterWitnesses witnesses;
   private final DeadlineSigner deadline;
   private final LogMemory memory;
+  private final LastEntriesKeeper lastEntries;
   private final GoneBackWatch goneBack;
   private final CountFinder finder;
   private final SearchPreparation preparation;
@@ -162,6 +164,7 @@ public final class Counter implements AutoCloseable {
     ledger = CountedPrefix.empty(self);
     unchecked = counterFiles.loadCheckpoint();
     memory = counterFiles.openMemory();
+    lastEntries = new LastEntriesKeeper(counterFiles);
     unproven =
         Stream.concat(memory.head().stream(), unchecked.map(CounterFiles.Checkpoint::head).stream())
             .sorted(Comparator.comparingLong(SignedHead::size))
@@ -192,6 +195,7 @@ public final class Counter implements AutoCloseable {
     routes.get("/result", _ -> result().now());
     routes.get("/checkpoint", _ -> headOr(Response.busy(POLL, NO_HEAD)).now());
     routes.get("/" + SavedRecord.CHECKPOINT, _ -> savedHead().now());
+    routes.get(LastEntries.PATH, _ -> lastEntries.reply().now());
     routes.get(ClosingState.PATH, _ -> Response.json(closingState()).now());
     routes.post(ClosingState.CONFIRM, opener.consent()::give);
     routes.get("/evidence", _ -> savedEvidence().now());
@@ -359,6 +363,7 @@ public final class Counter implements AutoCloseable {
     CertifiedLog log = countRound();
     addUncountedLeaves(log);
     counterFiles.orHalt(() -> memory.raise(log.head()));
+    lastEntries.keep(ledger, log);
     caughtUp = true;
     publish();
     if (comparisons.isDue()) {
@@ -462,6 +467,7 @@ public final class Counter implements AutoCloseable {
     if (log.root(size).equals(checkpoint.root())) {
       mendLeaves(log, size);
       ledger = checkpoint.ledger();
+      lastEntries.note(ledger.count());
       savedSize = size;
       LOG.info("resuming from the checkpoint at {} entries", size);
     } else {
@@ -500,6 +506,7 @@ public final class Counter implements AutoCloseable {
   private void append(Count.Segment segment) throws IOException {
     counterFiles.orHalt(() -> memory.addLeaves(segment.count().from(), segment.leaves()));
     ledger.append(segment);
+    lastEntries.note(segment.count());
     publish();
     checkpointIfDue();
   }

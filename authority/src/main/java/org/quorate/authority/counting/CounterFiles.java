@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ import org.quorate.base.DataFolder;
 import org.quorate.base.DiskWatch;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
+import org.quorate.client.reading.LastEntries;
 import org.quorate.election.CounterFileNames;
 import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.tlog.Hash;
@@ -38,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class CounterFiles {
   private static final Logger LOG = LoggerFactory.getLogger(CounterFiles.class);
   private static final byte[] CONFIRMED = "quorate/confirmed/1\n".getBytes(US_ASCII);
+  private static final String LAST_ENTRIES = "last-entries";
 
   /** Far above any file that is read whole; a larger file is not one of ours. */
   private static final long MAX_FILE_BYTES = 1 << 29;
@@ -228,6 +231,26 @@ public final class CounterFiles {
           Require.that(begins(bytes, CONFIRMED), "it is not a confirmation of this version");
           return Arrays.copyOfRange(bytes, CONFIRMED.length, bytes.length);
         });
+  }
+
+  /** They go beside the keys too, since the {@link RevocationsHead} there may need them. */
+  void saveLastEntries(byte[] encoded) {
+    write(file(LAST_ENTRIES), encoded);
+    try {
+      for (Path file : besideKeys(LAST_ENTRIES).toList()) {
+        PendingFile.replace(file, encoded);
+      }
+    } catch (IOException e) {
+      LOG.debug("only the data folder has the last entries: {}", e.toString());
+    }
+  }
+
+  Optional<LastEntries> loadLastEntries() {
+    return Stream.concat(Stream.of(file(LAST_ENTRIES)), besideKeys(LAST_ENTRIES))
+        .flatMap(
+            file ->
+                read(file, bytes -> LastEntries.decode(self.manifest().policy(), bytes)).stream())
+        .max(Comparator.comparingLong(kept -> kept.head().size()));
   }
 
   void saveEvidence(byte[] evidence) {

@@ -3,6 +3,7 @@ package org.quorate.client.reading;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quorate.base.Futures;
+import org.quorate.tlog.Frontier;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
@@ -70,6 +72,16 @@ public final class CertifiedLog {
   /** The hashes of one tile, at its width under this head. */
   public List<Hash> hashTile(int level, long index) throws IOException {
     return tree.hashes(level, index);
+  }
+
+  /** A new tree that stands at this head, to which entries can be appended. */
+  public Frontier frontier() throws IOException {
+    List<List<Hash>> partial = new ArrayList<>();
+    for (long width = size(); width > 0; width /= Tile.WIDTH) {
+      partial.add(
+          width % Tile.WIDTH == 0 ? List.of() : hashTile(partial.size(), width / Tile.WIDTH));
+    }
+    return Frontier.ofPartialTiles(partial);
   }
 
   public byte[] entry(long position) throws IOException {

@@ -16,6 +16,7 @@ import org.quorate.client.orders.AmendmentList;
 import org.quorate.client.orders.LogMarks;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.client.posting.LookUps;
+import org.quorate.client.reading.LastEntries;
 import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.Proven;
 import org.quorate.client.reading.Tail;
@@ -94,6 +95,10 @@ final class BoardDecoders extends Samples {
             .encode();
     add("policy", policy.encode(), Policy::parse);
     add("checkpoint", head.note(), policy::verify);
+    add(
+        "last-entries",
+        new LastEntries(head, List.of(noise(40), noise(3))).encode(),
+        input -> LastEntries.decode(policy, input));
     add("receipt", receipt, input -> Receipt.verify(input, tree.leaf(2), policy));
     add(
         "proven",

@@ -76,10 +76,10 @@ final class ChangePlan {
     this.doubts = doubts;
     mayMove = permit.move();
     cancels = permit.cancel();
-    logCancels = cancels && desk.board().manifest().definition().paperVersion() > 1;
-    Require.that(
-        !cancels || desk.board().manifest().definition().paperVoting().isPresent(),
-        "this election takes no paper ballots, so any new code cancels her letter.");
+    logCancels = cancels && register.logCancels();
+    if (cancels) {
+      register.requirePaper();
+    }
     unlike = permit.unlike();
     this.idChange = idChange;
     this.requests = requests;
@@ -205,20 +205,15 @@ final class ChangePlan {
     return member;
   }
 
-  /** Her record, before what was typed. A new person under a former id inherits nothing. */
+  /** Her record, before what was typed. */
   private Holder standing(Holder asked) {
     Change begun = pending.get(asked.id());
     if (begun != null) {
       return register.after(begun);
     }
-    if (action != Action.ADD) {
-      return HelpDesk.require(register, asked.id());
-    }
-    return register
-        .find(asked.id())
-        .filter(_ -> register.journal().renamedTo(asked.id()).isEmpty())
-        .filter(earlier -> earlier.hasCode() || asked.mayBe(earlier))
-        .orElse(register.newcomer(asked.id()));
+    return action == Action.ADD
+        ? register.beforeAddition(asked)
+        : HelpDesk.require(register, asked.id());
   }
 
   /** The member as she is to stand, or empty if an earlier run has begun or done this for her. */

@@ -68,6 +68,15 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
     }
   }
 
+  /** The same for a late member whom this old copy lacks, and who holds this spare. */
+  public List<Holder> run(Holder member, int spare) throws IOException {
+    Require.that(codes == null, "give --codes in another run than --spare.");
+    try (Register register = desk.openToAmend()) {
+      new UnknownMembers(desk, register, desk.catchUp(register).states()).name(member, spare);
+      return run(register, List.of(member));
+    }
+  }
+
   public List<Holder> run(MemberList list) throws IOException {
     try (Register register = desk.open()) {
       LaterList later = new LaterList(list, desk.warn());

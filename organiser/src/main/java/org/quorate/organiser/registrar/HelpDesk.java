@@ -214,7 +214,11 @@ public record HelpDesk(
     boolean spare = holder.index() >= board.manifest().definition().members();
     return who
         + (states.closed() ? " did not vote." : " has not voted.")
-        + (spare ? " Her code is the latest from `roll replace` or `roll add`." : "");
+        + (spare
+            ? " Her code is the latest from `roll replace` or `roll add`: the spare "
+                + holder.index()
+                + "."
+            : "");
   }
 
   Register open() throws IOException {
@@ -276,8 +280,8 @@ public record HelpDesk(
     if (missed > 0) {
       warn.accept(
           ("%s is an old copy: it lacks %d new codes, so it does not know who holds them and leaves"
-                  + " those members out. Use the newest copy.")
-              .formatted(turns.path, missed));
+                  + " those members out. Use the newest copy.%s")
+              .formatted(turns.path, missed, new UnknownMembers(this, register, states).advice()));
     } else if (register.journal().followed() > 0) {
       warn.accept(
           "%s is an old copy: it has taken %d changes of code from the board, and may lack corrections. Use the newest copy, unless that is lost."
@@ -302,9 +306,7 @@ public record HelpDesk(
 
   /** How many spares the board shows as given out, to people whom this register does not know. */
   static long unknownCodes(Register register, CredentialStates states) {
-    BitSet unknown = (BitSet) states.activated().clone();
-    unknown.andNot(register.journal().promised());
-    return unknown.cardinality();
+    return UnknownMembers.sparesIn(register, states).cardinality();
   }
 
   /** The spares that neither the register nor the board shows as taken. */

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.base.Require;
 import org.quorate.client.orders.AmendmentList;
@@ -18,18 +19,30 @@ import org.quorate.protocol.entries.Amendment;
  * Each is of the code that the member has in the copy of the record, which may be newer than the
  * backup's.
  *
- * @param inCopy the copy's amendments in their order, and then those that the other registrar puts
- *     back
+ * @param inCopy the copy's amendments in their order, then those that counters have kept, and then
+ *     those that the other registrar puts back
+ * @param kept those that counters have kept. She cannot see them in the copy, so a member whom she
+ *     names loses any code that they give her
  * @param requested the first registrar's open requests, if this is the second
  * @param restore a number that is not 0, and tells this restore from others
  */
 record RecalledChanges(
-    Register register, List<Amendment> inCopy, List<Amendment> requested, long restore) {
+    Register register,
+    List<Amendment> inCopy,
+    Set<Amendment> kept,
+    List<Amendment> requested,
+    long restore) {
   /**
    * Returns the revocations. They are in one list alone, so another export takes them back. The
    * replacements become pending changes.
    */
-  List<AmendmentList.Signed> make(List<String> revoked, List<String> replaced) throws IOException {
+  List<AmendmentList.Signed> make(
+      List<String> revoked, List<String> onlyReplaced, List<String> cancelled) throws IOException {
+    if (!cancelled.isEmpty()) {
+      register.requirePaper();
+    }
+    List<String> replaced =
+        Stream.concat(onlyReplaced.stream(), cancelled.stream()).distinct().toList();
     Require.that(
         Collections.disjoint(revoked, replaced),
         "name a member in --revoked or in --replaced, by her last change.");
@@ -45,7 +58,7 @@ record RecalledChanges(
       register.file.onBothDisks(
           () -> {
             for (String id : replaced) {
-              replace(member(id));
+              replace(member(id), cancelled.contains(id));
             }
           });
     }
@@ -71,8 +84,14 @@ record RecalledChanges(
   private Optional<String> takeFromCopy(Holder member) throws IOException {
     register.noteIfCopy();
     Holder now = member;
+    boolean isNews = false;
     for (Amendment step : inCopy) {
       if (now.hasCode() && step.revoke() == now.index()) {
+        if (kept.contains(step) && step.activate() == Amendment.NONE) {
+          // She keeps her code in the file, so that the same export can be made again.
+          break;
+        }
+        isNews |= !kept.contains(step);
         Optional<Change> own =
             register.journal().pending(now.id()).filter(one -> one.amendment().equals(step));
         if (own.isPresent()) {
@@ -90,14 +109,14 @@ record RecalledChanges(
           "the copy shows %s as taken off the roll already, so leave her out. If she was added again, this file cannot tell which code she got."
               .formatted(who));
     }
-    return now.index() == member.index()
+    return !isNews
         ? Optional.empty()
         : Optional.of(
             "the copy has a new code of %s that this file lacked, and a restore keeps it. If that was her last change, leave her out. Name her again only to revoke that code too."
                 .formatted(who));
   }
 
-  private void replace(Holder member) throws IOException {
+  private void replace(Holder member, boolean cancels) throws IOException {
     String who = DisplayText.quoted(member.id());
     Optional<Change> begun = register.journal().pending(member.id());
     if (begun.isPresent()) {
@@ -106,6 +125,10 @@ record RecalledChanges(
           "this file has begun to take "
               + who
               + " off the roll, so leave her out, and add her after the restore.");
+      Require.that(
+          !cancels || register.journal().hasCancelled(begun.get().activate()),
+          "this file has begun a new code for %s, which does not cancel her letters. Name her in --replaced, and run `quorate roll replace --cancel-letters` as soon as the board runs."
+              .formatted(who));
       return;
     }
     BitSet free = register.sparesToOffer();
@@ -127,13 +150,16 @@ record RecalledChanges(
                       new IllegalArgumentException(
                           "give registrar 1's list with --request. If it has no new code for %s, she names that member in --replaced first."
                               .formatted(who)));
-      register.recall(member, asked.activate(), asked.cancels());
+      Require.that(
+          !cancels || asked.cancels() || !register.logCancels(),
+          "registrar 1's new code for %s does not cancel her letters.".formatted(who));
+      register.recall(member, asked.activate(), cancels || asked.cancels());
     } else {
       int spare =
           new FreeSpares(free, register.banding::bandAt, restore)
               .take(register.banding.bandAt(member.index()));
       Require.that(spare != Amendment.NONE, "there are no spare codes left for " + who + ".");
-      register.recall(member, spare, false);
+      register.recall(member, spare, cancels);
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.RollColumns;
@@ -229,6 +230,14 @@ final class Register implements AutoCloseable {
     return new Holder(Amendment.NONE, id, "", "", "", Details.blank(columns().others()));
   }
 
+  /** The record that an addition builds on. A new person under a former id inherits nothing. */
+  Holder beforeAddition(Holder asked) {
+    return find(asked.id())
+        .filter(_ -> journal().renamedTo(asked.id()).isEmpty())
+        .filter(earlier -> earlier.hasCode() || asked.mayBe(earlier))
+        .orElse(newcomer(asked.id()));
+  }
+
   /** The spares that no change has taken. */
   BitSet freeSpares() {
     BitSet free = unsentSpares();
@@ -259,6 +268,18 @@ final class Register implements AutoCloseable {
 
   Credential spare(int index) throws IOException {
     return Credential.of(manifest, index, HexFormat.of().parseHex(file.tables().spare(index)));
+  }
+
+  /** Whether an amendment can say that it cancels letters. */
+  boolean logCancels() {
+    return manifest.definition().paperVersion() > 1;
+  }
+
+  /** Refuses to cancel letters where none has an envelope. */
+  void requirePaper() {
+    Require.that(
+        manifest.definition().paperVoting().isPresent(),
+        "this election takes no paper ballots, so any new code cancels her letter.");
   }
 
   /** Call it with {@link #begin}, for changes that cancel letters outside the log. */
@@ -422,7 +443,9 @@ final class Register implements AutoCloseable {
    */
   void recall(Holder member, int activate, boolean cancels) throws IOException {
     List<Change> change = List.of(new Change(placedFor(member, activate), activate));
-    append(ChangeJournal.CANCELLING, cancels ? change : List.of());
+    append(
+        logCancels() ? ChangeJournal.CANCELLING : ChangeJournal.VOIDING,
+        cancels ? change : List.of());
     append("recalled", change);
   }
 

@@ -27,12 +27,15 @@ import org.quorate.client.reading.CertifiedLog;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.Entries;
 import org.quorate.client.reading.HeadTracker;
+import org.quorate.client.reading.LastEntries;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.Tail;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Format;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.tlog.Frontier;
+import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
 /** Gives the registrar's amendments back to a board that has lost its disks. */
@@ -66,11 +69,16 @@ public record RollRecovery(HelpDesk desk) {
    *
    * @param revoked ids of members whom she has taken off the roll since
    * @param replaced ids of members who have got new codes since
+   * @param cancelled ids of members whose new codes have also cancelled their letters
    * @param othersList the other registrar's export
    */
-  public record Recalled(List<String> revoked, List<String> replaced, @Nullable Path othersList) {
+  public record Recalled(
+      List<String> revoked,
+      List<String> replaced,
+      List<String> cancelled,
+      @Nullable Path othersList) {
     boolean isEmpty() {
-      return revoked.isEmpty() && replaced.isEmpty() && othersList == null;
+      return revoked.isEmpty() && replaced.isEmpty() && cancelled.isEmpty() && othersList == null;
     }
   }
 
@@ -82,6 +90,8 @@ public record RollRecovery(HelpDesk desk) {
     CertifiedLog log = new HeadTracker(copy, manifest(), _ -> {}).refresh();
     TreeHead head = log.head().head();
     List<Amendment> inCopy = recalled.isEmpty() ? List.of() : amendmentsIn(copy, log);
+    List<Amendment> kept = recalled.isEmpty() ? List.of() : keptByCounters(copy, log);
+    List<Amendment> inLog = Stream.concat(inCopy.stream(), kept.stream()).toList();
     try (Register register = desk.openToAmend()) {
       // This waits for the connections, so that a board is not taken for stopped while they are
       // made.
@@ -96,15 +106,16 @@ public record RollRecovery(HelpDesk desk) {
       List<AmendmentList.Signed> revocations =
           new RecalledChanges(
                   register,
-                  Stream.concat(inCopy.stream(), other == null ? Stream.of() : other.signedByBoth())
+                  Stream.concat(inLog.stream(), other == null ? Stream.of() : other.signedByBoth())
                       .toList(),
+                  Set.copyOf(kept),
                   other == null ? List.of() : other.amendments(false),
                   head.size())
-              .make(revoked, ids(recalled.replaced));
+              .make(revoked, ids(recalled.replaced), ids(recalled.cancelled));
       AmendmentList list =
           register.signer.list(Optional.of(head)).withMarks(marks).and(revocations);
       if (other != null) {
-        list = list.and(other.signLost(desk, register, list, Set.copyOf(inCopy)::contains));
+        list = list.and(other.signLost(desk, register, list, Set.copyOf(inLog)::contains));
       }
       write(register, list, out);
       return new Exported(
@@ -142,6 +153,16 @@ public record RollRecovery(HelpDesk desk) {
         .filter(Format.AMENDMENT::begins)
         .forEach(entry -> all.add(Amendment.decode(manifest(), folder, entry)));
     return all;
+  }
+
+  /** Those that a restore will take from a counter, and put after the copy. */
+  private List<Amendment> keptByCounters(PublicRecord copy, CertifiedLog log) throws IOException {
+    Frontier tree = log.frontier();
+    Tail.in(copy, log.size()).forEach(entry -> tree.append(Merkle.leaf(entry)));
+    return LastEntries.ask(manifest(), desk.board().network(), tree, desk.patience()).stream()
+        .filter(Format.AMENDMENT::begins)
+        .map(Amendment::claimed)
+        .toList();
   }
 
   /** With too few the list is still worth having, in case her file is lost. */

@@ -15,21 +15,30 @@ import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.PendingFile;
 import org.quorate.client.orders.AmendmentList;
+import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.SigningKey;
 import org.quorate.organiser.registrar.MemoryBoard.Posts;
 import org.quorate.protocol.definition.PaperVoting;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Merkle;
 
 /** B1047. */
 class CancelledLettersTest {
   @TempDir Path dir;
 
   private OpenRoll withPaper(int version) throws IOException {
+    return withPaper(version, 1);
+  }
+
+  private OpenRoll withPaper(int version, int registrars) throws IOException {
     PaperVoting paper = new PaperVoting(SigningKey.generate().verifyingKey(), 2, version);
-    return new OpenRoll(dir, 1, 6, 4, "Branch", draft -> draft.with(Term.PAPER_VOTING, paper));
+    return new OpenRoll(
+        dir, registrars, 6, 4, "Branch", draft -> draft.with(Term.PAPER_VOTING, paper));
   }
 
   private static void replace(OpenRoll roll, String id, boolean cancels) throws IOException {
@@ -139,5 +148,54 @@ class CancelledLettersTest {
       }
     }
     assertTrue(refused > 300, refused + " were refused");
+  }
+
+  /** The board has stopped, and its copy has only the manifest. */
+  private AmendmentList export(
+      OpenRoll roll, int registrar, List<String> replaced, List<String> cancelled)
+      throws IOException {
+    Path copy = dir.resolve("copy");
+    PendingFile.replace(copy.resolve("checkpoint"), roll.board.head);
+    PendingFile.replace(
+        copy.resolve("tile/0/000.p/1"), Merkle.leaf(roll.manifest.encode()).bytes());
+    PendingFile.replace(
+        copy.resolve("tile/entries/000.p/1"), EntryBundle.encode(List.of(roll.manifest.encode())));
+    roll.board.hasQuorum = false;
+    Path out = dir.resolve("list-" + registrar);
+    Path request = registrar == 1 ? null : dir.resolve("list-1");
+    try (PublicRecord record = PublicRecord.folder(copy)) {
+      new RollRecovery(roll.desk(registrar))
+          .export(record, new RollRecovery.Recalled(List.of(), replaced, cancelled, request), out);
+    }
+    return AmendmentList.read(out, roll.manifest, ElectionFolder.open(roll.desk(1).election()));
+  }
+
+  private static List<Boolean> cancelsIn(AmendmentList list) {
+    return list.amendments().stream().map(one -> one.amendment().cancels()).toList();
+  }
+
+  /** B1702. */
+  @Test
+  void aRememberedReplacementCancelsLettersIfTheLostOneDid() throws IOException {
+    OpenRoll roll = withPaper(2, 2);
+    List<String> m1 = List.of("M1");
+    List<String> m2 = List.of("M2");
+    assertEquals(List.of(false, true), cancelsIn(export(roll, 1, m1, m2)));
+    assertRefused("does not cancel", () -> export(roll, 1, List.of(), m1));
+    assertRefused("does not cancel", () -> export(roll, 2, List.of(), m1));
+    assertEquals(List.of(false, true), cancelsIn(export(roll, 2, m1, m2)));
+  }
+
+  @Test
+  void aRememberedReplacementCancelsLettersInAnEarlierElectionToo() throws IOException {
+    OpenRoll roll = withPaper(1);
+    AmendmentList list = export(roll, 1, List.of("M1"), List.of("M2"));
+    assertEquals(List.of(false, false), cancelsIn(list));
+    CancelledLetters letters = listOf(roll, "letters.csv");
+    assertEquals(
+        List.of(false, true),
+        list.amendments().stream()
+            .map(one -> letters.cancels(one.amendment().revoke(), one.amendment().activate()))
+            .toList());
   }
 }

@@ -58,6 +58,9 @@ public final class MemoryBoard implements Network {
   private final CredentialStates states =
       new CredentialStates(false, new BitSet(), new BitSet(), new BitSet());
 
+  /** Without one it gives no head. */
+  volatile boolean hasQuorum = true;
+
   /** What it gives as its states. */
   volatile CredentialStates shown = states;
 
@@ -128,7 +131,7 @@ public final class MemoryBoard implements Network {
 
   private synchronized Response answer(Request request) {
     return switch (request.path()) {
-      case "/checkpoint" -> Response.ok(head);
+      case "/checkpoint" -> hasQuorum ? Response.ok(head) : Response.text(404, "joining");
       case CredentialStates.PATH ->
           Response.ok(shown.encode(parties.folder().definition()))
               .withHeader(CredentialStates.RESTORED, Long.toString(restores));

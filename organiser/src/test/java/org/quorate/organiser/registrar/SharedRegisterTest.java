@@ -133,7 +133,7 @@ class SharedRegisterTest {
               new RollRecovery(desk)
                   .export(
                       record,
-                      new RollRecovery.Recalled(List.of(), List.of(), null),
+                      new RollRecovery.Recalled(List.of(), List.of(), List.of(), null),
                       copy.resolve("list")));
     }
   }

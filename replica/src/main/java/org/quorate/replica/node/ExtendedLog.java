@@ -41,7 +41,7 @@ final class ExtendedLog {
   ExtendedLog(TailRules rules) throws IOException {
     this.rules = rules;
     certified = rules.log();
-    tree = rules.tree();
+    tree = certified.frontier();
   }
 
   CertifiedLog certified() {
@@ -58,6 +58,10 @@ final class ExtendedLog {
 
   TreeHead head() {
     return tree.head();
+  }
+
+  Frontier frontier() {
+    return tree.copy();
   }
 
   /** Which credentials it has used, revoked and activated. It reads the whole log. */

@@ -104,6 +104,16 @@ public final class ReplicaRestore {
       TailRules rules = new TailRules(manifest, order.election(), certified);
       ExtendedLog log = new ExtendedLog(rules);
       log.append(Tail.in(order.copy(), certified.size()));
+      List<byte[]> kept = survey.entriesAfter(log.frontier());
+      log.append(kept);
+      if (!kept.isEmpty()) {
+        order
+            .amendments()
+            .say()
+            .accept(
+                "Entries that the copy lacked, and that a counter had kept: %d."
+                    .formatted(kept.size()));
+      }
       long copied = log.size();
       var lists = order.amendments().complete(log, rules);
       long round = RestoredLog.round(log.size(), order.era());

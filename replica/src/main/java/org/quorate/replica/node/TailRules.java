@@ -2,9 +2,7 @@ package org.quorate.replica.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +13,6 @@ import org.quorate.election.Progress;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
-import org.quorate.tlog.Frontier;
-import org.quorate.tlog.Hash;
-import org.quorate.tlog.Tile;
 
 /**
  * What is needed to judge entries that follow a certified log. The roll and the log are read only
@@ -72,15 +67,5 @@ final class TailRules {
   /** A new copy of the log's rule, as it stands at the certified head. */
   synchronized LogRule rule() throws IOException {
     return LogRule.restore(LogRule.Limits.of(files().definition()), log.size(), voted, others);
-  }
-
-  /** The tree at the certified head. */
-  Frontier tree() throws IOException {
-    List<List<Hash>> partial = new ArrayList<>();
-    for (long width = log.size(); width > 0; width /= Tile.WIDTH) {
-      partial.add(
-          width % Tile.WIDTH == 0 ? List.of() : log.hashTile(partial.size(), width / Tile.WIDTH));
-    }
-    return Frontier.ofPartialTiles(partial);
   }
 }

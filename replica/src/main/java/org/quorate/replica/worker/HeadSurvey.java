@@ -20,6 +20,7 @@ import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.orders.LogMarks;
 import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.LastEntries;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
@@ -28,6 +29,7 @@ import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.tlog.Frontier;
 import org.quorate.tlog.SignedHead;
 
 /**
@@ -118,6 +120,11 @@ public final class HeadSurvey {
   /** The {@link LogMarks} of the replicas that answer. */
   public List<Long> marks() throws IOException {
     return LogMarks.ask(new BoardQuery(manifest, network), patience);
+  }
+
+  /** The entries that counters have kept, and prove to follow this log. */
+  public List<byte[]> entriesAfter(Frontier log) throws IOException {
+    return LastEntries.ask(manifest, network, log, patience);
   }
 
   /** Whether what this node says with no proof counts. Leave to be silent does not change that. */
