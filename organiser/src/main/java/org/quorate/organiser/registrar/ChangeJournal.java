@@ -45,8 +45,19 @@ final class ChangeJournal {
   static final String DECIDED = "decided";
   static final String TWINS = "twins";
 
-  /** Two ids that may be one person's, since the first was not found when the second was given. */
-  record Twins(String first, String second) {}
+  /**
+   * The present ids of two records that may be one person's, since the first was not found when the
+   * second was made. The pair ends when either id goes to someone else.
+   */
+  record Twins(String first, String second, boolean sharedAnId) {
+    Twins renamed(String former, String id) {
+      return new Twins(
+          first.equals(former) ? id : first, second.equals(former) ? id : second, sharedAnId);
+    }
+  }
+
+  /** By each late member's id, the details with which she was added. */
+  private final Map<String, Holder> addedAs = new HashMap<>();
 
   private final List<Twins> twins = new ArrayList<>();
 
@@ -147,8 +158,10 @@ final class ChangeJournal {
         proposals.put(proposal.member().id(), proposal);
       }
       case TWINS -> {
-        twins.add(new Twins(fields.get(0), fields.get(1)));
-        leadToFirstCode(fields.get(1));
+        String first = fields.get(0);
+        String second = renamedTo(fields.get(1)).orElse(fields.get(1));
+        twins.add(new Twins(first, second, first.equals(fields.get(1) + SecondCodes.FIRST_CODE)));
+        leadToFirstCode(second);
       }
       case DECIDED -> proposals.remove(fields.getFirst());
       default -> {
@@ -166,6 +179,9 @@ final class ChangeJournal {
     switch (kind) {
       // Formats 1 and 2 have "begun", whose signature has no mark.
       case "promised", "begun" -> {
+        if (!holder.hasCode() && !pending.containsKey(id)) {
+          endTwinsOf(id);
+        }
         promise(change);
         marks.put(new Marked(change), kind.equals("begun") ? new byte[32] : markOf(fields));
       }
@@ -201,6 +217,7 @@ final class ChangeJournal {
       case "held", "logged" -> {
         logged.add(change);
         if (!change.holder().hasCode()) {
+          addedAs.put(id, holder);
           outdateRequestAbout(id);
         } else {
           withdrawn.keySet().removeIf(rival -> rival.revoke() == change.holder().index());
@@ -251,16 +268,25 @@ final class ChangeJournal {
 
   /** Once no second code has this id, it counts as given up for that of her first. */
   private void leadToFirstCode(String id) {
-    String first = id + SecondCodes.FIRST_CODE;
-    if (twins.contains(new Twins(first, id)) && !pending.containsKey(id)) {
+    Twins pair = sharingTwins(id).orElse(null);
+    if (pair != null && !pending.containsKey(id)) {
       Map<Integer, String> live = new HashMap<>(holders);
       live.remove(Amendment.NONE);
       logged.forEach(change -> live.remove(change.holder().index()));
       if (!live.containsValue(id)) {
-        renamed.putIfAbsent(id, renamedTo(first).orElse(first));
-        renamed.remove(id, id);
+        twins.replaceAll(other -> other.equals(pair) ? pair : other.renamed(id, pair.first()));
+        giveUp(id, pair.first());
       }
     }
+  }
+
+  private void endTwinsOf(String id) {
+    twins.removeIf(pair -> pair.first().equals(id) || pair.second().equals(id));
+  }
+
+  private void giveUp(String former, String id) {
+    renamed.replaceAll((_, now) -> now.equals(former) ? id : now);
+    renamed.put(former, id);
   }
 
   /** The id may now be another person's than the one whom a clerk asked to correct. */
@@ -302,8 +328,11 @@ final class ChangeJournal {
     }
     holders.put(member.index(), id);
     renamed.remove(id);
-    renamed.replaceAll((_, now) -> now.equals(former) ? id : now);
-    renamed.put(former, id);
+    giveUp(former, id);
+    addedAs.compute(id, (_, _) -> addedAs.get(former));
+    addedAs.remove(former);
+    endTwinsOf(id);
+    twins.replaceAll(pair -> pair.renamed(former, id));
     standing.accept(member.at(Amendment.NONE));
     standing.accept(member.withId(id));
   }
@@ -315,6 +344,17 @@ final class ChangeJournal {
 
   List<Twins> twins() {
     return Collections.unmodifiableList(twins);
+  }
+
+  /** The pair in which this member was added under the other's id. */
+  Optional<Twins> sharingTwins(String second) {
+    return twins.stream()
+        .filter(pair -> pair.sharedAnId() && pair.second().equals(second))
+        .findAny();
+  }
+
+  Optional<Holder> addedAs(String id) {
+    return Optional.ofNullable(addedAs.get(id));
   }
 
   Set<String> givenUp() {

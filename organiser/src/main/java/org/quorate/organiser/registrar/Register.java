@@ -300,8 +300,9 @@ final class Register implements AutoCloseable {
   void correct(List<Holder> members) throws IOException {
     List<Change> changes = new ArrayList<>();
     List<Change> strayed = new ArrayList<>();
-    List<Holder> rows = new ArrayList<>(members);
+    List<Holder> rows = new ArrayList<>();
     members.forEach(member -> SecondCodes.firstRowAfter(this, member).ifPresent(rows::add));
+    rows.addAll(members);
     for (Holder member : rows) {
       addition(member.id()).ifPresent(begun -> changes.add(new Change(member, begun.activate())));
       Holder earlier = row(member.id()).orElse(null);

@@ -19,46 +19,77 @@ final class SecondCodes {
     return !change.holder().hasCode() && !twinsIn(register, change.holder().id()::equals).isEmpty();
   }
 
-  /**
-   * The row of her first code with these newer details, if she was added again under her id and
-   * name, and it lacks them.
-   */
+  /** The row of her first code, with whatever this correction changes in that of her second. */
   static Optional<Holder> firstRowAfter(Register register, Holder second) {
-    String id = second.id() + FIRST_CODE;
-    if (!register.journal().twins().contains(new ChangeJournal.Twins(id, second.id()))) {
-      return Optional.empty();
-    }
-    Holder first = register.find(id).filter(Holder::hasCode).orElse(null);
-    Holder added =
-        register.journal().logged().stream()
-            .map(Register.Change::holder)
-            .filter(one -> one.id().equals(second.id()))
-            .findFirst()
-            .orElse(second);
-    if (first == null || !added.mayBe(first)) {
-      return Optional.empty();
-    }
-    Holder now =
-        new Holder(
-                first.index(),
-                id,
-                second.name().isEmpty() ? first.name() : second.name(),
-                second.email().isEmpty() && added.email().isEmpty()
-                    ? first.email()
-                    : second.email(),
-                first.language(),
-                second.details().street().isEmpty() ? first.details() : second.details())
-            .placedAs(first, register.banding);
-    return Optional.of(now).filter(one -> !one.isStoredLike(first));
+    return firstRow(register, second)
+        .flatMap(
+            first ->
+                register
+                    .find(second.id())
+                    .flatMap(before -> changed(register, first, before, second)));
   }
 
-  /** The same for the details that an earlier release was given. */
+  /** Each first code's row that was never corrected, with the newer details of her second. */
   static List<Holder> firstRowsBehind(Register register) {
     return register.journal().twins().stream()
-        .filter(pair -> !register.journal().corrected().contains(pair.second() + FIRST_CODE))
+        .filter(pair -> pair.sharedAnId() && !register.journal().corrected().contains(pair.first()))
         .flatMap(pair -> register.find(pair.second()).stream())
-        .flatMap(second -> firstRowAfter(register, second).stream())
+        .flatMap(second -> firstRowBehind(register, second).stream())
         .toList();
+  }
+
+  private static Optional<Holder> firstRowBehind(Register register, Holder second) {
+    boolean hadEmail = !register.journal().addedAs(second.id()).orElse(second).email().isEmpty();
+    return firstRow(register, second)
+        .flatMap(
+            first ->
+                changed(
+                    register,
+                    first,
+                    first,
+                    new Holder(
+                        second.index(),
+                        second.id(),
+                        second.name().isEmpty() ? first.name() : second.name(),
+                        second.email().isEmpty() && !hadEmail ? first.email() : second.email(),
+                        second.language(),
+                        second.details().street().isEmpty() ? first.details() : second.details())));
+  }
+
+  /** Her first code's row, if she was added again under her id and name. */
+  private static Optional<Holder> firstRow(Register register, Holder second) {
+    return register
+        .journal()
+        .sharingTwins(second.id())
+        .flatMap(pair -> register.find(pair.first()))
+        .filter(Holder::hasCode)
+        .filter(register.journal().addedAs(second.id()).orElse(second)::mayBe);
+  }
+
+  /** Gives a row what differs between two others. A postal address changes whole. */
+  private static Optional<Holder> changed(
+      Register register, Holder row, Holder before, Holder after) {
+    boolean moved = !after.details().postalWords().equals(before.details().postalWords());
+    Details details = row.details();
+    List<String> cells =
+        details.headings().stream()
+            .map(
+                heading ->
+                    after.differsIn(heading, before)
+                            || (moved && details.postalHeadings().contains(heading))
+                        ? after.details().get(heading)
+                        : details.get(heading))
+            .toList();
+    Holder now =
+        new Holder(
+                row.index(),
+                row.id(),
+                after.name().equals(before.name()) ? row.name() : after.name(),
+                after.email().equals(before.email()) ? row.email() : after.email(),
+                row.language(),
+                new Details(details.headings(), cells))
+            .placedAs(row, register.banding);
+    return Optional.of(now).filter(one -> !one.isStoredLike(row));
   }
 
   /** A sentence for each pair that a migration found, for as long as both have codes, or are to. */
@@ -77,7 +108,6 @@ final class SecondCodes {
     for (ChangeJournal.Twins pair : register.journal().twins()) {
       List<String> both =
           Stream.of(pair.first(), pair.second())
-              .map(id -> register.journal().renamedTo(id).orElse(id))
               .distinct()
               .flatMap(
                   id ->
@@ -94,6 +124,6 @@ final class SecondCodes {
                 .formatted(both.getFirst(), both.getLast()));
       }
     }
-    return lines;
+    return lines.stream().distinct().toList();
   }
 }

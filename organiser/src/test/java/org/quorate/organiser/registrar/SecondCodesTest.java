@@ -64,6 +64,44 @@ class SecondCodesTest {
   }
 
   @Test
+  void aNewcomerWhoGetsHerIdGetsNothingOfHerFirstCode() throws IOException {
+    addAgain("m1@example.org", true);
+    Holder first = roll.member(FIRST);
+    roll.amend(Amender.Action.REVOKE, M1);
+    List<Holder> son = List.of(first.at(Amendment.NONE).withId("M1").withEmail("son@example.net"));
+    Amender vouching = roll.amender(1, Amender.Action.ADD, Amender.Permit.ANOTHER_PERSON);
+    assertRefused(FIRST, () -> vouching.run(son, _ -> {}));
+    vouching.run(son, _ -> {});
+    roll.correct(Holder.named("M1", "", "junior@example.net"));
+    assertEquals(first, roll.member(FIRST));
+    try (Register register = roll.desk(1).open()) {
+      assertEquals(List.of(), SecondCodes.twinsIn(register));
+    }
+  }
+
+  @Test
+  void aNewNameUndoesNoCorrectionOfHerFirstCode() throws IOException {
+    addAgain("m1@example.org", true);
+    roll.correct(Holder.named(FIRST, "", "right@example.net"));
+    roll.correct(Holder.named("M1", "Married Name", ""));
+    assertEquals("right@example.net", roll.member(FIRST).email());
+    assertEquals("Married Name", roll.member(FIRST).name());
+  }
+
+  @Test
+  void bothIdsOfARenamedSecondLeadToHerFirstCode() throws IOException {
+    addAgain("m1@example.org", true);
+    Holder renamed = OpenRoll.id("X1");
+    roll.amender(1, Amender.Action.REPLACE, Amender.Permit.NONE).rename("M1", renamed, _ -> {});
+    roll.correct(Holder.named("X1", "", "right@example.net"));
+    assertEquals("right@example.net", roll.member(FIRST).email());
+    roll.amend(Amender.Action.REVOKE, renamed);
+    assertHolds(FIRST, roll.desk(1).lookUp("M1"));
+    assertHolds(FIRST, roll.desk(1).lookUp("X1"));
+    assertRefused(FIRST, () -> roll.amend(Amender.Action.REVOKE, renamed));
+  }
+
+  @Test
   void anUnfinishedSecondIsNotRepostedAndCanBeRevoked() throws IOException {
     addAgain("m1@example.org", false);
     assertEquals(0, new RollRecovery(roll.desk(1)).repost(List.of(), null).posted());
