@@ -28,6 +28,7 @@ import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Problems;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
 
 /**
  * What a registrar can find out while voting is open, from her {@link Register} and the board.
@@ -43,6 +44,9 @@ public record HelpDesk(
     InstantSource clock) {
   /** How many matches a search shows: one screen. */
   static final int SHOWN = 20;
+
+  private static final String UNRECORDED =
+      " has a new code that is not handed out. This file cannot record it until its backup is back.";
 
   /** What the board shows, and which of the register's changes it lacks. */
   record View(CredentialStates states, LostChanges lost, TimeToVote time) {}
@@ -189,6 +193,9 @@ public record HelpDesk(
     if (lacking.isPresent()) {
       return who + lacking.get();
     }
+    if (isUnrecorded(holder.id(), register, states)) {
+      return who + UNRECORDED;
+    }
     Optional<String> renamed = register.journal().renamedTo(holder.id());
     if (renamed.isPresent()) {
       return who + " has the id " + DisplayText.quoted(renamed.get()) + " now.";
@@ -219,6 +226,20 @@ public record HelpDesk(
                 + holder.index()
                 + "."
             : "");
+  }
+
+  /**
+   * Whether the board has activated the spare of her pending change, and this turn cannot settle
+   * it.
+   */
+  private static boolean isUnrecorded(String id, Register register, CredentialStates states) {
+    return register.file.onlyReads()
+        && register
+            .journal()
+            .pending(id)
+            .map(Register.Change::activate)
+            .filter(spare -> spare != Amendment.NONE && states.activated().get(spare))
+            .isPresent();
   }
 
   Register open() throws IOException {
@@ -270,8 +291,19 @@ public record HelpDesk(
               return CredentialStates.ask(board, patience);
             });
     markNewer(register, seen, states);
-    register.noteIfCopy();
-    new ChangePoster(this).settle(register, states);
+    // A file that lacks another copy's codes cannot answer before it has followed them.
+    if (register.file.onlyReads() && unknownCodes(register, states) == 0) {
+      Problems unrecorded = new Problems();
+      for (String id : register.journal().pending().keySet()) {
+        if (isUnrecorded(id, register, states)) {
+          unrecorded.add(DisplayText.quoted(id) + UNRECORDED);
+        }
+      }
+      unrecorded.lines().forEach(warn);
+    } else {
+      register.noteIfCopy();
+      new ChangePoster(this).settle(register, states);
+    }
     markNewer(register, seen, states);
     LostChanges lost = LostChanges.in(register, states);
     lost.lines().forEach(warn);

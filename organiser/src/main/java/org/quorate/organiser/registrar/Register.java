@@ -91,7 +91,9 @@ final class Register implements AutoCloseable {
   void putBack(Holder member, int newer, int older) throws IOException {
     if (find(member.id()).filter(now -> now.index() == newer).isPresent()) {
       olderCodes.put(member.id(), older);
-      refused(journal().pending(member.id()).stream().toList());
+      if (!file.onlyReads()) {
+        refused(journal().pending(member.id()).stream().toList());
+      }
     }
   }
 

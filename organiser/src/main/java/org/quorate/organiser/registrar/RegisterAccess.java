@@ -111,6 +111,14 @@ final class RegisterAccess implements AutoCloseable {
     return unsent;
   }
 
+  /**
+   * Whether this turn changes no code, and may write no line since its backup is out of reach. What
+   * the board shows is then left for a later turn to record.
+   */
+  boolean onlyReads() {
+    return !isAmending() && turns.lacksBackup();
+  }
+
   /** Call it in a transaction. */
   void append(String kind, List<String> fields) throws IOException {
     turns.backup.requireCompared();

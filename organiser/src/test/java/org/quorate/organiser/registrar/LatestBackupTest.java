@@ -9,6 +9,7 @@ import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +88,35 @@ class LatestBackupTest {
       desk.mailed(desk.replace(roll.member("M1")));
     }
     assertEquals(content(roll.secret(1)), content(backup));
+  }
+
+  /** B1704. */
+  @Test
+  void whileItIsAwayLookupsGoOnThoughTheBoardHasNews() throws IOException {
+    roll.board.posts = MemoryBoard.Posts.TAKEN_UNANSWERED;
+    assertRefused("did not answer", () -> roll.amend(Amender.Action.REPLACE, M1));
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    roll.board.vote(roll.member("M2").index());
+    List<Object> before = content(roll.secret(1));
+    Path away = Files.move(backup, dir.resolve("away"));
+
+    assertEquals(4, roll.desk(1).printWaiting(OutputStream.nullOutputStream()));
+    assertHolds("\"M1\" has a new code", roll.notes);
+    assertHolds("has voted", roll.desk(1).lookUp("M2"));
+    assertHolds("until its backup is back", roll.desk(1).lookUp("M1"));
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.refresh();
+      assertEquals(Optional.of(CodeState.CHANGING), desk.stateOf(roll.member("M1")));
+      assertEquals(Optional.of(CodeState.VOTED), desk.stateOf(roll.member("M2")));
+      assertRefused("needs the backup", () -> desk.replace(roll.member("M1")));
+      assertEquals(before, content(roll.secret(1)));
+      Files.move(away, backup);
+      desk.refresh();
+      assertEquals(Optional.of(CodeState.UNSENT), desk.stateOf(roll.member("M1")));
+    }
+    roll.amend(Amender.Action.REPLACE, M1);
+    assertTrue(roll.board.canVote(roll.handed.getFirst().holder().index()));
+    assertEquals(1, roll.board.amendments());
   }
 
   @Test
