@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -94,16 +95,20 @@ final class CsvRows implements RowSource {
   @Override
   public void readBelow(long first, Progress.Task task, Visitor visitor) throws IOException {
     long line = first;
-    try (Reader text = open(file, encoding)) {
+    // The parser does not say which cells were quoted, so a second reader keeps step with it.
+    try (Reader text = open(file, encoding);
+        BufferedReader written = open(file, encoding)) {
       IOUtils.skipFully(text, offsetOfLine.getOrDefault(first, 0L));
+      IOUtils.skipFully(written, offsetOfLine.getOrDefault(first, 0L));
       RowLimit limited = new RowLimit(text, task);
       CSVParser parser = CSVParser.parse(limited, format);
       for (CSVRecord record : parser) {
-        Cells row = new Cells(line, Arrays.asList(record.values()), false);
+        long next = first + parser.getCurrentLineNumber();
+        Cells row = new Cells(line, Arrays.asList(record.values()), lines(written, next - line));
         if (line > first && row.filledFrom(0) > 0 && !visitor.visit(row)) {
           return;
         }
-        line = first + parser.getCurrentLineNumber();
+        line = next;
         limited.rowChars = 0;
       }
     } catch (UncheckedIOException e) {
@@ -117,8 +122,12 @@ final class CsvRows implements RowSource {
     }
   }
 
+  private static String lines(BufferedReader in, long count) {
+    return in.lines().limit(count).collect(Collectors.joining("\n"));
+  }
+
   /** Bytes that are not text in this encoding become U+FFFD, which the checks then refuse. */
-  private static Reader open(Path file, Charset encoding) throws IOException {
+  private static BufferedReader open(Path file, Charset encoding) throws IOException {
     BOMInputStream in =
         BOMInputStream.builder()
             .setInputStream(Files.newInputStream(file))

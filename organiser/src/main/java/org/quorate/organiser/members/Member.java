@@ -2,11 +2,16 @@ package org.quorate.organiser.members;
 
 import java.text.Normalizer;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.RowSource.Cells;
 
 /** One row below the header of a member list. What the list lacks is empty. */
 public final class Member {
+  private static final Pattern THOUSANDS = Pattern.compile("\\d{1,3},\\d{3}(\\.\\d+)?");
+  private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
+
   final Header header;
   final Cells cells;
   private final String id;
@@ -49,9 +54,35 @@ public final class Member {
     return cells.get(column);
   }
 
-  /** The same for a quantity, such as a weight: a number is read without its format. */
-  public String value(int column) {
+  /** The same for her weight. A number is read without its format, and a doubtful one refused. */
+  public String weight(int column) {
+    Optional<String> doubt = doubtAboutWeight(column);
+    if (doubt.isPresent()) {
+      throw new IllegalArgumentException(doubt.get());
+    }
     return cells.values().getOrDefault(column, cell(column));
+  }
+
+  /** A message, if a stray separator may have split her weight or moved it to the right. */
+  Optional<String> doubtAboutWeight(int column) {
+    if (column < 0 || header.source.separator().isEmpty()) {
+      return Optional.empty();
+    }
+    String both = cell(column) + "," + cell(column + 1);
+    if (THOUSANDS.matcher(both).matches() && cells.written().contains(both)) {
+      return Optional.of(
+          about(
+              "has %s, which could be her weight or two cells. Write a weight in digits alone. If they are two cells, save the list as .xlsx, with semicolons or with quotes, or make the weights its last column"
+                  .formatted(both)));
+    }
+    if (IntStream.rangeClosed(1, cells.texts().size() - header.width())
+        .anyMatch(spare -> NUMBER.matcher(cell(column + spare)).matches())) {
+      return Optional.of(
+          about(
+              "has more cells than the header, so %s may not be her weight. Write a weight in digits alone, quote a cell that holds the separator, and give all rows as many cells, as a spreadsheet does when it saves"
+                  .formatted(DisplayText.quoted(cell(column)))));
+    }
+    return Optional.empty();
   }
 
   /** The start of a message about this row. */

@@ -2,11 +2,11 @@ package org.quorate.organiser.members;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.quorate.election.Progress;
 import org.quorate.organiser.DisplayText;
 import org.quorate.protocol.definition.ListColumns;
@@ -20,9 +20,6 @@ record Placing(String section, int weight) {
   /** A spreadsheet or a database may write 5 as 5.00. But 5.000 could be five thousand. */
   static final Pattern WEIGHT =
       Pattern.compile("0*+(?!\\d{1,3}[.,]000$)([1-9][0-9]{0,8})(?:[.,]0+)?");
-
-  private static final Pattern THOUSANDS = Pattern.compile("\\d{1,3},\\d{3}(\\.\\d+)?");
-  private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
 
   /** Throws with words that can follow a member's id. */
   static Placing of(ListColumns columns, UnaryOperator<String> cellByHeading) {
@@ -52,51 +49,27 @@ record Placing(String section, int weight) {
       throws IOException {
     int section = column(list, columns.section());
     int weight = column(list, columns.weight());
-    int fewestCells =
-        list.header().rowsNearTop().stream().mapToInt(row -> row.texts().size()).min().orElse(0);
     Findings findings = new Findings(_ -> false, false);
     list.forEach(
         "Reading sections and weights",
         progress,
         row -> {
+          Optional<String> doubt = row.doubtAboutWeight(weight);
+          if (doubt.isPresent()) {
+            findings.problems.add(doubt.get());
+            return;
+          }
           try {
-            requireOneReading(row, weight, fewestCells);
             visitor.accept(
                 of(
                     columns,
                     heading ->
-                        heading.equals(columns.weight()) ? row.value(weight) : row.cell(section)));
+                        heading.equals(columns.weight()) ? row.weight(weight) : row.cell(section)));
           } catch (IllegalArgumentException e) {
             findings.problems.add(row.about(String.valueOf(e.getMessage())));
           }
         });
     findings.requireNoProblem(list.file());
-  }
-
-  /**
-   * A row with cells to spare may have a stray separator, which moves her weight to the right or
-   * splits it.
-   */
-  private static void requireOneReading(Member row, int weight, int fewestCells) {
-    if (weight < 0 || row.header.source.separator().isEmpty()) {
-      return;
-    }
-    int cells = row.cells.texts().size();
-    // Where rows leave out their empty last cells, a longer row is usual, and only thousands are
-    // suspect.
-    boolean maySplit =
-        cells > fewestCells
-            && THOUSANDS
-                .matcher(
-                    row.cell(weight) + row.header.source.separator().get() + row.cell(weight + 1))
-                .matches();
-    if (maySplit
-        || IntStream.rangeClosed(1, cells - row.header.width())
-            .anyMatch(spare -> NUMBER.matcher(row.cell(weight + spare)).matches())) {
-      throw new IllegalArgumentException(
-          "has more cells than the header or other rows, so %s may not be her weight. Write a weight in digits alone, quote a cell that holds the separator, and give all rows as many cells, as a spreadsheet does when it saves"
-              .formatted(DisplayText.quoted(row.cell(weight))));
-    }
   }
 
   private static int column(MemberList list, String heading) throws IOException {

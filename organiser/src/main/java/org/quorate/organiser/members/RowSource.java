@@ -18,19 +18,25 @@ interface RowSource {
    * @param hidden whether a spreadsheet does not show it
    * @param untrimmed the cells as the file has them
    * @param values by column, the numbers behind a workbook's formats
+   * @param written the row as a CSV file has it, with its quotes. Only {@link #readBelow} gives it
    */
   record Cells(
       long line,
       List<String> texts,
       boolean hidden,
       List<String> untrimmed,
-      Map<Integer, String> values) {
+      Map<Integer, String> values,
+      String written) {
     Cells(long line, List<String> untrimmed, boolean hidden) {
-      this(line, allTrimmed(untrimmed), hidden, untrimmed, Map.of());
+      this(line, allTrimmed(untrimmed), hidden, untrimmed, Map.of(), "");
+    }
+
+    Cells(long line, List<String> untrimmed, String written) {
+      this(line, allTrimmed(untrimmed), false, untrimmed, Map.of(), written);
     }
 
     Cells(Workbook.Row row) {
-      this(row.number(), allTrimmed(row.cells()), row.hidden(), row.cells(), row.values());
+      this(row.number(), allTrimmed(row.cells()), row.hidden(), row.cells(), row.values(), "");
     }
 
     private static List<String> allTrimmed(List<String> texts) {
@@ -44,7 +50,12 @@ interface RowSource {
     /** Without the apostrophes that Quorate's own files put before what looks like a formula. */
     Cells unguarded() {
       return new Cells(
-          line, texts.stream().map(DisplayText::fromCell).toList(), hidden, untrimmed, values);
+          line,
+          texts.stream().map(DisplayText::fromCell).toList(),
+          hidden,
+          untrimmed,
+          values,
+          written);
     }
 
     /** Empty for a column that is absent. */

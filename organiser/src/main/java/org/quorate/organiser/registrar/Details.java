@@ -87,7 +87,7 @@ public record Details(List<String> headings, List<String> cells) {
     Details apply(Member row) {
       List<String> cells = new ArrayList<>(places.size());
       places.forEach(
-          place -> cells.add(cells.size() == weight ? row.value(place) : row.cell(place)));
+          place -> cells.add(cells.size() == weight ? row.weight(place) : row.cell(place)));
       return new Details(headings, cells);
     }
   }

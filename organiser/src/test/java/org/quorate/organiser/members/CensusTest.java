@@ -82,8 +82,8 @@ class CensusTest {
   @ParameterizedTest
   @ValueSource(strings = {"Shares", "shares"})
   void anExactHeadingIsTheOneMeant(String typed) throws IOException {
-    assertCounted("3 = 1", "id,Shares,% Shares\n1,3,100\n", "", typed);
-    assertCounted("3 = 1", "id,% Shares,Shares\n1,100,3\n", "", typed);
+    assertCounted("3 = 1", "id,Shares,% Shares\n1,3,50\n", "", typed);
+    assertCounted("3 = 1", "id,% Shares,Shares\n1,50,3\n", "", typed);
   }
 
   @Test
@@ -132,6 +132,32 @@ class CensusTest {
   void norDoesItBeforeAColumnOfNumbers(String room) throws IOException {
     String list = "id,Shares,Room,Notes\n1,5,101\n2,1,200," + room + "\n";
     assertRefused("line 3", list, "", "Shares");
-    assertCounted("{ 5 = 1 }", list.replace("5,101", "5,101,"), "", "Shares");
+  }
+
+  /** B1600. Each row has the header's length, and the last may have left out its empty cell. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,5,\n2,1,200\n",
+        "1,5,paid\r\n2,1,200",
+        "1,5,12\r2,1,200.00\r",
+        "1,5,\"two\r\nlines\"\n\n\"2\",1,200\n",
+        "2,1,200\n1,5\n"
+      })
+  void norDoesItInARowOfTheRightLength(String rows) {
+    assertRefused("\"2\" has 1,200", "A title\nid,Shares,Notes\n" + rows, "", "Shares");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,Shares,Room\n1,\"5\",\"101\"\n2,1,\"200\"\n",
+        "id;Shares;Room\n1;5;101\n2;1;200\n",
+        "id\tShares\tRoom\n1\t5\t101\n2\t1\t200\n",
+        "id,Room,Shares\n1,101,5\n2,200,1\n",
+        "id,Shares,Room\n1,5,1010\n2,1,20\n"
+      })
+  void aListThatPartsTheTwoCellsIsRead(String list) throws IOException {
+    assertCounted("members = 2\nweights = { 5 = 1 }", list, "", "Shares");
   }
 }

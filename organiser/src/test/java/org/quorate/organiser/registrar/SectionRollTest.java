@@ -103,6 +103,17 @@ class SectionRollTest {
     assertEquals(rows.size(), indexes.values().stream().distinct().count());
   }
 
+  /** B1600. `roll add`, `correct` and `convert` take a list's weights in this way. */
+  @ParameterizedTest
+  @ValueSource(strings = {"7,1,200", "7,1,200,"})
+  void aLaterListGivesNobodyAPartOfHerWeight(String row) throws IOException {
+    Path file = Files.write(dir.resolve("late.csv"), List.of("member_id,Votes,Notes", row));
+    var columns = new Details.Columns(List.of("Votes"), List.of(1), new ListColumns("", "Votes"));
+    OpenRoll.assertRefused(
+        "line 2: \"7\" has 1,200",
+        () -> MemberList.of(file).later().forEach("", Progress.NONE, columns::apply));
+  }
+
   @Test
   void twoRegistrarsMustAgreeOnWhoIsWhere() throws IOException {
     define(2);
