@@ -43,6 +43,7 @@ final class DeskCommand {
       Path real = isEarly ? secret : secret.toRealPath();
       BookBackup backup =
           new BookBackup(real, InstantSource.system(), text -> System.err.println("note: " + text));
+      backup.level();
       try (DeskBook book = new DeskBook(real, InstantSource.system())) {
         use.of(book);
       }

@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
@@ -143,8 +144,13 @@ final class RegisterCommands {
     @Override
     public Integer call() throws IOException {
       Consumer<String> note = text -> System.err.println("note: " + text);
+      BookBackup book =
+          new BookBackup(
+              Files.exists(secret) ? secret.toRealPath() : secret, InstantSource.system(), note);
+      // After a snapshot, only the earlier backup has the desk's later staff.
+      book.levelIfInReach();
       Optional<String> onlyACopy = RegisterBackup.make(secret, out, note);
-      new BookBackup(secret.toRealPath(), InstantSource.system(), note).level();
+      book.level();
       System.out.println(
           "Copied to "
               + out

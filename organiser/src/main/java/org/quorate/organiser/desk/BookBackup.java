@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
@@ -19,6 +21,7 @@ public final class BookBackup {
   private @Nullable Path backup;
   private @Nullable BackupDisk disk;
   private String lastTrouble = "";
+  private volatile boolean wasLevel;
 
   /** {@code secret} is as for the book. */
   public BookBackup(Path secret, InstantSource clock, Consumer<String> tell) {
@@ -27,12 +30,30 @@ public final class BookBackup {
     this.tell = tell;
   }
 
-  /**
-   * Brings the copy up to date, or says once why it cannot. A copy with other lines is kept aside
-   * and never taken, since it may be another election's.
-   */
+  /** Gives each what only the other has, or says once why it cannot. */
   public synchronized void level() {
-    String trouble = "";
+    String trouble = tryToLevel();
+    if (!trouble.isEmpty() && !trouble.equals(lastTrouble)) {
+      tell.accept("the help desk's latest staff and log are in no backup: " + trouble);
+    }
+    lastTrouble = trouble;
+  }
+
+  /** The same with no word of any trouble, for a backup that is about to be succeeded. */
+  public void levelIfInReach() {
+    var _ = tryToLevel();
+  }
+
+  /** False while the book may be a snapshot's, with staff who have been removed since. */
+  boolean isCompared() {
+    if (!wasLevel) {
+      level();
+    }
+    return wasLevel;
+  }
+
+  /** Returns why it failed, or nothing. */
+  private synchronized String tryToLevel() {
     try {
       Path latest = Files.exists(secret) ? RegisterBackup.latest(secret).orElse(null) : null;
       if (latest != null) {
@@ -40,18 +61,26 @@ public final class BookBackup {
           backup = latest;
           disk = new BackupDisk(latest);
         }
-        String news = disk.get(() -> levelWith(latest));
+        String news = disk.get(() -> levelWith(newestFrom(latest)));
         if (!news.isEmpty()) {
           tell.accept(news);
         }
       }
+      wasLevel = true;
+      return "";
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
-      trouble = String.valueOf(e.getMessage());
-      if (!trouble.equals(lastTrouble)) {
-        tell.accept("the help desk's latest staff and log are in no backup: " + trouble);
-      }
+      return String.valueOf(e.getMessage());
     }
-    lastTrouble = trouble;
+  }
+
+  /** A snapshot names the backup that was the latest when it was taken. */
+  private Path newestFrom(Path named) throws IOException {
+    Set<Path> seen = new HashSet<>();
+    Path newest = named;
+    while (seen.add(newest)) {
+      newest = RegisterBackup.after(secret, newest).orElse(newest);
+    }
+    return newest;
   }
 
   /** Returns what the registrar should know, or nothing. */
@@ -61,17 +90,25 @@ public final class BookBackup {
       return "";
     }
     Require.that(Files.isRegularFile(latest), latest + " is not there.");
+    BookPair.Found found;
     try (DeskBook own = new DeskBook(secret, clock);
         DeskBook copy = new DeskBook(latest, clock)) {
-      if (own.continues(copy)) {
-        copy.follow(own);
-        return "";
-      }
+      found = own.with(copy).level();
     }
+    return switch (found) {
+      case NOTHING_NEW -> "";
+      case LATER_LINES ->
+          "%s was older than its backup %s, and has taken the later staff and log."
+              .formatted(DeskBook.beside(secret), file);
+      case ANOTHER_BOOK -> keepAside(file) + levelWith(latest);
+    };
+  }
+
+  /** It is never taken, since it may be another election's. */
+  private String keepAside(Path file) throws IOException {
     Path aside = Path.of(file + "." + clock.millis());
     PendingFile.rename(file, aside);
     return "the backup had another log of the help desk, which is now %s. If that is this election's and is later, stop the desk and copy it to %s."
-            .formatted(aside, DeskBook.beside(secret))
-        + levelWith(latest);
+        .formatted(aside, DeskBook.beside(secret));
   }
 }

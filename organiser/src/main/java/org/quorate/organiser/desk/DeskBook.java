@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -316,54 +315,9 @@ public final class DeskBook implements AutoCloseable {
         election);
   }
 
-  /** Whether this book has all that the other has ended. */
-  boolean continues(DeskBook other) throws IOException {
-    List<List<Object>> last =
-        other.rows("SELECT * FROM log WHERE outcome <> 'BEGUN' ORDER BY number DESC LIMIT 1");
-    return last.isEmpty()
-        || last.equals(rows("SELECT * FROM log WHERE number = ?", last.getFirst().getFirst()));
-  }
-
-  /** Becomes the same as a book that {@link #continues} it. */
-  synchronized void follow(DeskBook ahead) throws IOException {
-    database.transaction(
-        () -> {
-          List<Long> begun =
-              database.list(
-                  "SELECT number FROM log WHERE outcome = 'BEGUN'", row -> row.getLong(1));
-          database.run("DELETE FROM log WHERE outcome = 'BEGUN'");
-          put(
-              "log",
-              ahead.rows(
-                  "SELECT * FROM log WHERE number > ? OR number IN (SELECT value FROM json_each(?))",
-                  database.number("SELECT coalesce(max(number), 0) FROM log"),
-                  begun.toString()));
-          for (String table : List.of("staff", "turnout")) {
-            database.run("DELETE FROM " + table);
-            put(table, ahead.rows("SELECT * FROM " + table));
-          }
-        });
-  }
-
-  private synchronized List<List<Object>> rows(String query, Object... values) throws IOException {
-    return database.list(
-        query,
-        row -> {
-          List<Object> cells = new ArrayList<>();
-          for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
-            cells.add(row.getObject(column));
-          }
-          return cells;
-        },
-        values);
-  }
-
-  private void put(String table, List<List<Object>> rows) throws IOException {
-    for (List<Object> row : rows) {
-      database.run(
-          "INSERT INTO %s VALUES (?%s)".formatted(table, ", ?".repeat(row.size() - 1)),
-          row.toArray());
-    }
+  /** Nothing else may be using either book's connection. */
+  BookPair with(DeskBook copy) {
+    return new BookPair(database, copy.database);
   }
 
   @Override

@@ -28,6 +28,7 @@ final class StaffPages implements WebFront.Pages {
   /** The pages that need the register. */
   record AboutMembers(ClerkPages clerk, OfficerPages officer) {}
 
+  private final BookBackup backup;
   private final SignIns signIns;
   private final FormSeal seal = new FormSeal();
   private final StaffListPage staffList;
@@ -42,6 +43,7 @@ final class StaffPages implements WebFront.Pages {
   volatile @Nullable PreparationPages preparation;
 
   StaffPages(DeskBook book, BookBackup backup, InstantSource clock) {
+    this.backup = backup;
     signIns = new SignIns(book, clock);
     staffList = new StaffListPage(book, backup, new RecentValues<>(Duration.ofMinutes(10), clock));
     posts = new RepeatedPosts(clock);
@@ -182,6 +184,10 @@ final class StaffPages implements WebFront.Pages {
   }
 
   private void signIn(PageCall call) throws IOException {
+    if (!backup.isCompared()) {
+      refuseSignIn(call, 503, "not_compared");
+      return;
+    }
     Optional<String> cookie =
         signIns.signIn(call.field("name"), call.field("password"), call.from());
     if (cookie.isPresent()) {
@@ -194,10 +200,14 @@ final class StaffPages implements WebFront.Pages {
       }
       call.redirect(typing.addressOf(typed.isEmpty() ? waiting : typed, name));
     } else {
-      call.model.put(KeptTyping.FIELD, call.field(KeptTyping.FIELD));
-      call.model.put("problem", call.words.get("wrong_password"));
-      call.show(403, "sign_in");
+      refuseSignIn(call, 403, "wrong_password");
     }
+  }
+
+  private static void refuseSignIn(PageCall call, int status, String words) throws IOException {
+    call.model.put(KeptTyping.FIELD, call.field(KeptTyping.FIELD));
+    call.model.put("problem", call.words.get(words));
+    call.show(status, "sign_in");
   }
 
   private void routeStaffList(PageCall call, Staff staff) throws IOException {

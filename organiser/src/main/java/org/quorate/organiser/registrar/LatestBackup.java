@@ -49,7 +49,7 @@ final class LatestBackup {
   private String lastTrouble = "";
 
   /** Why this turn could not compare the two, or nothing. */
-  private String uncompared = "";
+  private volatile String uncompared = "";
 
   LatestBackup(Path register, Consumer<String> tell) {
     this(register, BackupDisk.LIMIT, tell);
@@ -146,6 +146,11 @@ final class LatestBackup {
    */
   synchronized void requireCompared() throws IOException {
     requireNo(uncompared);
+  }
+
+  /** As the last turn found it. It needs no turn. */
+  boolean isOutOfReach() {
+    return !uncompared.isEmpty();
   }
 
   synchronized void restore(RegisterTables own, BackupDisk disk) throws IOException {

@@ -308,6 +308,11 @@ public final class RegisterBackup {
         : null;
   }
 
+  /** The backup that took this one's place, if any did. It reads this one's disk. */
+  public static Optional<Path> after(Path register, Path backup) throws IOException {
+    return new BackupNotes(register).after(backup);
+  }
+
   /** Where the backup is that later changes reach. */
   public static Optional<Path> latest(Path register) throws IOException {
     return LatestBackup.of(register);

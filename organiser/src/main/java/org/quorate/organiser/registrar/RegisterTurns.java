@@ -183,6 +183,11 @@ public final class RegisterTurns {
     return Files.readAttributes(file, "unix:ino,ctime");
   }
 
+  /** Whether the last turn could not use the backup, so that changes are refused. */
+  public boolean lacksBackup() {
+    return backup.isOutOfReach();
+  }
+
   public Path path() {
     return path;
   }

@@ -14,14 +14,13 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Allowance;
 import org.quorate.organiser.desk.DeskBook.Ending;
 import org.quorate.organiser.registrar.OpenRoll;
 import org.quorate.organiser.registrar.RegisterBackup;
 
-/** B1603. */
+/** B1603 and B1611. */
 class BookBackupTest {
   private static final InstantSource CLOCK = InstantSource.fixed(Instant.ofEpochMilli(7));
   @TempDir Path dir;
@@ -69,7 +68,6 @@ class BookBackupTest {
   }
 
   @Test
-  @KnownBug(id = "B1611", failsWith = "name=bo")
   void aBookFromASnapshotTakesWhatTheCopyHas() throws IOException {
     Path snapshot = Files.copy(DeskBook.beside(secret), dir.resolve("snapshot"));
     hire("bo");
@@ -77,6 +75,59 @@ class BookBackupTest {
     Files.copy(snapshot, DeskBook.beside(secret), REPLACE_EXISTING);
     backup.level();
     assertEquals(whole, contents(secret));
+  }
+
+  private void remove(String name) throws IOException {
+    try (DeskBook book = new DeskBook(secret, CLOCK)) {
+      book.remove("olga", name);
+    }
+    backup.level();
+  }
+
+  private List<String> names() throws IOException {
+    try (DeskBook book = new DeskBook(secret, CLOCK)) {
+      return book.staff().stream().map(Staff::name).toList();
+    }
+  }
+
+  @Test
+  void soItDoesFromABackupThatWasMadeSinceTheSnapshot() throws IOException {
+    Path note = Path.of(secret + ".backed-up");
+    byte[] noted = Files.readAllBytes(note);
+    byte[] snapshot = Files.readAllBytes(DeskBook.beside(secret));
+    RegisterBackup.make(secret, dir.resolve("tuesday"), told::add);
+    RegisterBackup.make(secret, dir.resolve("wednesday"), told::add);
+    remove("ann");
+    Files.write(note, noted);
+    Files.write(DeskBook.beside(secret), snapshot);
+    backup.level();
+    assertEquals(List.of(), names());
+  }
+
+  @Test
+  void logsThatHavePartedAreJoinedOnceThoughAKillComesBetweenTheTwoFiles() throws IOException {
+    hire("bo");
+    byte[] snapshot = Files.readAllBytes(DeskBook.beside(secret));
+    remove("ann");
+    hire("bo");
+    hire("cy");
+    Files.write(DeskBook.beside(secret), snapshot);
+    byte[] parted = Files.readAllBytes(DeskBook.beside(copy));
+    try (DeskBook book = new DeskBook(secret, () -> Instant.ofEpochMilli(8))) {
+      book.remove("olga", "bo");
+      long underWay = book.begin("olga", Act.NEW_CODE, "M1", Allowance.UNLIMITED);
+      backup.level();
+      book.end(underWay, Ending.FAILED);
+      assertEquals(Ending.FAILED, book.last(Act.NEW_CODE, "M1").orElseThrow().ending());
+    }
+    assertEquals(List.of("cy"), names());
+    var joined = contents(secret);
+    assertEquals(7, joined.get(1).size(), joined.toString());
+
+    Files.write(DeskBook.beside(copy), parted);
+    backup.level();
+    assertEquals(joined, contents(secret));
+    assertEquals(joined, contents(copy));
   }
 
   @Test
