@@ -82,13 +82,20 @@ public final class SingleMails {
   }
 
   private SmtpConnection.Attempt offer(Holder member) {
-    return attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
+    return offer(member.name(), member.email());
   }
 
-  private static boolean refusesHerAddress(SmtpConnection.Attempt offer) {
+  private SmtpConnection.Attempt offer(String name, String address) {
+    return attempt(name, address, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
+  }
+
+  /** A refusal that does not name its cause is about her only if another address is accepted. */
+  private boolean refusesHerAddress(SmtpConnection.Attempt offer) {
     return offer.ending() == SmtpConnection.Ending.REFUSED
         && !offer.isAboutPolicy()
-        && !OF_THE_SENDER.matcher(offer.reason()).lookingAt();
+        && !OF_THE_SENDER.matcher(offer.reason()).lookingAt()
+        && (isFullOrGone(offer)
+            || offer("", server.senderAddress()).ending() == SmtpConnection.Ending.SENT);
   }
 
   private static boolean isFullOrGone(SmtpConnection.Attempt attempt) {
@@ -128,43 +135,41 @@ public final class SingleMails {
   /**
    * Sends a message with no code. Returns false if the server will never take mail for her.
    *
-   * @param mustArrive whether it must arrive now or never. A lost answer or a spent quota is then a
-   *     failure, and a mailbox that is full counts as refused
+   * @param mustArrive whether it must arrive now or never. A lost answer is then a failure, and a
+   *     mailbox that is full counts as refused
    */
   public boolean tell(
       Holder member, Locale language, String subject, String body, boolean mustArrive) {
     SmtpConnection.Attempt attempt = attempt(member, new MessageText(language, subject, body));
-    if (attempt.ending() == SmtpConnection.Ending.UNKNOWN && !mustArrive) {
+    if (attempt.ending() == SmtpConnection.Ending.SENT
+        || (attempt.ending() == SmtpConnection.Ending.UNKNOWN && !mustArrive)) {
       return true;
     }
-    if (mustArrive && attempt.ending() != SmtpConnection.Ending.SENT) {
-      if (isFullOrGone(attempt)
-          || (attempt.ending() == SmtpConnection.Ending.REFUSED
-              && refusesHerAddress(offer(member)))) {
-        return false;
-      }
-      throw new DeskRefusal(Reason.MAIL_DOWN, attempt.reason());
+    boolean isRefused = attempt.ending() == SmtpConnection.Ending.REFUSED;
+    if (((mustArrive || isRefused) && isFullOrGone(attempt))
+        || (isRefused && refusesHerAddress(offer(member)))) {
+      return false;
     }
-    return switch (attempt.ending()) {
-      case SENT -> true;
-      case REFUSED -> false;
-      case DEFERRED, UNKNOWN -> throw new DeskRefusal(Reason.MAIL_DOWN, attempt.reason());
-    };
+    throw new DeskRefusal(Reason.MAIL_DOWN, attempt.reason());
   }
 
   private SmtpConnection.Attempt attempt(Holder member, MessageText words) {
-    return attempt(member, words, (connection, message) -> connection.send(message, () -> {}));
+    return attempt(
+        member.name(),
+        member.email(),
+        words,
+        (connection, message) -> connection.send(message, () -> {}));
   }
 
   private interface Exchange {
     SmtpConnection.Attempt run(SmtpConnection connection, MimeMessage message) throws IOException;
   }
 
-  private SmtpConnection.Attempt attempt(Holder member, MessageText words, Exchange exchange) {
+  private SmtpConnection.Attempt attempt(
+      String name, String address, MessageText words, Exchange exchange) {
     room.acquireUninterruptibly();
     try (SmtpConnection connection = new SmtpConnection(server)) {
-      return exchange.run(
-          connection, server.message(MailServer.mailbox(member.name(), member.email()), words));
+      return exchange.run(connection, server.message(MailServer.mailbox(name, address), words));
     } catch (IOException | MessagingException | IllegalStateException e) {
       return new SmtpConnection.Attempt(
           SmtpConnection.Ending.DEFERRED, String.valueOf(e.getMessage()));

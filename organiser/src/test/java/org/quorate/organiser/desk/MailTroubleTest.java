@@ -223,6 +223,7 @@ class MailTroubleTest {
         List.of(
             "554 5.7.1 relay access denied",
             "550 5.4.5 daily limit",
+            "550 Daily sending limit exceeded",
             "450 4.1.8 bad sender",
             "450 4.2.0 greylisted")) {
       relay.onRecipient = _ -> answer;
@@ -311,6 +312,24 @@ class MailTroubleTest {
     assertEquals(Optional.of(CodeState.UNSENT), work.live().stateOf(roll.member("M1")));
     lost.mailToo(shown);
     assertSheGetsTheOneSpare();
+  }
+
+  /** B1742. Exim's answers have no enhanced codes. */
+  @Test
+  void aBareRefusalIsAboutHerOnlyIfAnotherAddressIsAccepted() throws Exception {
+    Holder her = roll.member("M1");
+    relay.onRecipient = _ -> "550 Daily sending limit exceeded";
+    assertRefused("MAIL_DOWN", () -> work.replaceToShow(her));
+    assertRefused("MAIL_DOWN", () -> work.replaceAndMail(her));
+    assertRefused("MAIL_DOWN", () -> work.tell(her, "link_mail", "", false));
+    assertEquals(0, roll.board.amendments());
+
+    relay.onRecipient = to -> to.equals(HERS) ? "550 Unrouteable address" : "250 ok";
+    assertRefused("NO_EMAIL", () -> work.replaceAndMail(her));
+    assertFalse(work.tell(her, "link_mail", "", false));
+    assertFalse(work.tell(her, "moved_mail", "", true));
+    assertTrue(roll.board.canVote(work.replaceToShow(her).holder().index()));
+    assertEquals(List.of(), relay.taken);
   }
 
   /** B1604. */
