@@ -37,3 +37,13 @@ Those figures are the local search's alone, which could give up ([B1243](bugs/B1
 | Local alone | One election of five options took 5.4 s, though one table in 32 fits. |
 | Branch and bound alone | That one took 1 ms, and all 22 that were bred against the other took under 2 s. But the test's 1,000 random elections did not end in 200 s. |
 | **Both in turn** | Taken. Every bred election took under 0.8 s, and the whole test 40 s. |
+
+Many ties were still slow ([B1609](bugs/B1609.md), [B1610](bugs/B1610.md)). We drew 901 hard elections: 12 options, cyclic online ballots, up to four papers, and the rarest decisions with the most ties.
+
+| search | not found in 60 turns |
+|---|---|
+| Both in turn, also in units of the figures' common factor | 12 |
+| The same, where every other guess evens the links between tied options | 0. Each of those 12 took one turn |
+| **That, with no common factor** | 0, and none of 1,744 more. The slowest took 21 turns, or 2 s on busy cores |
+
+Breeding against the last found an election that takes it 279 turns, and the first search about 20. So each search has its unlucky elections, and none has a bound ([B1743](bugs/B1743.md)).

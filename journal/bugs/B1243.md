@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** Guesses take turns with a branch and bound, which misses no table, and there is no limit. Stand-ins always exist at one of the two weights that are tried. Take the real papers, and add pairs of opposite rankings until at most 1 of the envelopes' weight is left. Each pair adds 1 to every cell, which keeps every link and the order of their strengths, and so the decisions.
 - **Test:** `StandInVotesTest.schulzeHasStandInsForJustTheDecisionsThatSomeTableGives` compares it with all tables of a hard election.
 - **Cost:** Each failed guess is followed by a turn of the other search.
-- **See also:** [B1610](B1610.md), for its time.
+- **See also:** [B1743](B1743.md), for its time.

@@ -1,9 +1,11 @@
-# B1610: The search for a Schulze question's stand-ins has no bound on its time
+# B1610: Many ties at large weights with no common factor keep `paper sign` searching
 
-State: open
+State: fixed
 
 - **Found by:** a model, as what the fixes of [B1243](B1243.md) and [B1609](B1609.md) left.
-- **How it shows:** If withheld papers make many ties, and the weights are large with no common factor, `paper sign` can run for minutes or longer, with no word. The slowest of a tester's 345,000 random elections took 102 s on busy cores.
-- **Cause:** The search is complete, and its time can be exponential.
-- **Test:** `StandInVotesTest.soTheyAreIfTheWeightsHaveNoCommonFactor` is expected to fail.
-- **Why it stays:** We know no method that is always quick. The real papers would do, and must not be published. A format that holds the decisions alone would end it, and was not built.
+- **How it showed:** One abstention of weight 1, added to the election of B1609, brought its search of minutes back.
+- **Cause:** Many ties need many links of the very same strength, and the search changed one link at a time.
+- **Fix:** Every other guess cuts each link between tied options down to the strongest path back, which makes them equal at any weight. It replaces the search in units of a common factor. Its input is still the online counts, the envelopes' weight and the decisions alone. [The journal](../withheld-paper-figures.md) has the figures.
+- **Test:** `StandInVotesTest.manyTiesAtALargeWeightAreFoundSoon`.
+- **Cost:** Such a guess takes about twice as long.
+- **See also:** [B1743](B1743.md).

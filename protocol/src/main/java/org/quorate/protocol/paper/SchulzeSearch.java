@@ -1,6 +1,5 @@
 package org.quorate.protocol.paper;
 
-import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
@@ -8,11 +7,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.quorate.protocol.definition.Pairwise;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionCount.Decision;
-import org.quorate.protocol.definition.QuestionRule;
 
 /**
  * Finds stand-ins for Schulze's rule, which has no formula for them, by branch and bound. Each pair
@@ -30,10 +27,6 @@ final class SchulzeSearch {
 
   private final QuestionCount online;
   private final List<Decision> decisions;
-
-  /** What each of its figures has been divided by. */
-  private final long unit;
-
   private final long weight;
   private final long voting;
   private final int options;
@@ -46,9 +39,9 @@ final class SchulzeSearch {
   private final long[][] failures;
 
   private long stepsLeft;
+  private long guesses;
 
-  private SchulzeSearch(QuestionCount online, List<Decision> decisions, long weight, long unit) {
-    this.unit = unit;
+  private SchulzeSearch(QuestionCount online, List<Decision> decisions, long weight) {
     this.online = online;
     this.decisions = decisions;
     this.weight = weight;
@@ -65,35 +58,22 @@ final class SchulzeSearch {
    * steps. Each turn begins with a guess.
    */
   static Optional<PaperVotes> find(
-      QuestionRule rule, PaperVotes online, long cast, List<Decision> decisions, long turns) {
-    // Ties are far easier to hit among the multiples of the weights' common factor.
-    long common =
-        Stream.concat(Stream.of(online.valid()), online.counts().stream())
-            .map(BigInteger::valueOf)
-            .reduce(BigInteger.valueOf(cast), BigInteger::gcd)
-            .max(BigInteger.ONE)
-            .longValueExact();
+      QuestionCount online, long cast, List<Decision> decisions, long turns) {
     Queue<SchulzeSearch> open = new ArrayDeque<>();
-    for (long unit : LongStream.of(common, 1).distinct().toArray()) {
-      QuestionCount inUnits =
-          new PaperVotes(
-                  online.valid() / unit,
-                  online.counts().stream().map(count -> count / unit).toList())
-              .decide(rule, true);
-      for (long weight = cast / unit; weight >= Math.max(1, cast / unit - 1); weight--) {
-        open.add(new SchulzeSearch(inUnits, decisions, weight, unit));
-      }
+    for (long weight = cast; weight >= Math.max(1, cast - 1); weight--) {
+      open.add(new SchulzeSearch(online, decisions, weight));
     }
     for (long turn = 0; turn < turns && !open.isEmpty(); turn++) {
       SchulzeSearch search = open.remove();
+      boolean evens = search.guesses++ % 2 == 0 && decisions.contains(Decision.TIED);
       Optional<PaperVotes> guess =
-          new SchulzeWalk(search.online, decisions, search.weight, turn).run();
+          new SchulzeWalk(online, decisions, search.weight, turn, evens).run();
       if (guess.isPresent()) {
-        return guess.map(search::inFull);
+        return guess;
       }
       Ending ending = search.start(FIRST_STEPS + turn / 10);
       if (ending == Ending.FOUND) {
-        return Optional.of(search.inFull(search.votes()));
+        return Optional.of(search.votes());
       }
       if (ending == Ending.OUT_OF_STEPS) {
         open.add(search);
@@ -239,9 +219,5 @@ final class SchulzeSearch {
       }
     }
     return paper.votes(online.rule());
-  }
-
-  private PaperVotes inFull(PaperVotes inUnits) {
-    return PaperVotes.none(online.rule()).plus(unit, inUnits);
   }
 }

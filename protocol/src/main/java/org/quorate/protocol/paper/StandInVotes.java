@@ -28,7 +28,7 @@ public final class StandInVotes {
     if (alone.decisions().equals(decisions)) {
       return Optional.of(PaperVotes.none(rule));
     }
-    return candidates(online, alone, cast, decisions)
+    return candidates(alone, cast, decisions)
         .filter(votes -> votes.fit(rule, cast))
         .filter(votes -> online.plus(1, votes).decide(rule, quorate).decisions().equals(decisions))
         .findFirst();
@@ -39,15 +39,14 @@ public final class StandInVotes {
    * opposite rankings cancel, so for those only odd or even matters.
    */
   private static Stream<PaperVotes> candidates(
-      PaperVotes sums, QuestionCount online, long cast, List<Decision> decisions) {
+      QuestionCount online, long cast, List<Decision> decisions) {
     LongStream weights = LongStream.range(0, cast).map(spoilt -> cast - spoilt);
     TieLevels levels = new TieLevels(online.votes(), decisions);
     return switch (online.rule().method()) {
       case VOTES -> weights.mapToObj(weight -> new StandInMarks(online, decisions, weight).votes());
       case SCORE -> Stream.of(scores(online, levels, cast));
       case BORDA -> weights.limit(2).mapToObj(weight -> bordaPairs(online, levels, weight));
-      case SCHULZE ->
-          SchulzeSearch.find(online.rule(), sums, cast, decisions, Long.MAX_VALUE).stream();
+      case SCHULZE -> SchulzeSearch.find(online, cast, decisions, Long.MAX_VALUE).stream();
     };
   }
 

@@ -7,14 +7,17 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.testing.KnownBug;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.CountingMethod;
@@ -92,19 +95,10 @@ class StandInVotesTest {
     }
   }
 
-  /** B1609. */
-  @Test
-  void manyTiesAtOneLargeWeightAreFoundAmongItsMultiples() {
-    assertManyTiesAreFoundSoon(0);
-  }
-
-  @Test
-  @KnownBug(id = "B1610", failsWith = "none in 400 turns")
-  void soTheyAreIfTheWeightsHaveNoCommonFactor() {
-    assertManyTiesAreFoundSoon(1);
-  }
-
-  private static void assertManyTiesAreFoundSoon(long abstaining) {
+  /** B1609, and with an abstention that leaves the figures no common factor, B1610. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void manyTiesAtALargeWeightAreFoundSoon(long abstaining) {
     QuestionRule rule =
         QuestionRule.counted(
             CountingMethod.SCHULZE, IntStream.range(0, 12).mapToObj(o -> "O" + o).toList(), 2, 0);
@@ -119,9 +113,33 @@ class StandInVotesTest {
     List<Decision> decisions = new ArrayList<>(Collections.nCopies(12, Decision.TIED));
     decisions.set(4, Decision.CARRIED);
 
-    Optional<PaperVotes> found = SchulzeSearch.find(rule, online, 3000, decisions, 400);
-    assertTrue(found.isPresent(), "none in 400 turns");
+    Optional<PaperVotes> found = SchulzeSearch.find(online.decide(rule, true), 3000, decisions, 60);
+    assertTrue(found.isPresent(), "none in 60 turns");
     assertEquals(decisions, online.plus(1, found.get()).decide(rule, true).decisions());
+  }
+
+  /** This election was bred to be hard for the search's seeds. */
+  @Test
+  @KnownBug(id = "B1743", failsWith = "none in 60 turns")
+  void soAreThoseOfAnyElection() {
+    QuestionRule rule =
+        QuestionRule.counted(
+            CountingMethod.SCHULZE, IntStream.range(0, 12).mapToObj(o -> "O" + o).toList(), 8, 0);
+    String counts =
+        """
+        10997 10494 9491 7497 7000 5997 5997 3991 2991 1994 2000 11497 10494 8500 8003 7000 7000
+        4994 3994 2997 4000 9000 10000 9503 8500 8500 6494 5494 4497 4503 11003 9503 8500 8500
+        7497 6497 5500 4503 9000 10494 10494 8488 7488 5494 6497 11994 10991 9988 8988 6994 6994
+        11994 10991 9991 7997 7997 8991 9991 7997 9000 9500 8503 10003 8500 11003 12000 1
+        """;
+    PaperVotes online =
+        new PaperVotes(12_998, Stream.of(counts.split("\\s")).map(Long::valueOf).toList());
+    Map<Character, Decision> kinds =
+        Map.of('C', Decision.CARRIED, 'T', Decision.TIED, 'L', Decision.LOST);
+    List<Decision> decisions = "TTLCTTTCLCCC".chars().mapToObj(c -> kinds.get((char) c)).toList();
+    assertTrue(
+        SchulzeSearch.find(online.decide(rule, true), 2503, decisions, 60).isPresent(),
+        "none in 60 turns");
   }
 
   private <T> T oneOf(List<T> all) {
