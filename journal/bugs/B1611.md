@@ -1,9 +1,11 @@
 # B1611: After a snapshot, a clerk who was removed since can sign in again
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a tester of the fix of [B1603](B1603.md).
-- **How it shows:** The desk's disk is put back. The staff and the log are the snapshot's. The backup's later ones are kept aside, with a note.
-- **Cause:** A book does not name its election, so it cannot tell its own later copy from another election's.
-- **Test:** `BookBackupTest.aBookFromASnapshotTakesWhatTheCopyHas` is expected to fail.
-- **Why it stays:** Taking any later copy gave a new election the last one's staff, and was undone. A book that names its election, and follows each renamed backup, was not built.
+- **How it showed:** The desk's disk was put back. The staff and the log were the snapshot's, and the backup's later ones were kept aside.
+- **Cause:** A book could not tell its own later copy from another election's. Nor did it follow a backup to the one that had succeeded it.
+- **Fix:** Two books are one if their logs share a line, with its number and millisecond. `BookPair` then gives the book the lines that it lacks, and the staff whom those name. What the book has said of a name since stands. A desk lets nobody sign in until it has compared the two once, and `roll backup` compares them before it names another backup.
+- **Test:** `BookBackupTest`, and `AbsentBackupTest.aClerkWhoWasRemovedSinceASnapshotNeverSignsIn`.
+- **Cost:** A desk that starts while its backup is out of reach allows no search either, until the disk is attached or another backup is made.
+- **See also:** [B1200](B1200.md), for what no backup holds. That includes a removal while the backup is away, which must take effect at once.

@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -139,6 +140,37 @@ class DeskPrepareTest extends ServedDeskFixture {
     }
   }
 
+  /** B1744. */
+  @Test
+  void aReplicaGetsTheElectionAfterTheCodesAreOut() throws Exception {
+    try (PortBlock ports = PortBlock.reserve()) {
+      coordinator = ports.nextAddress();
+      relay.start();
+      small = new SmallElection(dir, "minimum_turnout = 2");
+      PathUtils.deleteDirectory(small.election);
+      start();
+      DeskVisitor organiser = as("organiser");
+      draft(organiser);
+      press(organiser, "setup", "coordinate");
+      var early = join(organiser, "\\w[123]");
+      organiser.get("/prepare/setup");
+      organiser.post("/prepare/setup", "action", "agree");
+      for (FutureTask<Manifest> party : early) {
+        await(organiser, "/prepare/setup", "Codes. <code>" + party.get(2, MINUTES).idHex());
+      }
+      press(organiser, "setup", "stop");
+      assertHolds("4 codes made", press(organiser, "codes", "issue_codes"));
+
+      String signed = Files.readString(dir.resolve("election.toml"));
+      Files.writeString(dir.resolve("election.toml"), "quorum = 4\n" + signed);
+      assertHolds("Put it back first", press(organiser, "setup", "coordinate"));
+      Files.writeString(dir.resolve("election.toml"), signed);
+      organiser.post("/prepare/setup", "action", "coordinate");
+      String id = join(organiser, "r4").getFirst().get(2, MINUTES).idHex();
+      assertEquals(early.getFirst().get().idHex(), id);
+    }
+  }
+
   private void draft(DeskVisitor organiser) throws Exception {
     for (String last : List.of("3,Di,", "4,Di,")) {
       organiser.get("/prepare/members");
@@ -172,10 +204,11 @@ class DeskPrepareTest extends ServedDeskFixture {
     return joinWithAllParties(organiser);
   }
 
-  private String joinWithAllParties(DeskVisitor organiser) throws Exception {
+  /** Starts each invited party whose name matches. */
+  private List<FutureTask<Manifest>> join(DeskVisitor organiser, String names) throws Exception {
     List<FutureTask<Manifest>> parties = new ArrayList<>();
     Matcher invited =
-        Pattern.compile(" (\\w\\d)<td>.*(quorate://[^<]+)")
+        Pattern.compile(" (" + names + ")<td>.*(quorate://[^<]+)")
             .matcher(organiser.get("/prepare/invitations"));
     while (invited.find()) {
       String name = invited.group(1);
@@ -190,6 +223,11 @@ class DeskPrepareTest extends ServedDeskFixture {
                       Operator.AGREEING)));
       Thread.startVirtualThread(parties.getLast());
     }
+    return parties;
+  }
+
+  private String joinWithAllParties(DeskVisitor organiser) throws Exception {
+    List<FutureTask<Manifest>> parties = join(organiser, "\\w\\d");
     assertEquals(7, parties.size());
     assertHolds("is signed", press(organiser, "setup", "agree"));
     for (FutureTask<Manifest> party : parties) {

@@ -234,12 +234,16 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   /**
-   * Coordinates the set-up, and joins it as the first registrar.
+   * Coordinates the set-up, and joins it as the first registrar. Once the codes are out, it only
+   * hands out the signed election.
    *
    * @param reset the parties that get new invitations
    * @param asOfficer whether it also joins as the officer, if one is invited
    */
   public synchronized DeskJob setUp(List<String> reset, boolean asOfficer) throws IOException {
+    if (folder.codesAreOut()) {
+      return start(Step.COORDINATE, this::serveLateParties);
+    }
     requireEditable();
     requireSoundFile();
     MemberList list = folder.requireMembers();
@@ -285,6 +289,31 @@ public final class OrganiserSteps implements AutoCloseable {
             OWN_PARTIES.forEach(party -> job(party).ifPresent(DeskJob::stop));
           }
         });
+  }
+
+  /** A replica need not sign, so the codes can be out before it has the election. */
+  private void serveLateParties(DeskJob job) throws IOException, InterruptedException {
+    Operator keeping =
+        new Operator() {
+          @Override
+          public void say(String text) {
+            job.say(text);
+          }
+
+          @Override
+          public void confirm(String toReplaceIt) {
+            throw new IllegalStateException(
+                "election.toml is no longer that of the signed election. Put it back first.");
+          }
+        };
+    var _ =
+        Coordinator.run(
+            folder.electionFile,
+            folder.coordinators,
+            settings.address,
+            List.of(),
+            keeping,
+            invited -> invitations = invited);
   }
 
   private void join(
