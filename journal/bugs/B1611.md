@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** Two books are one if their logs share a line, with its number and millisecond. `BookPair` then gives the book the lines that it lacks, and the staff whom those name. What the book has said of a name since stands. A desk lets nobody sign in until it has compared the two once, and `roll backup` compares them before it names another backup.
 - **Test:** `BookBackupTest`, and `AbsentBackupTest.aClerkWhoWasRemovedSinceASnapshotNeverSignsIn`.
 - **Cost:** A desk that starts while its backup is out of reach allows no search either, until the disk is attached or another backup is made.
-- **See also:** [B1200](B1200.md), for what no backup holds. That includes a removal while the backup is away, which must take effect at once.
+- **See also:** [B1746](B1746.md).
