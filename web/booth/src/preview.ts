@@ -23,7 +23,7 @@ const entry = concat(header(Tag.manifest), hexToBytes(draft).slice(2), noSignatu
 const manifest = inHerLanguage(readManifest(entry, bytesToHex(sha256(entry))));
 const site = new Site({ ...manifest, idHex: "…" }, explanations, new Promise(() => {}));
 
-function tour(screen: Screen): void {
+function tour(screen: Screen, frame: Frame): void {
   const show = (view: View) =>
     screen.show({ ...view, body: [notice("warn", t("preview.text")), ...view.body] });
   const again = actions(button(t("receipt.finish"), () => location.reload()));
@@ -40,7 +40,7 @@ function tour(screen: Screen): void {
       test: (showDisclosure) => showDisclosure(new Uint8Array(33)),
       cast: () => show({ title: "preview.title", step: "receipt", body: [again] }),
     });
-    window.addEventListener("popstate", ({ state }) => state && form.arrive(state));
+    frame.onMove = (place) => form.arrive(place);
     form.delayed(undefined);
   };
   const above = [

@@ -6,19 +6,16 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import puppeteer, { type Page } from "puppeteer-core";
-import { findBrowser, PATIENCE } from "./support/browser.ts";
+import type { Page } from "puppeteer-core";
+import { PATIENCE } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { knownBug } from "./support/known-bug.ts";
 import { eventually, ROOT } from "./support/programs.ts";
-import { see } from "./support/puppet.ts";
+import { inFirefoxWindow, launchFirefox, NO_STORAGE, see } from "./support/puppet.ts";
 import { serve } from "./support/static-site.ts";
 
 /** Firefox takes its picture a second after a page has loaded. */
 const STAY = 5000;
-
-/** It leaves the page no service worker. */
-const NO_STORAGE = { "network.cookie.cookieBehavior": 2 };
 
 /** Only its site is used, whose host sends no `Cache-Control`. */
 const cluster = new Cluster();
@@ -44,17 +41,8 @@ async function siteAndProfile(prefs: Record<string, unknown> = {}) {
       join(userDataDir, "thumbnails", `${createHash("md5").update(url).digest("hex")}.png`),
     );
   const inFirefox = async (work: (page: Page) => Promise<unknown>) => {
-    const browser = await puppeteer.launch({
-      browser: "firefox",
-      executablePath: findBrowser("FIREFOX"),
-      args: ["--remote-allow-system-access"],
-      extraPrefsFirefox: {
-        "browser.pagethumbnails.capturing_disabled": false,
-        ...prefs,
-      },
-      userDataDir,
-      timeout: PATIENCE,
-    });
+    const capturing = { "browser.pagethumbnails.capturing_disabled": false };
+    const browser = await launchFirefox({ ...capturing, ...prefs }, { userDataDir });
     await work(await browser.newPage()).finally(() => browser.close());
   };
   return { address, control, userDataDir, hasPicture, inFirefox, tidy };
@@ -147,20 +135,9 @@ test("nor does it if the site is pinned, even by an address that the page gave i
   });
 });
 
-/** Asks for the selected tab's preview, as Ctrl+Tab does. Keys that a test sends reach only the page. */
-async function previewSelectedTab(page: Page): Promise<void> {
-  type Reply = { result: { type: string; contexts: { context: string }[] } };
-  const { connection } = page.browser() as unknown as {
-    connection: { send(command: string, parameters: object): Promise<Reply> };
-  };
-  const tree = await connection.send("browsingContext.getTree", { "moz:scope": "chrome" });
-  const { result } = await connection.send("script.evaluate", {
-    expression: "tabPreviews.capture(gBrowser.selectedTab, true).then(() => {})",
-    target: { context: tree.result.contexts[0]?.context },
-    awaitPromise: true,
-  });
-  assert.equal(result.type, "success", JSON.stringify(result));
-}
+/** Asks for the selected tab's preview, as Ctrl+Tab does. */
+const previewSelectedTab = (page: Page) =>
+  inFirefoxWindow(page, "tabPreviews.capture(gBrowser.selectedTab, true).then(() => {})");
 
 async function assertCtrlTabSavesNoPicture(prefs: Record<string, unknown>): Promise<void> {
   const { userDataDir, inFirefox, tidy } = await siteAndProfile(prefs);

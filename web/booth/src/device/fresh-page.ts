@@ -1,3 +1,5 @@
+import { replaceEntry } from "./address.ts";
+
 /**
  * Reloads, with her link, if the host now has another election at this address. A browser may keep
  * the last one's page for days, and that would refuse her code.
@@ -10,7 +12,7 @@ export async function reloadIfReplaced(link = ""): Promise<void> {
   );
   const election = /data-election="([0-9a-f]{64})"/.exec(html)?.[1];
   if (election === undefined || election === document.documentElement.dataset.election) return;
-  history.replaceState(null, "", address + link);
+  replaceEntry(null, address + link);
   location.reload();
 }
 

@@ -1,5 +1,6 @@
 import type { Kept } from "../client/member/standing.ts";
 import type { Ticket } from "../protocol/line.ts";
+import { entry, replaceEntry } from "./address.ts";
 import { permitted, storageKey } from "./storage.ts";
 
 /** After this many milliseconds untouched, a ballot may be in somebody else's hands. */
@@ -34,12 +35,12 @@ type Tickets = Record<string, Ticket | undefined>;
 export class TabMemory {
   private readonly key: string;
   private current: Visit;
-  private readonly tickets: Tickets = { ...history.state?.tickets };
+  private readonly tickets: Tickets = { ...entry()?.tickets };
 
   constructor(electionId: string) {
     this.key = storageKey(electionId, "visit");
     const kept = permitted(() => JSON.parse(sessionStorage.getItem(this.key) ?? ""));
-    this.current = kept ?? history.state?.visit ?? {};
+    this.current = kept ?? entry()?.visit ?? {};
     // Whoever opens the address anew in this tab, or presses Back, need not be the last member.
     if (!wasReloaded()) this.stepAway();
     this.dropCodeIfIdle();
@@ -90,12 +91,12 @@ export class TabMemory {
 /** All that outlasts a reload where storage is refused, lest she make a second ballot or be late. */
 function keepInHistory({ member, made, away }: Visit, tickets: Tickets): void {
   const visit = made === undefined ? undefined : { member, made, away };
-  const kept = [history.state?.visit, history.state?.tickets ?? {}];
+  const kept = [entry()?.visit, entry()?.tickets ?? {}];
   if (JSON.stringify([visit, tickets]) === JSON.stringify(kept)) return;
-  permitted(() => history.replaceState({ ...history.state, visit, tickets }, ""));
+  permitted(() => replaceEntry({ ...entry(), visit, tickets }));
 }
 
-function wasReloaded(): boolean {
-  const [entry] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
-  return entry ? entry.type === "reload" : performance.navigation.type === 1;
+export function wasReloaded(): boolean {
+  const [load] = performance.getEntriesByType("navigation") as PerformanceNavigationTiming[];
+  return load ? load.type === "reload" : performance.navigation.type === 1;
 }

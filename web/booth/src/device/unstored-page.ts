@@ -1,5 +1,6 @@
 // Firefox saves pictures of a page on its disk, unless the page came with `Cache-Control: no-store`.
 import { sleep } from "../client/timing.ts";
+import { entry, replaceEntry } from "./address.ts";
 import { isFirefox, workerAddress } from "./browser.ts";
 
 /** After this many milliseconds she gets her ballot regardless. */
@@ -7,9 +8,9 @@ const PATIENCE = 10_000;
 
 /** Where the host leaves that header out, the page reloads through a service worker that adds it. */
 export async function reloadUnlessUnstored(): Promise<void> {
-  if (!isFirefox() || history.state?.isUnstored) return;
+  if (!isFirefox() || entry()?.isUnstored) return;
   if (!(await Promise.race([wouldHelp().catch(() => false), sleep(PATIENCE)]))) return;
-  history.replaceState({ ...history.state, isUnstored: true }, "");
+  replaceEntry({ ...entry(), isUnstored: true });
   location.reload();
   await new Promise(() => {});
 }

@@ -1,6 +1,6 @@
 // The header and footer, and the way between the three pages. They share one document, so that a
 // look at another page costs her no answers.
-import { renewAddress, watchAddress } from "../device/address.ts";
+import { entry, pushEntry, renewAddress, replaceEntry, watchAddress } from "../device/address.ts";
 import { signedText } from "./ballot-views.ts";
 import { h } from "./dom.ts";
 import { languageLinks } from "./language.ts";
@@ -27,8 +27,8 @@ export interface Place {
 /** A history entry's state. It hands on what the tab's memory may have put in the last one. */
 export const entryFor = (place: Place) => ({
   ...place,
-  visit: history.state?.visit,
-  tickets: history.state?.tickets,
+  visit: entry()?.visit,
+  tickets: entry()?.tickets,
 });
 
 export type Starters = Partial<Record<PageName, (screen: Screen, frame: Frame) => void>>;
@@ -37,6 +37,8 @@ export class Frame {
   private readonly screens = new Map<PageName, Screen>();
   private readonly links = new Map<PageName, HTMLElement>();
   private shown: HTMLElement = h("main");
+  /** Hears of Back or Forward within a page. A return from another finds it as she left it. */
+  onMove: (place: Place) => void = () => {};
 
   /** `starters` fill each page's screen, when she first goes there. */
   constructor(
@@ -77,8 +79,8 @@ export class Frame {
     );
     // Each view begins at its top, also after Back.
     history.scrollRestoration = "manual";
-    history.replaceState(entryFor({ page: first }), "");
-    window.addEventListener("popstate", ({ state }) => state && this.open(state.page, true));
+    replaceEntry(entryFor({ page: first }));
+    window.addEventListener("popstate", () => this.arrive(entry()));
     watchAddress();
     this.open(first, false);
   }
@@ -89,8 +91,8 @@ export class Frame {
     link.addEventListener("click", (event) => {
       if (event.ctrlKey || event.metaKey || event.shiftKey) return;
       event.preventDefault();
-      if (this.screens.get(page)?.element === this.shown) return;
-      history.pushState(entryFor({ page }), "", link.href);
+      if (this.shows(page)) return;
+      pushEntry(entryFor({ page }), link.href);
       this.open(page, true);
     });
     return link;
@@ -100,6 +102,18 @@ export class Frame {
     const link = this.linkTo(page, t(`nav.${page}`));
     this.links.set(page, link);
     return link;
+  }
+
+  private shows(page: PageName): boolean {
+    return this.screens.get(page)?.element === this.shown;
+  }
+
+  /** A link's entry has no place yet. */
+  private arrive(place: Place | null): void {
+    if (!place?.page) return;
+    const isWithin = this.shows(place.page);
+    this.open(place.page, true);
+    if (isWithin) this.onMove(place);
   }
 
   private open(page: PageName, focus: boolean): void {

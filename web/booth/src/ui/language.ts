@@ -1,4 +1,5 @@
 // The election in her language, and the switch that changes it.
+import { entry, replaceEntry } from "../device/address.ts";
 import { chosenLanguage, offeredLanguages } from "../device/language-choice.ts";
 import { at } from "../protocol/bytes.ts";
 import type { Manifest } from "../protocol/manifest.ts";
@@ -29,7 +30,7 @@ export function languageLinks(): HTMLElement | false {
       // A reload, unlike a new visit, keeps her link's code.
       const address = new URL(location.href);
       address.searchParams.set("lang", tag);
-      history.replaceState(history.state, "", address);
+      replaceEntry(entry(), address.href);
       window.dispatchEvent(new Event(CHANGES_LANGUAGE));
       location.reload();
     });

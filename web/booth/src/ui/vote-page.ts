@@ -107,7 +107,7 @@ export class VotePage {
 
   private listen(): void {
     window.addEventListener("hashchange", () => hasLink() && this.followLink());
-    window.addEventListener("popstate", ({ state }) => state && this.form?.arrive(state));
+    this.frame.onMove = (place) => this.form?.arrive(place);
     const hasAnswers = () => this.state.name === "ballot" && this.tab.visit.answered === true;
     askBeforeLeaving(() => hasAnswers() || this.posting !== undefined);
     window.addEventListener("pagehide", ({ persisted }) => persisted && this.blank());
