@@ -11,8 +11,22 @@ Both spare a page that came with `Cache-Control: no-store`. The manual asks for 
 | **A service worker that adds the header** | spared, by reading | spared | spared |
 | The header in a `meta` tag | not tried | not tried | pictured |
 | `document.open()` with no close, since a page that is loading is spared | not tried | not tried | pictured |
+| The same in a hidden frame | not tried | not tried | pictured |
+| A page sent as `application/xml` or as XHTML | not tried | not tried | pictured |
 
 The three in bold are in the page. Only the worker covers every path, but Firefox refuses it where cookies are blocked. The icon and the address then cover all but Ctrl+Tab ([B1574](bugs/B1574.md)).
 Showing no ballot in that last case was not built: she would lose her vote for the host's fault.
 
 A wrong guess: the first test of the address failed now and then, on any file in `thumbnails/`. The new-tab page loads its own copy of each pinned site, and pictures that. The test now paints the live page, and looks for the paint.
+
+## What spares a page
+
+Ctrl+Tab stores its picture unless `PageThumbs.shouldStoreThumbnail` says no. These are all of its exceptions in ESR 153:
+
+| exception | can a static page bring it about? |
+|---|---|
+| A private window, an open find bar, or HTTPS with `browser.cache.disk_cache_ssl` off | No. Only she can. |
+| An `about:` address, or a document with no channel | No. A site cannot put its page at the top of a tab that way. |
+| A status other than 2xx, or `no-store` | Only through the host or a service worker. Some hosts serve a site's own `404.html`, but not all. |
+| The page is still loading | Tried in the document and in a frame, above. |
+| An `XMLDocument` | Tried with an XHTML root, above, and Firefox did not take it for one. Other roots were not tried: the whole site would have to be XML. |

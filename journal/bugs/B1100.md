@@ -9,3 +9,4 @@ State: fixed
 - **Tried and undone:** The checker asked whether going back was her own idea. That let a liar through ([B1431](B1431.md)).
 - **Test:** `device-check.test.ts`, "an honest device passes, whatever she had chosen when she went back".
 - **Cost:** One more press to go back, and a test if she had scanned the square. That test shows the second device the answers that she is about to change.
+- **See also:** [B1720](B1720.md), [B1721](B1721.md) and [B1724](B1724.md), for a square that is lost in other ways.

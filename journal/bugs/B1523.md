@@ -6,4 +6,4 @@ State: fixed
 - **How it showed:** Helpers added a proven liar's mask to their answers. Every member voted, but each needed 3 to 5 sessions.
 - **Cause:** She took every note in a helper's answer.
 - **Fix:** She takes only those that she asked for, in Java and in the page.
-- **Test:** `EscrowTest.aHelperCannotSpoilHerSessionWithAMaskThatSheDidNotAskFor`.
+- **Test:** `EscrowTest.aHelperCannotSpoilHerSessionWithAMaskThatSheDidNotAskFor`, and in `escrow-session.test.ts` the test of the same name.

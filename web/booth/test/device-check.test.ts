@@ -19,6 +19,7 @@ import {
   tidyAfterTests,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
+import { knownBug } from "./support/known-bug.ts";
 import { quorate } from "./support/programs.ts";
 import { serve } from "./support/static-site.ts";
 
@@ -76,6 +77,11 @@ const group = (page: Page, name: string) => page.getByRole("group", { name });
 async function firstDevice(member: number): Promise<Page> {
   const page = await newDevice(browser);
   await page.goto(`${site.address}#${at(cluster.codes, member)}`);
+  await answerAndCheck(page);
+  return page;
+}
+
+async function answerAndCheck(page: Page): Promise<void> {
   const grades = { Chair: [3, 1, 4, 2], Project: [10, 0] };
   for (const [question, all] of Object.entries(grades)) {
     for (const [o, grade] of all.entries()) {
@@ -89,7 +95,6 @@ async function firstDevice(member: number): Promise<Page> {
     await group(page, "Panel").getByRole("checkbox", { name }).check();
   await press(page, "Review my answers");
   await press(page, "Check this device");
-  return page;
 }
 
 async function typeIndex(second: Page, member: number): Promise<void> {
@@ -274,6 +279,78 @@ test("a dropped mark fails with no question to her, and starting again does not 
   await typeIndex(second, 0);
   await follow(second, await square(await firstDevice(0), "mark"));
   await heading(second, "Test it, or cast it?");
+});
+
+async function seeTested(first: Page, second: Page): Promise<void> {
+  await follow(second, await square(first, "disclosure"));
+  await typeKey(second, await keyOf(first));
+  await heading(second, "These answers were sealed");
+}
+
+/** Both devices, once the second has her first mark. */
+async function scanned(choice: string | undefined): Promise<[Page, Page]> {
+  const [first, second] = [await firstDevice(0), await secondDevice(0)];
+  await follow(second, await square(first, "mark"));
+  await choose(second, choice);
+  return [first, second];
+}
+
+test("a test that did not reach her sealer is tried again, and passes", async () => {
+  const [first, second] = await scanned("I will test it");
+  await first.context().setOffline(true);
+  await press(first, "Test");
+  await first.getByText("could not be finished").waitFor();
+  await first.context().setOffline(false);
+  await press(first, "Try again");
+  await seeTested(first, second);
+});
+
+/** She reloads the first device, and does as it then says. Returns the second's heading after that. */
+async function reloadAndStartAgain(first: Page, second: Page): Promise<string> {
+  await first.reload();
+  await answerAndCheck(first);
+  await first.getByText("press “Start again” on the second device").waitFor();
+  await press(second, "Start again");
+  return second.getByRole("heading", { level: 1 }).innerText();
+}
+
+test("after a reload an honest device passes, unless she had chosen to test", async () => {
+  for (const choice of [undefined, "I will cast it"]) {
+    const [first, second] = await scanned(choice);
+    await reloadAndStartAgain(first, second);
+    await typeIndex(second, 0);
+    await follow(second, await square(first, "mark"));
+    await press(second, "I will test it");
+    await press(first, "Test");
+    await seeTested(first, second);
+    await press(first, "Continue");
+    await square(first, "mark");
+    assert.equal(await first.getByText("Start again").count(), 0);
+  }
+});
+
+knownBug("B1724", /The check has failed/, "it passes if she had chosen to test, too", async () => {
+  const shown = await reloadAndStartAgain(...(await scanned("I will test it")));
+  assert.ok(shown !== "The check has failed", shown);
+});
+
+test("Back from another page finds her review and her square as she left them", async () => {
+  const first = await firstDevice(0);
+  const mark = await square(first, "mark");
+  const lookAndReturn = async () => {
+    for (const page of ["status.html", "./", "status.html"]) {
+      await first.click(`nav a[href="${page}"]`);
+    }
+    await first.goBack();
+    await first.locator('nav a[href="./"][aria-current]').waitFor();
+    return first.locator("main").innerText();
+  };
+  assert.doesNotMatch(await lookAndReturn(), /before you change your answers/);
+  assert.equal(await square(first, "mark"), mark);
+  for (const name of ["Change my answers", "I have not scanned it", "Review my answers"]) {
+    await press(first, name);
+  }
+  assert.match(await lookAndReturn(), /Review your answers/);
 });
 
 test("a slip in her seven characters is noticed, and only she can mend it", async () => {

@@ -2,9 +2,21 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "../src/client/client.ts";
-import { at, type Bytes, concat, Invalid, times } from "../src/protocol/bytes.ts";
+import { SessionSteps } from "../src/client/session-steps.ts";
+import {
+  at,
+  type Bytes,
+  concat,
+  header,
+  Invalid,
+  Tag,
+  times,
+  u8,
+  u16,
+} from "../src/protocol/bytes.ts";
 import type { EscrowSession } from "../src/protocol/escrow/session.ts";
 import { encodeScalars, mod } from "../src/protocol/group.ts";
+import { UnwrapKey } from "../src/protocol/relay.ts";
 import { FalseMasks } from "../src/protocol/session.ts";
 import { type Lie, openedSession } from "./support/sealer.ts";
 import { type Contribute, honestly, keyPair, smallElection } from "./support/small-election.ts";
@@ -49,6 +61,22 @@ test("her ballot has the size that the specification gives, with any number abse
 
 test("she does not commit with fewer fresh slots than a ballot needs", () => {
   assert.throws(() => opened([1, 3, 4, 5]).session.commit(ANSWERS), /too few slots are fresh/);
+});
+
+test("a helper cannot spoil her session with a mask that she did not ask for", (t) => {
+  const [asked, liar] = [3, 5];
+  const { session, sealer } = opened([asked, liar]);
+  t.mock.method(UnwrapKey.prototype, "unwrap", (_name: Bytes, _j: number, note: Bytes) => note);
+  const entry = (j: number, error: bigint) => {
+    const note = concat(u8(0), sealer.maskReply(j, error));
+    return concat(u8(j), u16(note.length), note);
+  };
+  const reply = concat(header(Tag.delivery), u8(2), entry(asked, 0n), entry(liar, 1n), u16(0));
+  const steps = new SessionSteps(election.manifest, session);
+  const fetch = steps.exchange(1, { kind: "fetch", session: 1, wanted: [asked] });
+
+  const taken = { kind: "masks", reports: [[asked, []]], liars: [], unopened: [], standby: [] };
+  assert.deepEqual(fetch.read?.(reply), taken);
 });
 
 test("a constant in delta fails her check, though the public proof may hold, whatever she voted", () => {

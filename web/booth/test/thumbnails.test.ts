@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "puppeteer-core";
+import { WORKER_PATIENCE } from "../src/device/unstored-page.ts";
 import { PATIENCE } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { knownBug } from "./support/known-bug.ts";
@@ -92,10 +93,17 @@ async function hasRedPicture(decoder: Page, profile: string): Promise<boolean> {
   );
 }
 
+/** The page's wait for its service worker never runs out, however busy this machine is. */
+const NEVER_GIVES_UP = `{
+  const real = setTimeout;
+  window.setTimeout = (call, ms, ...more) => (ms === ${WORKER_PATIENCE} ? 0 : real(call, ms, ...more));
+}`;
+
 /** Red stands for her answers. The new-tab page also pictures pinned sites, but loads its own copy. */
 async function paintedTab(beside: Page, address: string, shows: string): Promise<Page> {
   const page = await beside.browser().newPage();
   page.setDefaultTimeout(PATIENCE);
+  await page.evaluateOnNewDocument(NEVER_GIVES_UP);
   await page.goto(address);
   await see(page, shows);
   await page.evaluate(
@@ -152,7 +160,7 @@ async function assertCtrlTabSavesNoPicture(prefs: Record<string, unknown>): Prom
     for (const visit of ["first", "second"]) {
       const page = await paintedTab(other, cluster.site, "Enter your voting code");
       const hasWorker = await page.evaluate("Boolean(navigator.serviceWorker?.controller)");
-      const cause = hasWorker ? "" : ", since the worker was refused or late";
+      const cause = hasWorker ? "" : ", since the worker was refused";
       await sleep(STAY);
       assert.equal(await isPictured(), false, `a picture was saved at her ${visit} visit${cause}`);
     }

@@ -11,7 +11,7 @@ import type { CheckingMaker } from "./member/checking-maker.ts";
 
 /** On the device that is being checked. */
 export class MarkedSessions {
-  private latest: { address: string; session: EscrowSession } | undefined;
+  private latest: { address: string; test(): ReturnType<EscrowSession["test"]> } | undefined;
 
   constructor(private readonly board: Board) {}
 
@@ -24,17 +24,18 @@ export class MarkedSessions {
     runner.errand.check(answers, (sealer, number) => {
       const session = runner.sessions.get(number)?.session;
       if (!(session instanceof EscrowSession)) throw new Error("this version has no mark");
-      this.latest = { address: addressOf(this.board.manifest, sealer), session };
+      let made: ReturnType<EscrowSession["test"]> | undefined;
+      const test = () => (made ??= session.test());
+      this.latest = { address: addressOf(this.board.manifest, sealer), test };
       show(session.mark());
     });
   }
 
-  /** What opens the latest mark. Undefined if the sealer does not give its part. */
+  /** What opens the latest mark. Undefined if the sealer does not give its part. She may ask again. */
   async test(): Promise<Bytes | undefined> {
     const { latest } = this;
-    this.latest = undefined;
     if (latest === undefined) return undefined;
-    const { body, disclose } = latest.session.test();
+    const { body, disclose } = latest.test();
     const reply = await this.board.network({
       address: latest.address,
       path: "/test",

@@ -4,12 +4,12 @@ import { entry, replaceEntry } from "./address.ts";
 import { isFirefox, workerAddress } from "./browser.ts";
 
 /** After this many milliseconds she gets her ballot regardless. */
-const PATIENCE = 10_000;
+export const WORKER_PATIENCE = 10_000;
 
 /** Where the host leaves that header out, the page reloads through a service worker that adds it. */
 export async function reloadUnlessUnstored(): Promise<void> {
   if (!isFirefox() || entry()?.isUnstored) return;
-  if (!(await Promise.race([wouldHelp().catch(() => false), sleep(PATIENCE)]))) return;
+  if (!(await Promise.race([wouldHelp().catch(() => false), sleep(WORKER_PATIENCE)]))) return;
   replaceEntry({ ...entry(), isUnstored: true });
   location.reload();
   await new Promise(() => {});

@@ -124,6 +124,7 @@ export class CheckerPage {
         "checker.choose.title",
         h("p", {}, t("checker.choose")),
         actions(choose("test"), choose("cast")),
+        this.restart(),
       );
     }
   }

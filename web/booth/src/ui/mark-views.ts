@@ -20,11 +20,13 @@ export interface Checked {
   readonly answers: boolean[];
   /** The same, in words. */
   readonly list: HTMLElement;
+  /** A reload may have cleared a mark that the second device still holds. */
+  readonly followsReload: boolean;
 }
 
 type Stage =
-  | { readonly name: "waiting" | "testing" | "failed" }
-  | { readonly name: "mark"; readonly bytes: Bytes }
+  | { readonly name: "waiting" | "testing" }
+  | { readonly name: "mark" | "failed"; readonly bytes: Bytes }
   | { readonly name: "disclosure"; readonly bytes: Bytes; readonly key: string };
 
 /**
@@ -38,6 +40,7 @@ export class MarkViews {
   /** She has pressed Cast, so her answers stand. */
   private isFinal = false;
   private wasLost = false;
+  private isFirst = true;
   private front: Front = "square";
 
   constructor(
@@ -54,7 +57,7 @@ export class MarkViews {
   /** She wants to change her answers. The second device fails any mark that is left unsettled. */
   goBack(): void {
     if (this.isFinal || this.stage.name === "testing") return;
-    if ("bytes" in this.stage) this.turnTo("leaving");
+    if (this.stage.name === "mark" || this.stage.name === "disclosure") this.turnTo("leaving");
     else this.form.change();
   }
 
@@ -68,17 +71,18 @@ export class MarkViews {
     const view = (...body: Child[]): View => ({ title: "device.title", step: "review", body });
     const change = !this.isFinal && button(t("review.back"), () => this.goBack(), true);
     const back = button(t("device.back"), () => this.turnTo("square"), true);
-    const next = () =>
-      actions(
-        button(t("code.continue"), () => this.begin()),
-        change,
-      );
+    const next = (quiet = false) => button(t("code.continue"), () => this.begin(), quiet);
     switch (stage.name) {
       case "waiting":
       case "testing":
         return { ...view(h("p", {}, t("wait.sealing"))), mark: "spinner" };
-      case "failed":
-        return view(notice("bad", withConnection(t("device.failed"))), next());
+      case "failed": {
+        const again = button(t("again"), () => this.test(stage.bytes));
+        return view(
+          notice("bad", withConnection(t("device.failed"))),
+          actions(again, next(true), change),
+        );
+      }
       case "disclosure":
         if (this.front === "leaving") {
           const leave = button(t("review.back"), this.form.change);
@@ -89,7 +93,7 @@ export class MarkViews {
           ...this.square(disclosureLink(stage.bytes)),
           h("p", {}, t("device.key")),
           h("p", { class: "key", dir: "ltr", translate: "no" }, h("code", {}, stage.key)),
-          next(),
+          actions(next(), change),
         );
       case "mark": {
         const cast = button(t("review.cast"), () => this.cast());
@@ -104,6 +108,7 @@ export class MarkViews {
         }
         return view(
           this.wasLost && notice("warn", t("device.lost")),
+          this.isFirst && this.checked.followsReload && notice("warn", t("device.reloaded")),
           h("p", {}, t("device.mark")),
           ...this.square(markLink(stage.bytes, this.source.member)),
           hint(t("device.choose")),
@@ -128,9 +133,13 @@ export class MarkViews {
   }
 
   private test(mark: Bytes): void {
-    this.go({ name: "testing" });
+    const testing = { name: "testing" } as const;
+    this.go(testing);
     this.source.test((disclosure) => {
-      if (disclosure === undefined) return this.go({ name: "failed" });
+      if (disclosure === undefined) {
+        if (this.stage === testing) this.go({ name: "failed", bytes: mark });
+        return;
+      }
       const key = drawDisclosureKey();
       this.go({ name: "disclosure", bytes: encryptDisclosure(key, mark, disclosure), key });
     });
@@ -143,6 +152,7 @@ export class MarkViews {
 
   private go(stage: Stage): void {
     this.wasLost = this.stage.name !== "waiting";
+    this.isFirst &&= !this.wasLost;
     this.stage = stage;
     this.turnTo("square");
   }

@@ -1,6 +1,7 @@
 package org.quorate.client.terminal;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -39,17 +40,28 @@ final class CheckedTerminal {
         var _ = visit.seal(answers);
         continue;
       }
-      evidence
-          .await(held.test())
-          .flatMap(disclosure -> disclosure)
-          .ifPresentOrElse(
-              disclosure -> disclose(mark, disclosure),
-              () ->
-                  dialogue.say(
-                      "A server did not answer, so the test has failed. Use another device if you can."));
-      var _ = dialogue.ask("Nothing is cast yet. Press Enter for a new mark. ");
+      test(held, mark, evidence);
       visit.check(answers, listener);
     }
+  }
+
+  /** A sealer that her request did not reach still has the session, so she may ask again. */
+  private void test(HeldSession held, Point mark, GatheredEvidence evidence)
+      throws IOException, InterruptedException {
+    String prompt = "Nothing is cast yet. Press Enter for a new mark";
+    do {
+      Optional<byte[]> disclosure = evidence.await(held.test()).flatMap(given -> given);
+      if (disclosure.isPresent()) {
+        disclose(mark, disclosure.get());
+        var _ = dialogue.ask(prompt + ". ");
+        return;
+      }
+      dialogue.say(
+          "A server did not answer. If that lasts, the test has failed: use another device if you can.");
+    } while (dialogue
+        .ask(prompt + ", or type test to try again: ")
+        .strip()
+        .equalsIgnoreCase("test"));
   }
 
   private void disclose(Point mark, byte[] disclosure) {

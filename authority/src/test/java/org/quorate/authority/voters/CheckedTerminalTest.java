@@ -1,0 +1,61 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringReader;
+import java.io.Writer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quorate.client.member.Verdict;
+import org.quorate.client.terminal.BoardNotice;
+import org.quorate.client.terminal.Dialogue;
+import org.quorate.client.terminal.TerminalVote;
+import org.quorate.protocol.definition.Term;
+
+/** The terminal that is being checked. */
+class CheckedTerminalTest extends ClientFixture {
+  @BeforeAll
+  @Override
+  void makeElection(@TempDir Path folder) throws IOException {
+    parties =
+        new Parties(
+            folder, Parties.OPENS, it -> it.term(Term.DEVICE_CHECK, "https://check.example/"));
+    parameters = parties.parameters;
+  }
+
+  @Test
+  void aTestThatDidNotReachHerSealerIsTriedAgain(@TempDir Path folder) throws Exception {
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/test") && hers("/test").size() == 1 ? Cluster.dead() : honest.get();
+    var keyboard = new BufferedReader(new StringReader("test\ntest\n\ncast\n"));
+    TerminalVote vote =
+        new TerminalVote(
+            parties.manifest,
+            client,
+            _ -> Optional.empty(),
+            () -> new BoardNotice.Deadline("The deadline is far off.", Optional.empty()),
+            _ -> false,
+            new Dialogue(keyboard, new PrintWriter(Writer.nullWriter()), null),
+            parties.manifest.definition().wordings().getFirst());
+    List<String> shown = new ArrayList<>();
+    vote.checkDevice(
+        link -> {
+          shown.add(link.replaceAll(".*#|-.*", ""));
+          return link;
+        });
+
+    String code = parties.credential(7).code(parties.manifest);
+    assertInstanceOf(Verdict.Receipt.class, vote.run(code, "yes,no,yes", folder).verdict());
+    assertEquals(List.of("mark", "disclosure", "mark"), shown);
+  }
+}
