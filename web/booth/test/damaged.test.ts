@@ -25,7 +25,7 @@ import { type Manifest, readManifest } from "../src/protocol/manifest.ts";
 import { readMasks, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
 import { FalseMasks } from "../src/protocol/session.ts";
 import { shapeOf } from "../src/protocol/shape.ts";
-import { findReceipt } from "../src/ui/pasted.ts";
+import { findReceipt, findReceipts, hasWordsAbove } from "../src/ui/pasted.ts";
 import { java, ROOT } from "./support/programs.ts";
 import { openedSession } from "./support/sealer.ts";
 import { honestly, SECTIONS, smallElection } from "./support/small-election.ts";
@@ -76,6 +76,22 @@ test("a receipt survives the mail", () => {
   for (const text of times(200, () => mailed(RECEIPT))) {
     assert.deepEqual(findReceipt(text), { proof: RECEIPT }, text);
   }
+});
+
+test("a mention of the header is no receipt, and hides no damaged one (B1761)", () => {
+  const line = "c2sp.org/tlog-proof@v1";
+  const mention = `Copy from the line ${line} on.\n`;
+  for (const text of [mention + RECEIPT, RECEIPT + mention, `${line}\nis first:\n${RECEIPT}`]) {
+    assert.deepEqual(findReceipts(text), [{ proof: RECEIPT }], text);
+    assert.equal(hasWordsAbove(text), !text.startsWith(RECEIPT), text);
+  }
+  for (const cut of [RECEIPT.replace(/index \d+/, ""), `${line}\nindex`]) {
+    assert.deepEqual(findReceipts(mention + RECEIPT + cut), [
+      { proof: RECEIPT },
+      { lacks: "index" },
+    ]);
+  }
+  assert.deepEqual(findReceipts(mention + mention), [{ lacks: "index" }]);
 });
 
 test("the page and the command find the same receipt in a damaged text, or both none", async (t) => {

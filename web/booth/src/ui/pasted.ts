@@ -61,9 +61,22 @@ const NAME = new RegExp(
   "g",
 );
 
+/** Quoting counts as space, since no receipt has a ">" in it. */
+const spaced = (text: string) => text.replace(/[\s\u0085>]+/g, " ");
+
+const ANY_PART = new RegExp(`^ [Ii]ndex\\b|${HASH}`);
+
+/** Takes the text from one header to the next. With no index or hash, it only mentions the header. */
+const isReceipt = (rest: string) => ANY_PART.test(spaced(rest));
+
+const atHeaders = (pasted: string) =>
+  pasted.slice(0, MAX_PASTED_RECEIPT).replace(INVISIBLE, "").split(RECEIPT_HEADER);
+
 /** Such as those above a saved receipt, which nobody signs. */
-export const hasWordsAbove = (pasted: string) =>
-  /\p{L}/u.test(pasted.slice(0, Math.max(0, pasted.indexOf(RECEIPT_HEADER))));
+export function hasWordsAbove(pasted: string): boolean {
+  const [above = "", first] = atHeaders(pasted);
+  return first !== undefined && (/\p{L}/u.test(above) || !isReceipt(first));
+}
 
 export const isEncodedMail = (pasted: string) =>
   /^content-transfer-encoding: *(base64|quoted-printable)/im.test(pasted);
@@ -76,11 +89,8 @@ export type FoundReceipt =
 
 /** Every different receipt in a text, and every damaged one, in order. There is at least one entry. */
 export function findReceipts(pasted: string): FoundReceipt[] {
-  const [, ...rests] = pasted
-    .slice(0, MAX_PASTED_RECEIPT)
-    .replace(INVISIBLE, "")
-    .split(RECEIPT_HEADER);
-  if (rests.length === 0) return [{ lacks: "header" }];
+  const rests = atHeaders(pasted).slice(1).filter(isReceipt);
+  if (rests.length === 0) return [findReceipt(pasted)];
   const all = rests.map((rest) => findReceipt(RECEIPT_HEADER + rest));
   return [...new Map(all.map((one, i) => ["proof" in one ? one.proof : i, one])).values()];
 }
@@ -91,11 +101,10 @@ export function findReceipts(pasted: string): FoundReceipt[] {
  * `quorate receipt check` finds.
  */
 export function findReceipt(pasted: string): FoundReceipt {
-  const words = pasted
-    .slice(0, MAX_PASTED_RECEIPT)
-    .replace(INVISIBLE, "")
-    .replace(/[\s\u0085>]+/g, " ")
-    .replace(NAME, (name) => name.replaceAll(" ", ""));
+  const words = spaced(pasted.slice(0, MAX_PASTED_RECEIPT).replace(INVISIBLE, "")).replace(
+    NAME,
+    (name) => name.replaceAll(" ", ""),
+  );
   if (!words.includes(RECEIPT_HEADER)) return { lacks: "header" };
   let rest = words.slice(words.indexOf(RECEIPT_HEADER) + RECEIPT_HEADER.length);
   const take = (pattern: string) => {

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Takes a code or a receipt out of what a member copied from a mail. Callers check the result. */
 public final class Pasted {
@@ -29,6 +30,9 @@ public final class Pasted {
 
   /** With a line break anywhere. */
   private static final String HASH = " ((?:[A-Za-z0-9+/] ?){43}=)";
+
+  /** After a header. With neither of these before the next one, the text only mentions it. */
+  private static final Pattern ANY_PART = Pattern.compile("^ [Ii]ndex\\b|" + HASH);
 
   private static final Pattern INDEX = Pattern.compile("\\G(?: extra \\S++)? index (\\d++)");
   private static final Pattern PATH_HASH = Pattern.compile("\\G" + HASH);
@@ -90,17 +94,21 @@ public final class Pasted {
 
   /** Every different receipt in the text, as {@link #receipt} reads each. */
   public static List<byte[]> receipts(String pasted) {
-    String[] parts = INVISIBLE.matcher(pasted).replaceAll("").split(Pattern.quote(HEADER), -1);
-    if (parts.length <= 2) {
-      return List.of(receipt(pasted));
+    List<String> parts =
+        Stream.of(INVISIBLE.matcher(pasted).replaceAll("").split(Pattern.quote(HEADER), -1))
+            .skip(1)
+            .filter(rest -> ANY_PART.matcher(spaced(rest)).find())
+            .toList();
+    if (parts.size() <= 1) {
+      return List.of(receipt(parts.isEmpty() ? pasted : HEADER + parts.getFirst()));
     }
     Set<String> all = new LinkedHashSet<>();
-    for (int i = 1; i < parts.length; i++) {
+    for (int i = 0; i < parts.size(); i++) {
       try {
-        all.add(new String(receipt(HEADER + parts[i]), UTF_8));
+        all.add(new String(receipt(HEADER + parts.get(i)), UTF_8));
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
-            "receipt %d of %d: %s".formatted(i, parts.length - 1, e.getMessage()), e);
+            "receipt %d of %d: %s".formatted(i + 1, parts.size(), e.getMessage()), e);
       }
     }
     return all.stream().map(text -> text.getBytes(UTF_8)).toList();
@@ -112,8 +120,7 @@ public final class Pasted {
    * @throws IllegalArgumentException with the part that is missing or damaged
    */
   public static byte[] receipt(String pasted) {
-    // Quoting counts as space, since no receipt has a ">" in it.
-    String spaced = INVISIBLE.matcher(pasted).replaceAll("").replaceAll("[\\h\\v>]++", " ");
+    String spaced = spaced(INVISIBLE.matcher(pasted).replaceAll(""));
     String words = NAME.matcher(spaced).replaceAll(name -> name.group().replace(" ", ""));
     int at = words.indexOf(HEADER);
     if (at < 0) {
@@ -149,6 +156,11 @@ public final class Pasted {
               .formatted(signatures + 1));
     }
     return receipt.toString().getBytes(UTF_8);
+  }
+
+  /** Quoting counts as space, since no receipt has a ">" in it. */
+  private static String spaced(String text) {
+    return text.replaceAll("[\\h\\v>]++", " ");
   }
 
   private static IllegalArgumentException damaged(String how) {

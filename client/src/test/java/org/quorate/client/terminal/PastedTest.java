@@ -97,6 +97,29 @@ class PastedTest {
     assertTrue(cut.getMessage().startsWith("receipt 2 of 2"), cut.getMessage());
   }
 
+  /** B1761. */
+  @Test
+  void aMentionOfTheHeaderIsNoReceipt() {
+    String mention = "Copy from the line c2sp.org/tlog-proof@v1 on.\n";
+    for (String text :
+        List.of(
+            mention + RECEIPT,
+            RECEIPT + mention,
+            "It starts with:\nc2sp.org/tlog-proof@v1\n\n" + RECEIPT + mention + RECEIPT)) {
+      assertEquals(
+          List.of(RECEIPT),
+          Pasted.receipts(text).stream().map(bytes -> new String(bytes, UTF_8)).toList());
+    }
+    for (String damaged :
+        List.of(RECEIPT.replace("index 2", ""), RECEIPT.substring(0, RECEIPT.indexOf(" 2")))) {
+      var thrown =
+          assertThrows(
+              IllegalArgumentException.class, () -> Pasted.receipts(mention + RECEIPT + damaged));
+      assertTrue(thrown.getMessage().startsWith("receipt 2 of 2"), thrown.getMessage());
+    }
+    assertThrows(IllegalArgumentException.class, () -> Pasted.receipts(mention + mention));
+  }
+
   @Test
   void damageIsPlaced() {
     assertDamaged("not a receipt", RECEIPT.substring(3));
