@@ -1,10 +1,13 @@
 package org.quorate.authority.issuing;
 
+import static java.util.Objects.requireNonNull;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -12,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.AuthorityLinks.Wish;
+import org.quorate.authority.issuing.OrderedMasks.Part;
 import org.quorate.authority.line.Order;
 import org.quorate.base.Tasks;
 import org.quorate.net.Response;
@@ -27,7 +31,6 @@ import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.OpenRequest;
-import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.masking.SealerSession;
@@ -105,19 +108,16 @@ final class CastingSteps implements AutoCloseable {
   /** Work for anyone who has left is skipped. */
   void run(List<Job> jobs) {
     List<Job.Signed> signed = new ArrayList<>();
-    List<Job.Masks> frames = new ArrayList<>();
     List<Runnable> chores = new ArrayList<>();
     List<Job.Carried> carried = new ArrayList<>();
     for (Job job : jobs) {
       switch (job) {
         case Job.Signed request -> signed.add(request);
-        case Job.Masks frame -> frames.add(frame);
         case Job.Carried post -> carried.add(post);
         case Job.Chore(Runnable task) -> chores.add(task);
       }
     }
     signed.removeIf(request -> request.waiting().hold.hasLeft());
-    frames.removeIf(frame -> frame.hold().hasLeft());
     carried.removeIf(post -> post.waiting().hold.hasLeft());
     posts.verify(carried);
     Map<Step, List<Ready>> ready = new EnumMap<>(Step.class);
@@ -141,11 +141,16 @@ final class CastingSteps implements AutoCloseable {
       fetches.forEach(request -> request.job.waiting().reply.completeExceptionally(e));
     }
     peers.order(wishes);
+  }
+
+  /** One pass of a round. Masks for a sealer that has left are skipped. */
+  void issue(List<Part> pass) {
     try {
-      issue(frames);
+      pass.stream().filter(Part::isProbe).forEach(probe -> probe.frame().answer());
+      issueAll(pass.stream().filter(p -> !p.isProbe() && !p.frame().hold.hasLeft()).toList());
     } catch (RuntimeException e) {
       LOG.error("a round of casting failed", e);
-      frames.forEach(frame -> frame.reply().completeExceptionally(e));
+      pass.forEach(part -> part.frame().reply.completeExceptionally(e));
     }
   }
 
@@ -247,25 +252,20 @@ final class CastingSteps implements AutoCloseable {
         (notes, _) -> job.waiting().answer(Response.ok(new Delivery(NONE, notes, NONE).encode())));
   }
 
-  private void issue(List<Job.Masks> frames) {
-    List<MaskJob> jobs = new ArrayList<>();
-    frames.forEach(frame -> jobs.addAll(frame.jobs()));
-    List<byte[]> notes =
-        jobs.isEmpty()
-            ? List.of()
-            : masks
-                .issue(
-                    jobs, (job, mask) -> new MaskNote(peers.namedTo(job.sealer()), mask.encode()))
-                .stream()
-                .map(note -> note.ok() ? note.value() : NONE)
-                .toList();
-    int at = 0;
-    for (Job.Masks frame : frames) {
-      int end = at + frame.jobs().size();
-      frame
-          .reply()
-          .complete(new RelayFrame.Reply(peers.namedTo(frame.sender()), notes.subList(at, end)));
-      at = end;
+  private void issueAll(List<Part> parts) {
+    if (parts.isEmpty()) {
+      return;
+    }
+    IdentityHashMap<MaskJob, OrderedMasks> frames = new IdentityHashMap<>();
+    parts.forEach(part -> frames.put(part.job(), part.frame()));
+    List<Result<byte[]>> notes =
+        masks.issue(
+            parts.stream().map(Part::job).toList(),
+            (job, mask) ->
+                new MaskNote(requireNonNull(frames.get(job)).namedTo(job.sealer()), mask.encode()));
+    for (int i = 0; i < parts.size(); i++) {
+      Result<byte[]> note = notes.get(i);
+      parts.get(i).frame().issued(parts.get(i).index(), note.ok() ? note.value() : NONE);
     }
   }
 

@@ -1,11 +1,6 @@
 package org.quorate.authority.issuing;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.quorate.net.Hold;
 import org.quorate.protocol.masking.CastingRequest;
-import org.quorate.protocol.masking.MaskJob;
-import org.quorate.protocol.masking.RelayFrame;
 
 /** Work for a server's arithmetic threads. */
 sealed interface Job {
@@ -29,10 +24,6 @@ sealed interface Job {
       return ballot.length;
     }
   }
-
-  /** Masks to issue for a sealer, which may be this one. */
-  record Masks(int sender, List<MaskJob> jobs, Hold hold, CompletableFuture<RelayFrame.Reply> reply)
-      implements Job {}
 
   /** Something else that is too slow for an event loop. */
   record Chore(Runnable task) implements Job {}

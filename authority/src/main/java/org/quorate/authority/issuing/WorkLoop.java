@@ -8,14 +8,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.quorate.authority.issuing.OrderedMasks.Part;
 import org.quorate.authority.line.BodyRoom;
 import org.quorate.authority.line.Gate;
 import org.quorate.authority.line.Rounds;
 import org.quorate.authority.line.Rounds.Lane;
+import org.quorate.authority.line.Rounds.Round;
 
 /** Runs a server's {@link Rounds} on its arithmetic threads, and guards its {@link Gate}. */
 final class WorkLoop implements AutoCloseable {
-  private final Rounds<Job> rounds;
+  private final Rounds<Job, Part> rounds;
   private final Gate<Entrant> gate;
   private final LongSupplier uptime;
   private final ReentrantLock lock = new ReentrantLock();
@@ -33,9 +35,9 @@ final class WorkLoop implements AutoCloseable {
     this.gate = gate;
   }
 
-  void start(int threads, Consumer<List<Job>> round) {
+  void start(int threads, Consumer<List<Job>> serve, Consumer<List<Part>> issue) {
     for (int i = 0; i < threads; i++) {
-      Thread.ofPlatform().daemon().name("cast-" + i).start(() -> run(round));
+      Thread.ofPlatform().daemon().name("cast-" + i).start(() -> run(serve, issue));
     }
   }
 
@@ -45,8 +47,9 @@ final class WorkLoop implements AutoCloseable {
   }
 
   /** False if that authority has far too many masks waiting. */
-  boolean addFrame(int authority, Job.Masks frame, boolean ahead) {
-    return queue(() -> rounds.addFrame(authority, frame, frame.jobs().size(), ahead));
+  boolean addFrame(OrderedMasks frame, boolean ahead) {
+    List<Part> parts = frame.parts();
+    return queue(() -> rounds.addFrame(frame.sender, parts, ahead));
   }
 
   <T> T askGate(Function<Gate<Entrant>, T> question) {
@@ -112,10 +115,10 @@ final class WorkLoop implements AutoCloseable {
     return rounds.dueAt(gate.admissible(Rounds.OPENS, uptime.getAsLong()));
   }
 
-  private void run(Consumer<List<Job>> round) {
+  private void run(Consumer<List<Job>> serve, Consumer<List<Part>> issue) {
     try {
       while (true) {
-        List<Job> jobs;
+        Round<Job, Part> round;
         lock.lock();
         try {
           idleThreads++;
@@ -123,7 +126,7 @@ final class WorkLoop implements AutoCloseable {
             return;
           }
           idleThreads--;
-          jobs = rounds.take(millis());
+          round = rounds.take(millis());
           // Members at the gate are this thread's to let in.
           watchedUntil = rounds.dueAt(0);
           if (watchedUntil != Long.MAX_VALUE) {
@@ -132,10 +135,22 @@ final class WorkLoop implements AutoCloseable {
         } finally {
           lock.unlock();
         }
-        round.accept(jobs);
+        serve.accept(round.requests);
+        for (List<Part> pass = round.firstPass; !pass.isEmpty(); pass = nextPass(round)) {
+          issue.accept(pass);
+        }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  private List<Part> nextPass(Round<Job, Part> round) {
+    lock.lock();
+    try {
+      return rounds.nextPass(round, millis());
+    } finally {
+      lock.unlock();
     }
   }
 

@@ -13,14 +13,22 @@ import org.quorate.protocol.masking.RelayFrame;
  * server keeps up with peers that let in eight times as many, and slows down only its own line. A
  * peer that floods it gets no more than its share.
  *
- * @param <J> a request or a frame
+ * <p>The authorities take turns, one mask at a time, until each has had what it was owed when the
+ * round began. The turns are dealt out in short passes, so a frame that comes meanwhile does not
+ * wait for the others' shares.
+ *
+ * @param <J> a request
+ * @param <M> one mask of a frame, or a probe
  */
-public final class Rounds<J> {
+public final class Rounds<J, M> {
   /** Members let in for each round. */
   public static final int OPENS = 12;
 
   /** Requests, or masks, that a round takes from a lane. */
   private static final int SHARE = 8 * OPENS;
+
+  /** The masks of one pass. Smaller batches cost more for each: see journal/bugs/B1522.md. */
+  private static final int PASS = 24;
 
   /** A fetch costs about what an open does, and a lying sealer can make her send three. */
   private static final int FETCHES_SHARE = 3 * OPENS;
@@ -78,15 +86,24 @@ public final class Rounds<J> {
     }
   }
 
-  private record Queued<J>(J job, int size, int bytes, long number) {}
+  /** One thread's work: these requests, these masks, and then each {@link #nextPass}. */
+  public static final class Round<J, M> {
+    public final List<J> requests = new ArrayList<>();
+    public final List<M> firstPass = new ArrayList<>();
+    private boolean withAhead;
+    private int turnsLeft;
 
-  /** A lane, or one authority's frames. Its two queues have one share between them. */
+    private Round() {}
+  }
+
+  private record Queued<J>(J job, int bytes, long number) {}
+
+  /** A lane, or one authority's masks. Its two queues have one share between them. */
   private static final class Source<J> {
     final Queue<Queued<J>> urgent = new ArrayDeque<>();
     final Queue<Queued<J>> ahead = new ArrayDeque<>();
     final int share;
     final long mostBytes;
-    int size;
     long bytes;
     long added;
 
@@ -95,26 +112,31 @@ public final class Rounds<J> {
       this.mostBytes = mostBytes;
     }
 
-    boolean add(J job, int jobSize, int jobBytes, boolean isAhead) {
-      if (size >= ROUNDS_HELD * share || bytes >= mostBytes) {
+    /** Takes all of them, or none. */
+    boolean add(List<J> jobs, int bytesEach, boolean isAhead) {
+      if (waiting(true) >= ROUNDS_HELD * share || bytes >= mostBytes) {
         return false;
       }
-      (isAhead ? ahead : urgent).add(new Queued<>(job, jobSize, jobBytes, added++));
-      size += jobSize;
-      bytes += jobBytes;
+      for (J job : jobs) {
+        (isAhead ? ahead : urgent).add(new Queued<>(job, bytesEach, added++));
+        bytes += bytesEach;
+      }
       return true;
     }
 
-    /** Moves one share, oldest first, so that neither queue can starve the other. */
-    void moveShare(boolean withAhead, List<J> to) {
-      for (int room = share; room > 0; ) {
-        Queued<J> next = (withAhead && isAheadOlder() ? ahead : urgent).poll();
-        if (next == null) {
-          return;
-        }
-        size -= next.size;
+    int waiting(boolean withAhead) {
+      return urgent.size() + (withAhead ? ahead.size() : 0);
+    }
+
+    boolean hasWholeShare() {
+      return waiting(true) >= share;
+    }
+
+    /** Moves up to so many, oldest first, so that neither queue can starve the other. */
+    void move(int most, boolean withAhead, List<J> to) {
+      for (int count = Math.min(most, waiting(withAhead)); count > 0; count--) {
+        Queued<J> next = (withAhead && isAheadOlder() ? ahead : urgent).remove();
         bytes -= next.bytes;
-        room -= next.size;
         to.add(next.job);
       }
     }
@@ -125,20 +147,25 @@ public final class Rounds<J> {
     }
   }
 
-  /** The lanes, and then each authority's frames. */
-  private final List<Source<J>> sources = new ArrayList<>();
-
+  private final List<Source<J>> lanes = new ArrayList<>();
+  private final List<Source<M>> authorities = new ArrayList<>();
+  private final List<Source<?>> sources = new ArrayList<>();
   private final Source<J> suspects;
   private long nextRound = Long.MIN_VALUE;
   private long nextAhead = Long.MIN_VALUE;
 
-  public Rounds(int authorities, BodyRoom room) {
+  /** The index of the authority whose mask comes next. */
+  private int turn;
+
+  public Rounds(int authorityCount, BodyRoom room) {
     for (Lane lane : Lane.values()) {
-      sources.add(new Source<>(lane.share(), room.inLane(lane)));
+      lanes.add(new Source<>(lane.share(), room.inLane(lane)));
     }
-    for (int j = 1; j <= authorities; j++) {
-      sources.add(new Source<>(SHARE, Long.MAX_VALUE));
+    for (int j = 1; j <= authorityCount; j++) {
+      authorities.add(new Source<>(SHARE, Long.MAX_VALUE));
     }
+    sources.addAll(lanes);
+    sources.addAll(authorities);
     suspects = source(Lane.SUSPECT);
   }
 
@@ -152,7 +179,8 @@ public final class Rounds<J> {
 
   /** False if the lane is full. */
   public boolean add(Lane lane, J request, int bytes) {
-    return source(lane).add(request, 1, bytes, lane == Lane.AHEAD || lane == Lane.ARRIVING_AHEAD);
+    boolean ahead = lane == Lane.AHEAD || lane == Lane.ARRIVING_AHEAD;
+    return source(lane).add(List.of(request), bytes, ahead);
   }
 
   /**
@@ -160,17 +188,15 @@ public final class Rounds<J> {
    *
    * @param ahead whether none of the frame's members is waiting yet
    */
-  public boolean addFrame(int authority, J frame, int masks, boolean ahead) {
-    return sources
-        .get(Lane.values().length + authority - 1)
-        .add(frame, Math.max(1, masks), 0, ahead);
+  public boolean addFrame(int authority, List<M> masks, boolean ahead) {
+    return authorities.get(authority - 1).add(masks, 0, ahead);
   }
 
   /** When the next round is due, if the gate would let so many in; never, if there is no work. */
   public long dueAt(int admissible) {
     long due = admissible == 0 ? Long.MAX_VALUE : admissible < OPENS ? nextRound : Long.MIN_VALUE;
-    for (Source<J> source : sources) {
-      if (source.size >= source.share && !source.equals(suspects)) {
+    for (Source<?> source : sources) {
+      if (source.hasWholeShare() && !source.equals(suspects)) {
         return Long.MIN_VALUE;
       }
       due = source.urgent.isEmpty() ? due : Math.min(due, nextRound);
@@ -179,22 +205,39 @@ public final class Rounds<J> {
     return due;
   }
 
-  /** The next round's jobs. The caller then lets up to {@link #opens} members in. */
-  public List<J> take(long now) {
-    List<J> jobs = new ArrayList<>();
+  /** The next round. The caller lets up to {@link #opens} members in after its requests. */
+  public Round<J, M> take(long now) {
+    Round<J, M> round = new Round<>();
     boolean gathered = now >= nextAhead;
     nextRound = now + GATHER;
-    for (Source<J> source : sources) {
-      if (gathered && !source.ahead.isEmpty()) {
-        nextAhead = now + GATHER_AHEAD;
-      }
-      source.moveShare(gathered || source.size >= source.share, jobs);
+    if (gathered && sources.stream().anyMatch(source -> !source.ahead.isEmpty())) {
+      nextAhead = now + GATHER_AHEAD;
     }
-    return jobs;
+    for (Source<J> lane : lanes) {
+      lane.move(lane.share, gathered || lane.hasWholeShare(), round.requests);
+    }
+    round.withAhead = gathered || authorities.stream().anyMatch(Source::hasWholeShare);
+    for (Source<M> authority : authorities) {
+      int owed = Math.min(SHARE, authority.waiting(round.withAhead));
+      round.turnsLeft = Math.max(round.turnsLeft, owed * authorities.size());
+    }
+    round.firstPass.addAll(nextPass(round, now));
+    return round;
+  }
+
+  /** The masks that this round issues next. With none, it is over. */
+  public List<M> nextPass(Round<J, M> round, long now) {
+    List<M> pass = new ArrayList<>();
+    boolean withAhead = round.withAhead || now >= nextAhead;
+    for (; pass.size() < PASS && round.turnsLeft > 0; round.turnsLeft--) {
+      authorities.get(turn).move(1, withAhead, pass);
+      turn = (turn + 1) % authorities.size();
+    }
+    return pass;
   }
 
   @SuppressWarnings("EnumOrdinal")
   private Source<J> source(Lane lane) {
-    return sources.get(lane.ordinal());
+    return lanes.get(lane.ordinal());
   }
 }
