@@ -50,7 +50,13 @@ function together(parts: Health[]): Health {
 }
 
 /** The faults with which a server still seals. */
-const SEALS_WITH = new Set(["no_board", "disk_slow", "disk_nearly_full", "key_file_changed"]);
+const SEALS_WITH = new Set([
+  "no_board",
+  "disk_slow",
+  "disk_nearly_full",
+  "key_file_changed",
+  "shard_missing",
+]);
 
 const serverHealth = ({ status }: Reply): Health =>
   status === 200 ? "up" : status === 503 ? "starting" : "down";

@@ -22,6 +22,7 @@ import org.quorate.authority.counting.CounterFiles;
 import org.quorate.authority.counting.Dispatcher;
 import org.quorate.authority.counting.LocalCounting;
 import org.quorate.authority.counting.Shard;
+import org.quorate.authority.counting.ShardWatch;
 import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.BoardRelay;
 import org.quorate.authority.issuing.CastingServer;
@@ -363,8 +364,15 @@ public final class AuthorityNode implements AutoCloseable {
     Supplier<Health> outside =
         HealthChecks.of(
             () -> network.place(address, self.keys().tls()), config.certificate(), board, metrics);
+    Supplier<Health> shards = elsewhere == null ? watchShards() : () -> Health.READY;
     Supplier<Health> around =
-        () -> outside.get().and(files.health()).and(space.health()).and(keys.health());
+        () ->
+            outside
+                .get()
+                .and(files.health())
+                .and(space.health())
+                .and(keys.health())
+                .and(shards.get());
     Supplier<Health> counting;
     if (elsewhere == null) {
       Counter counter = own(newCounter(counterFiles, metrics, casting));
@@ -480,8 +488,6 @@ public final class AuthorityNode implements AutoCloseable {
   private Counter newCounter(
       CounterFiles counterFiles, Metrics metrics, @Nullable CastingServer casting) {
     HeadTracker heads = newTracker();
-    List<Endpoint> shards =
-        config.shards().stream().map(at -> new Endpoint(at, self.keys().tls().pin())).toList();
     LocalCounting local = newCounting();
     metrics.gauge(
         "quorate.counter.vouched", "Ballots that its own replica had verified", local::skipped);
@@ -499,7 +505,7 @@ public final class AuthorityNode implements AutoCloseable {
             self,
             network,
             local,
-            shards,
+            shards(),
             this::idleServers,
             backlog -> allowance(casting, backlog)),
         new Arrears(
@@ -508,6 +514,20 @@ public final class AuthorityNode implements AutoCloseable {
             System::nanoTime),
         counterFiles,
         config.patience());
+  }
+
+  private List<Endpoint> shards() {
+    return config.shards().stream().map(at -> new Endpoint(at, self.keys().tls().pin())).toList();
+  }
+
+  private Supplier<Health> watchShards() {
+    List<ShardWatch> watches = new ArrayList<>();
+    for (Endpoint shard : shards()) {
+      var watch = new ShardWatch(network, self.manifest().idHex(), shard, watches.size() + 1);
+      watches.add(watch);
+      repeat(CHORES_EVERY, watch::poll);
+    }
+    return () -> watches.stream().map(ShardWatch::health).reduce(Health.READY, Health::and);
   }
 
   /** Once voting has ended, the servers in other processes count what the counter has left. */

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.counting.Erasure;
+import org.quorate.authority.counting.Shard;
 import org.quorate.base.PendingFile;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
@@ -328,7 +329,10 @@ class CounterTest extends CounterHarness {
         r ->
             shard
                 .handle(r)
-                .whenComplete((reply, _) -> counted.addAndGet(reply.status() == 200 ? 1 : 0)));
+                .whenComplete(
+                    (reply, _) ->
+                        counted.addAndGet(
+                            r.path().equals(Shard.PATH) && reply.status() == 200 ? 1 : 0)));
     config = fixture.config(1, data(1), clock).withShards(List.of("live:1", "dead:1"));
     nodes.put(1, AuthorityNode.start(config, network));
     assertOpensRightly(BALLOTS);

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
+import org.quorate.authority.counting.Shard;
 import org.quorate.net.Handler;
 
 class HungShardTest extends CounterHarness {
@@ -25,7 +26,9 @@ class HungShardTest extends CounterHarness {
     network.handlers.put(
         "s:1",
         request -> {
-          orders.add(HexFormat.of().formatHex(request.body()));
+          if (request.path().equals(Shard.PATH)) {
+            orders.add(HexFormat.of().formatHex(request.body()));
+          }
           return hung ? new CompletableFuture<>() : shard.handle(request);
         });
     config = fixture.config(1, data(1), clock).withShards(List.of("s:1"));

@@ -42,7 +42,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Option(
       names = "--all-up",
-      description = "Exit 1 also unless every row is up, as after an upgrade.")
+      description = "Exit 1 also unless every row and every shard is up, as after an upgrade.")
   private boolean allUp;
 
   private Manifest manifest() throws IOException {

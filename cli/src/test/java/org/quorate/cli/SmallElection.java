@@ -25,6 +25,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quorate.authority.AuthorityNode;
+import org.quorate.authority.AuthorityPart;
 import org.quorate.base.testing.Eventually;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
@@ -52,6 +53,7 @@ final class SmallElection {
   final Path members;
   volatile Duration ahead = Duration.ZERO;
   private final PortBlock ports = PortBlock.reserve();
+  private final Map<String, List<String>> shards = new HashMap<>();
   private final Map<String, List<AutoCloseable>> running = new HashMap<>();
 
   private final Clock clock =
@@ -191,6 +193,7 @@ final class SmallElection {
             AuthorityNode.Config.of(folder, keys, data)
                 .withClock(clock)
                 .withThreads(1)
+                .withShards(shards.getOrDefault(name, List.of()))
                 .withKeyFile(keyFile);
         parts.addFirst(AuthorityNode.start(config.withPatience(Duration.ofSeconds(3)), network));
       } else {
@@ -201,6 +204,24 @@ final class SmallElection {
         parts.addFirst(ReplicaNode.start(config, network));
       }
     }
+  }
+
+  /** Gives an authority that has not started yet a shard, which {@link #startShard} runs. */
+  void addShard(String authority) {
+    shards.put(authority, List.of(ports.nextAddress()));
+  }
+
+  /** Runs it under the name "shard". */
+  void startShard(String authority) throws IOException {
+    AuthorityKeyring keys = AuthorityKeyring.read(dir.resolve(authority + ".key"));
+    Network network = HttpNetwork.node(keys.tls(), 1);
+    List<AutoCloseable> parts = new ArrayList<>(List.of(network));
+    running.put("shard", parts);
+    var config =
+        AuthorityNode.Config.of(ElectionFolder.open(election), keys, dir.resolve("shard-data"))
+            .withThreads(1)
+            .withPart(new AuthorityPart.Shard(shards.get(authority).getFirst()));
+    parts.addFirst(AuthorityNode.start(config, network));
   }
 
   void stop(String... names) throws Exception {

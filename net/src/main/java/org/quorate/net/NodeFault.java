@@ -24,6 +24,8 @@ public record NodeFault(Kind kind, String cause) {
     DISK_SLOW(State.READY),
     /** Its key file is not the one that it started with. */
     KEY_FILE_CHANGED(State.READY),
+    /** One of a counter's shards does not answer it, or runs another release or election. */
+    SHARD_MISSING(State.READY),
     /** It is warming up or catching up. */
     CATCHING_UP(State.STARTING),
     /** A board that has started as a whole waits for authorities to show their saved heads. */

@@ -112,13 +112,17 @@ public record ClusterStatus(
   /** One organisation's authority or replica. */
   public record Node(int number, String name, List<Part> parts) {
     private List<String> notUp(String kind) {
-      return parts.stream()
-          .filter(part -> part.state != State.UP)
-          .map(
-              part ->
-                  "%s %d's %s at %s is not up: %s."
-                      .formatted(kind, number, part.role, part.address, part.state.label()))
-          .toList();
+      List<String> lines = new ArrayList<>();
+      for (Part part : parts) {
+        String who = "%s %d's %s at %s".formatted(kind, number, part.role, part.address);
+        if (part.state != State.UP) {
+          lines.add("%s is not up: %s.".formatted(who, part.state.label()));
+        }
+        part.faults.stream()
+            .filter(fault -> fault.kind() == NodeFault.Kind.SHARD_MISSING)
+            .forEach(fault -> lines.add("%s says that %s.".formatted(who, fault.cause())));
+      }
+      return lines;
     }
   }
 
