@@ -73,9 +73,10 @@ final class OpenBundle {
       return 0;
     }
     try (DownloadWindow.Slot slot = window.enter(0)) {
-      if (keep(lacking, fetcher.fetch(lacking.values(), window.patience()))) {
-        slot.measure();
-      } else {
+      Map<Digest, Batch> found = fetcher.fetch(lacking.values(), window.patience());
+      // Also if it ran out of patience, or a slow link would never be given more.
+      slot.measure();
+      if (!keep(lacking, found)) {
         keep(lacking, fetcher.mend(lacking.values(), window.patience()));
       }
     }
