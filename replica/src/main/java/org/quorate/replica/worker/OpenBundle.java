@@ -73,10 +73,9 @@ final class OpenBundle {
       return 0;
     }
     try (DownloadWindow.Slot slot = window.enter(0)) {
-      Map<Digest, Batch> found = fetcher.fetch(lacking.values(), window.patience());
-      // Also if it ran out of patience, or a slow link would never be given more.
-      slot.measure();
-      if (!keep(lacking, found)) {
+      if (keep(lacking, fetcher.fetch(lacking.values(), window.patience()))) {
+        slot.measure();
+      } else {
         keep(lacking, fetcher.mend(lacking.values(), window.patience()));
       }
     }

@@ -18,7 +18,6 @@ import org.quorate.base.Futures;
 import org.quorate.base.Overloaded;
 import org.quorate.base.Require;
 import org.quorate.base.TokenBucket;
-import org.quorate.client.reading.DownloadWindow;
 import org.quorate.consensus.Digest;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
@@ -49,9 +48,6 @@ final class UndecidedBatches {
   /** What each other replica may have this worker copy: more than f liars can leave with one. */
   private final List<TokenBucket> allowances;
 
-  /** For each replica, so that its answers get the time that its link needs. */
-  private final List<DownloadWindow> downloads;
-
   /** The store's losses when the latest complete copying began. */
   private volatile int copiedAtLosses = -1;
 
@@ -74,7 +70,6 @@ final class UndecidedBatches {
     long most = (replica.committee().faults() + 1) * Quota.BURST_BYTES;
     allowances =
         Stream.generate(() -> Quota.bucket(most, System::nanoTime)).limit(peers.count()).toList();
-    downloads = Stream.generate(DownloadWindow::new).limit(peers.count()).toList();
   }
 
   /** An added worker owes none, since the definition's hold all that their replica signed for. */
@@ -169,16 +164,13 @@ final class UndecidedBatches {
 
   private boolean fetch(int replica, Endpoint holder, List<Digest> listed, BooleanSupplier over) {
     TokenBucket allowance = allowances.get(replica - 1);
-    DownloadWindow download = downloads.get(replica - 1);
     Set<Digest> lacking = new LinkedHashSet<>(listed);
     lacking.removeIf(store::has);
     while (!lacking.isEmpty()) {
       if (over.getAsBoolean() || allowance.balance() <= 0) {
         return false;
       }
-      long began = System.nanoTime();
-      Collection<Batch> given = fetcher.from(holder, lacking, download.patience()).values();
-      download.measure(Duration.ofNanos(System.nanoTime() - began), false);
+      Collection<Batch> given = fetcher.from(holder, lacking, PATIENCE).values();
       long cost = given.stream().mapToLong(Quota::costWhileUndecided).sum();
       if (given.isEmpty() || (replica != peers.self() && !allowance.trySpend(cost))) {
         return false;

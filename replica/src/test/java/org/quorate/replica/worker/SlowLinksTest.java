@@ -1,12 +1,10 @@
 package org.quorate.replica.worker;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +15,6 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.Eventually;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Request;
@@ -109,52 +106,6 @@ class SlowLinksTest {
         assertTrue(board.position(posts.get(i).join(), ballots.get(i)) <= ballots.size());
       }
     }
-  }
-
-  /** B1762. */
-  @Test
-  void aRestartedWorkerCopiesUnorderedBatchesThatTakeLongToArrive() throws IOException {
-    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      board.stop(1);
-      Batch batch = Batch.of(4, 0, List.of(board.ballot(0)));
-      assertEquals(200, board.spread(PeerProtocol.STORE, batch, 2).status());
-      assertEquals(200, board.spread(PeerProtocol.STORE, batch, 3).status());
-      startWithSlowFetches(board, Duration.ofSeconds(11));
-    }
-  }
-
-  /** B1762. */
-  @Test
-  void aRestartedWorkerFetchesLoggedBatchesThatTakeLongToArrive() throws IOException {
-    try (TestBoard board = new TestBoard(folder, 1).startAll()) {
-      board.stop(1);
-      assertEquals(List.of(1L), board.cast(board.ballots(0, 1), 1, 2));
-      board.lost = request -> request.path().equals(PeerProtocol.REMAINS);
-      startWithSlowFetches(board, Duration.ofSeconds(6));
-    }
-  }
-
-  /**
-   * Starts replica 1, and waits until it is healthy. A fetch that is given less than that time runs
-   * out of it. Any other is answered at once.
-   */
-  private static void startWithSlowFetches(TestBoard board, Duration needed) throws IOException {
-    board.wrapper =
-        wire ->
-            new ForwardingNetwork(wire) {
-              @Override
-              public CompletableFuture<Response> send(Endpoint to, Request request, Duration time) {
-                return request.path().equals(PeerProtocol.FETCH) && time.compareTo(needed) < 0
-                    ? new CompletableFuture<Response>().orTimeout(time.toMillis(), MILLISECONDS)
-                    : super.send(to, request, time);
-              }
-            };
-    board.start(1, Clock.systemUTC());
-    Eventually.sees(
-        "replica 1 is healthy",
-        TestBoard.PATIENCE,
-        () -> board.send(1, 1, Request.get("/health")).join().text(),
-        health -> health.startsWith("ok"));
   }
 
   @Test
