@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.CredentialStates;
@@ -215,7 +216,8 @@ public final class Amender {
               }
               ChangePlan made =
                   new ChangePlan(desk, register, view, action, permit, doubts, requests, toMake);
-              refusals.addAll(made.begin(withoutNewcomersOf(superseded, asKnown), delivery));
+              refusals.addAll(
+                  made.begin(withoutNewcomersOf(superseded, register, asKnown), delivery));
               return made;
             });
     Map<String, Change> pending = register.journal().pending();
@@ -295,10 +297,17 @@ public final class Amender {
     return made.getFirst();
   }
 
-  /** A newcomer whose addition is withdrawn has no code to revoke. */
-  private List<Holder> withoutNewcomersOf(List<Change> withdrawn, List<Holder> members) {
+  /** A newcomer whose addition this run or an earlier one has withdrawn has no code to revoke. */
+  private List<Holder> withoutNewcomersOf(
+      List<Change> withdrawn, Register register, List<Holder> members) {
+    Stream<Change> earlier =
+        register.journal().withdrawn().stream()
+            .map(ChangeJournal.Withdrawn::change)
+            .filter(one -> register.find(one.holder().id()).isEmpty())
+            .filter(one -> register.journal().pending(one.holder().id()).isEmpty())
+            .filter(one -> register.journal().renamedTo(one.holder().id()).isEmpty());
     Set<String> ids =
-        withdrawn.stream()
+        Stream.concat(withdrawn.stream(), earlier)
             .map(Change::holder)
             .filter(one -> action == Action.REVOKE && !one.hasCode())
             .map(Holder::id)

@@ -25,7 +25,12 @@ import org.quorate.protocol.entries.Amendment;
 /** Decides what one run of an {@link Amender} changes for each member, or refuses them all. */
 final class ChangePlan {
   /** What the first of two registrars asks of the second, by member id. */
-  record Requests(Path file, Map<String, AmendmentRequest> byId) {}
+  record Requests(Path file, Map<String, AmendmentRequest> byId) {
+    /** A migration may have changed her id in one registrar's file alone. */
+    @Nullable AmendmentRequest about(String id) {
+      return byId.getOrDefault(id, byId.get(SecondCodes.otherFormOf(id)));
+    }
+  }
 
   final TimeToVote time;
 
@@ -106,6 +111,13 @@ final class ChangePlan {
     List<String> refusals = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     for (Holder asked : members) {
+      if (isNobodyToRevoke(asked.id())) {
+        refusals.add(
+            "there is no member %s, and the request asks nothing for her.%s"
+                .formatted(
+                    DisplayText.quoted(asked.id()), HelpDesk.didYouMean(register, asked.id())));
+        continue;
+      }
       try {
         UnaryOperator<Holder> upToDate = one -> withSureAddress(one, asked, forMail);
         Optional<Holder> holder = toChange(asked.checked(), like, upToDate);
@@ -180,6 +192,15 @@ final class ChangePlan {
     }
     notes.forEach(desk.warn());
     return refusals;
+  }
+
+  /** The first registrar's list may have a newcomer whose addition the second never began. */
+  private boolean isNobodyToRevoke(String id) {
+    return action == Action.REVOKE
+        && requests != null
+        && requests.about(id) == null
+        && !pending.containsKey(id)
+        && register.find(id).isEmpty();
   }
 
   /** Refuses to mail a member whose address may have been corrected outside this file. */
@@ -438,7 +459,7 @@ final class ChangePlan {
 
   /** The second registrar signs only what her own register shows to be this change for her. */
   private AmendmentRequest requested(Requests all, Holder holder) {
-    AmendmentRequest request = all.byId.get(requestId(holder));
+    AmendmentRequest request = all.about(requestId(holder));
     if (request == null
         || request.amendment().revoke() != holder.index()
         || Action.of(new Change(holder, request.amendment().activate())) != action) {
@@ -488,7 +509,7 @@ final class ChangePlan {
         || ChangePoster.bar(holder, states).isPresent()) {
       return false;
     }
-    AmendmentRequest request = requests == null ? null : requests.byId.get(requestId(holder));
+    AmendmentRequest request = requests == null ? null : requests.about(requestId(holder));
     return action == Action.ADD
         || (request != null
             ? request.amendment().activate() == holder.index()

@@ -265,6 +265,7 @@ public record HelpDesk(
     return new Lookalikes(register)
         .withLikeId(id)
         .filter(like -> !like.id().equals(id))
+        .or(() -> register.find(SecondCodes.otherFormOf(id)))
         .map(like -> " Did you mean " + DisplayText.quoted(like.id()) + "?")
         .orElse("");
   }

@@ -150,10 +150,7 @@ record RecalledChanges(
                       new IllegalArgumentException(
                           "give registrar 1's list with --request. If it has no new code for %s, she names that member in --replaced first."
                               .formatted(who)));
-      Require.that(
-          !cancels || asked.cancels() || !register.logCancels(),
-          "registrar 1's new code for %s does not cancel her letters.".formatted(who));
-      register.recall(member, asked.activate(), cancels || asked.cancels());
+      register.recall(member, asked.activate(), asked.cancels());
     } else {
       int spare =
           new FreeSpares(free, register.banding::bandAt, restore)

@@ -14,6 +14,13 @@ final class SecondCodes {
 
   private SecondCodes() {}
 
+  /** The id without {@link #FIRST_CODE} if it has that, and otherwise with it. */
+  static String otherFormOf(String id) {
+    return id.endsWith(FIRST_CODE)
+        ? id.substring(0, id.length() - FIRST_CODE.length())
+        : id + FIRST_CODE;
+  }
+
   /** Whether this pending change would add someone who may have a code. */
   static boolean bars(Register register, Register.Change change) {
     return !change.holder().hasCode() && !twinsIn(register, change.holder().id()::equals).isEmpty();

@@ -36,7 +36,7 @@ record SupersededRequests(
     }
     String id = idChange == null ? asked.id() : idChange.id();
     if (requests != null) {
-      AmendmentRequest request = requests.byId().get(id);
+      AmendmentRequest request = requests.about(id);
       return request != null && !request.amendment().equals(begun.amendment());
     }
     return action == Amender.Action.REPLACE

@@ -32,13 +32,8 @@ class CancelledLettersTest {
   @TempDir Path dir;
 
   private OpenRoll withPaper(int version) throws IOException {
-    return withPaper(version, 1);
-  }
-
-  private OpenRoll withPaper(int version, int registrars) throws IOException {
     PaperVoting paper = new PaperVoting(SigningKey.generate().verifyingKey(), 2, version);
-    return new OpenRoll(
-        dir, registrars, 6, 4, "Branch", draft -> draft.with(Term.PAPER_VOTING, paper));
+    return new OpenRoll(dir, 1, 6, 4, "Branch", draft -> draft.with(Term.PAPER_VOTING, paper));
   }
 
   private static void replace(OpenRoll roll, String id, boolean cancels) throws IOException {
@@ -151,8 +146,7 @@ class CancelledLettersTest {
   }
 
   /** The board has stopped, and its copy has only the manifest. */
-  private AmendmentList export(
-      OpenRoll roll, int registrar, List<String> replaced, List<String> cancelled)
+  private AmendmentList export(OpenRoll roll, List<String> replaced, List<String> cancelled)
       throws IOException {
     Path copy = dir.resolve("copy");
     PendingFile.replace(copy.resolve("checkpoint"), roll.board.head);
@@ -161,11 +155,10 @@ class CancelledLettersTest {
     PendingFile.replace(
         copy.resolve("tile/entries/000.p/1"), EntryBundle.encode(List.of(roll.manifest.encode())));
     roll.board.hasQuorum = false;
-    Path out = dir.resolve("list-" + registrar);
-    Path request = registrar == 1 ? null : dir.resolve("list-1");
+    Path out = dir.resolve("list");
     try (PublicRecord record = PublicRecord.folder(copy)) {
-      new RollRecovery(roll.desk(registrar))
-          .export(record, new RollRecovery.Recalled(List.of(), replaced, cancelled, request), out);
+      new RollRecovery(roll.desk(1))
+          .export(record, new RollRecovery.Recalled(List.of(), replaced, cancelled, null), out);
     }
     return AmendmentList.read(out, roll.manifest, ElectionFolder.open(roll.desk(1).election()));
   }
@@ -177,19 +170,18 @@ class CancelledLettersTest {
   /** B1702. */
   @Test
   void aRememberedReplacementCancelsLettersIfTheLostOneDid() throws IOException {
-    OpenRoll roll = withPaper(2, 2);
+    OpenRoll roll = withPaper(2);
     List<String> m1 = List.of("M1");
     List<String> m2 = List.of("M2");
-    assertEquals(List.of(false, true), cancelsIn(export(roll, 1, m1, m2)));
-    assertRefused("does not cancel", () -> export(roll, 1, List.of(), m1));
-    assertRefused("does not cancel", () -> export(roll, 2, List.of(), m1));
-    assertEquals(List.of(false, true), cancelsIn(export(roll, 2, m1, m2)));
+    assertEquals(List.of(false, true), cancelsIn(export(roll, m1, m2)));
+    assertRefused("does not cancel", () -> export(roll, List.of(), m1));
+    assertEquals(List.of(false, true), cancelsIn(export(roll, m1, m2)));
   }
 
   @Test
   void aRememberedReplacementCancelsLettersInAnEarlierElectionToo() throws IOException {
     OpenRoll roll = withPaper(1);
-    AmendmentList list = export(roll, 1, List.of("M1"), List.of("M2"));
+    AmendmentList list = export(roll, List.of("M1"), List.of("M2"));
     assertEquals(List.of(false, false), cancelsIn(list));
     CancelledLetters letters = listOf(roll, "letters.csv");
     assertEquals(

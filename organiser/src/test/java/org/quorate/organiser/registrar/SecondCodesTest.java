@@ -1,6 +1,7 @@
 package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
@@ -12,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.organiser.Database;
 import org.quorate.protocol.entries.Amendment;
 
@@ -111,5 +114,29 @@ class SecondCodesTest {
     }
     assertTrue(roll.board.canVote(roll.member(FIRST).index()));
     assertHolds(FIRST, roll.desk(1).lookUp("M1"));
+  }
+
+  /** B1705. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void twoRegistrarsChangeHerCodeThoughOnlyOneFileHasRenamedHer(int renamedIn) throws IOException {
+    roll = new OpenRoll(dir, 2, 6, 2);
+    Holder first = roll.member("M1");
+    try (RegisterTables tables = roll.desk(renamedIn).turns().connect()) {
+      tables.put(first.at(Amendment.NONE));
+      tables.put(first.withId(FIRST));
+      tables.append(ChangeJournal.TWINS, List.of(FIRST, "M1"));
+    }
+    assertRefused("Did you mean \"M1\"", () -> roll.desk(3 - renamedIn).lookUp(FIRST));
+    for (Amender.Action action : List.of(Amender.Action.REPLACE, Amender.Action.REVOKE)) {
+      for (int k : List.of(1, 2, 1)) {
+        roll.amender(k, action, Amender.Permit.NONE)
+            .run(List.of(k == renamedIn ? OpenRoll.id(FIRST) : M1), roll.handed::addAll);
+      }
+    }
+    assertEquals(2, roll.handed.size());
+    assertEquals(2, roll.board.amendments());
+    assertFalse(roll.board.canVote(first.index()));
+    assertFalse(roll.board.canVote(roll.handed.getFirst().holder().index()));
   }
 }

@@ -131,4 +131,19 @@ class WithdrawnRequestTest {
       assertEquals(Map.of(), register.journal().pending());
     }
   }
+
+  /** B1706. */
+  @Test
+  void aListThatWithdrawsAnAdditionStillRevokesTheOthers() throws IOException {
+    int hers = roll.member("M1").index();
+    run(Action.ADD, OpenRoll.id("N1").with(Map.of("Branch", "North")), 1);
+    List<Holder> list = List.of(OpenRoll.id("N1"), M1);
+    Amender first = roll.amender(1, Action.REVOKE, Permit.NONE);
+    assertEquals(1, first.run(list, _ -> {}).requested().size());
+    assertHolds(
+        "\"N1\"", roll.amender(2, Action.REVOKE, Permit.NONE).run(list, _ -> {}).refusals());
+    assertFalse(roll.board.canVote(hers));
+    assertEquals(List.of(), first.run(list, _ -> {}).refusals());
+    assertEquals(1, roll.board.amendments());
+  }
 }
