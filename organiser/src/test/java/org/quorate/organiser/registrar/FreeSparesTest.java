@@ -5,13 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.BitSet;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.protocol.entries.Amendment;
 
 class FreeSparesTest {
-  private static final IntUnaryOperator BAND_AT = spare -> spare / 100;
+  private static int bandAt(int spare) {
+    return spare / 100;
+  }
 
   /** Otherwise a list would take spares from elsewhere than single changes do. */
   @ParameterizedTest
@@ -20,14 +21,16 @@ class FreeSparesTest {
     Random random = new Random(restore);
     BitSet free = new BitSet();
     random.ints(400, 0, 300).forEach(free::set);
-    FreeSpares forList = new FreeSpares(free, BAND_AT, restore);
+    FreeSpares forList = new FreeSpares(free, FreeSparesTest::bandAt, restore);
     while (!free.isEmpty()) {
       int band = random.nextInt(3);
-      assertEquals(free.stream().map(BAND_AT).anyMatch(one -> one == band), forList.hasOneOf(band));
+      assertEquals(
+          free.stream().map(FreeSparesTest::bandAt).anyMatch(one -> one == band),
+          forList.hasOneOf(band));
       int spare = forList.take(band);
-      assertEquals(new FreeSpares(free, BAND_AT, restore).take(band), spare);
+      assertEquals(new FreeSpares(free, FreeSparesTest::bandAt, restore).take(band), spare);
       if (spare != Amendment.NONE) {
-        assertEquals(band, BAND_AT.applyAsInt(spare));
+        assertEquals(band, bandAt(spare));
         free.clear(spare);
       }
     }
