@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -159,5 +162,28 @@ class CensusTest {
       })
   void aListThatPartsTheTwoCellsIsRead(String list) throws IOException {
     assertCounted("members = 2\nweights = { 5 = 1 }", list, "", "Shares");
+  }
+
+  /** A row's quotes are read apart from its cells, and the two readings must keep step. */
+  @Test
+  void aSplitWeightIsFoundBelowAnyLineBreaks() {
+    Random random = new Random(1600);
+    List<String> breaks = List.of("\n", "\r\n", "\r", "\n\n", "\n\r", "\r\r\n");
+    Supplier<String> any = () -> breaks.get(random.nextInt(breaks.size()));
+    for (int round = 0; round < 200; round++) {
+      StringBuilder list = new StringBuilder("\ufeffTitle" + any.get() + "id,Notes,Shares,Room");
+      int split = random.nextInt(6);
+      for (int id = 0; id < 6; id++) {
+        String notes = random.nextBoolean() ? "é" : "\"" + any.get() + "\"\"" + any.get() + "\"";
+        list.append(any.get() + id + "," + notes + (id == split ? ",1,200" : ",1,\"200\""));
+      }
+      String text = list + (random.nextBoolean() ? "" : any.get());
+      String said =
+          String.valueOf(
+              assertThrows(IllegalArgumentException.class, () -> count(text, "", "Shares"), text)
+                  .getMessage());
+      assertEquals(2, said.lines().count(), said);
+      assertTrue(said.contains("\"" + split + "\" has 1,200"), said);
+    }
   }
 }
