@@ -152,10 +152,6 @@ public final class MailServer {
     return message;
   }
 
-  String senderAddress() {
-    return from.getAddress();
-  }
-
   /** Why no mail can go to what this cell holds, if that is so. */
   static Optional<String> fault(String cell) {
     try {

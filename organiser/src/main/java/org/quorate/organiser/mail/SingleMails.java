@@ -25,10 +25,6 @@ public final class SingleMails {
   private static final Pattern FULL_OR_GONE =
       Pattern.compile("\\d{3}[ -](\\d\\.1\\.([1236]|10)|5\\.2\\.1|\\d\\.2\\.2)\\b");
 
-  /** Those for the sender's address, the mail system, and congestion, which quotas use. */
-  private static final Pattern OF_THE_SENDER =
-      Pattern.compile("\\d{3}[ -]\\d\\.(1\\.[78]|3\\.\\d|4\\.5)\\b");
-
   private final MailServer server;
   private final Messages messages;
   public final URI site;
@@ -66,38 +62,37 @@ public final class SingleMails {
   public void requireRecipient(Holder member) {
     SmtpConnection.Attempt offer = offer(member);
     if (offer.ending() != SmtpConnection.Ending.SENT) {
-      throw new DeskRefusal(
-          refusesHerAddress(offer) ? Reason.NO_EMAIL : Reason.MAIL_DOWN, offer.reason());
+      throw refusesHerAddress(offer)
+          ? new DeskRefusal(Reason.NO_EMAIL, offer.reason())
+          : mailDown(offer);
     }
   }
 
   /** The same, but trouble with her own mailbox alone is no failure. */
   public void requireServer(Holder member) {
     SmtpConnection.Attempt offer = offer(member);
-    if (offer.ending() != SmtpConnection.Ending.SENT
-        && !isFullOrGone(offer)
-        && !refusesHerAddress(offer)) {
-      throw new DeskRefusal(Reason.MAIL_DOWN, offer.reason());
+    if (offer.ending() != SmtpConnection.Ending.SENT && !isFullOrGone(offer)) {
+      throw mailDown(offer);
     }
   }
 
   private SmtpConnection.Attempt offer(Holder member) {
-    return offer(member.name(), member.email());
+    return attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
   }
 
-  private SmtpConnection.Attempt offer(String name, String address) {
-    return attempt(name, address, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
+  private static boolean refusesHerAddress(SmtpConnection.Attempt attempt) {
+    return attempt.ending() == SmtpConnection.Ending.REFUSED && isFullOrGone(attempt);
   }
 
-  /** A refusal that does not name its cause is about her only if another address is accepted. */
-  private boolean refusesHerAddress(SmtpConnection.Attempt offer) {
-    return offer.ending() == SmtpConnection.Ending.REFUSED
-        && !offer.isAboutPolicy()
-        && !OF_THE_SENDER.matcher(offer.reason()).lookingAt()
-        && (isFullOrGone(offer)
-            || offer("", server.senderAddress()).ending() == SmtpConnection.Ending.SENT);
+  private static DeskRefusal mailDown(SmtpConnection.Attempt attempt) {
+    String advice =
+        attempt.ending() == SmtpConnection.Ending.REFUSED
+            ? " (If her address is the cause, the registrar can change it with `quorate roll correct`.)"
+            : "";
+    return new DeskRefusal(Reason.MAIL_DOWN, attempt.reason() + advice);
   }
 
+  /** Only the server's own code tells. A bare 550 can as well be a spent quota. */
   private static boolean isFullOrGone(SmtpConnection.Attempt attempt) {
     return FULL_OR_GONE.matcher(attempt.reason()).lookingAt();
   }
@@ -145,31 +140,25 @@ public final class SingleMails {
         || (attempt.ending() == SmtpConnection.Ending.UNKNOWN && !mustArrive)) {
       return true;
     }
-    boolean isRefused = attempt.ending() == SmtpConnection.Ending.REFUSED;
-    if (((mustArrive || isRefused) && isFullOrGone(attempt))
-        || (isRefused && refusesHerAddress(offer(member)))) {
+    if (mustArrive ? isFullOrGone(attempt) : refusesHerAddress(attempt)) {
       return false;
     }
-    throw new DeskRefusal(Reason.MAIL_DOWN, attempt.reason());
+    throw mailDown(attempt);
   }
 
   private SmtpConnection.Attempt attempt(Holder member, MessageText words) {
-    return attempt(
-        member.name(),
-        member.email(),
-        words,
-        (connection, message) -> connection.send(message, () -> {}));
+    return attempt(member, words, (connection, message) -> connection.send(message, () -> {}));
   }
 
   private interface Exchange {
     SmtpConnection.Attempt run(SmtpConnection connection, MimeMessage message) throws IOException;
   }
 
-  private SmtpConnection.Attempt attempt(
-      String name, String address, MessageText words, Exchange exchange) {
+  private SmtpConnection.Attempt attempt(Holder member, MessageText words, Exchange exchange) {
     room.acquireUninterruptibly();
     try (SmtpConnection connection = new SmtpConnection(server)) {
-      return exchange.run(connection, server.message(MailServer.mailbox(name, address), words));
+      return exchange.run(
+          connection, server.message(MailServer.mailbox(member.name(), member.email()), words));
     } catch (IOException | MessagingException | IllegalStateException e) {
       return new SmtpConnection.Attempt(
           SmtpConnection.Ending.DEFERRED, String.valueOf(e.getMessage()));

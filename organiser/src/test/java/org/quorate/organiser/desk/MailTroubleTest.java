@@ -314,22 +314,19 @@ class MailTroubleTest {
     assertSheGetsTheOneSpare();
   }
 
-  /** B1742. Exim's answers have no enhanced codes. */
+  /** B1742. Exim's answers have no enhanced codes, and its quota may spare its own domain. */
   @Test
-  void aBareRefusalIsAboutHerOnlyIfAnotherAddressIsAccepted() throws Exception {
+  void aBareRefusalSaysNothingOfHerMailbox() throws Exception {
     Holder her = roll.member("M1");
-    relay.onRecipient = _ -> "550 Daily sending limit exceeded";
+    relay.onRecipient = to -> to.equals(HERS) ? "550 Daily sending limit exceeded" : "250 ok";
     assertRefused("MAIL_DOWN", () -> work.replaceToShow(her));
     assertRefused("MAIL_DOWN", () -> work.replaceAndMail(her));
     assertRefused("MAIL_DOWN", () -> work.tell(her, "link_mail", "", false));
+    assertRefused("roll correct", () -> work.tell(her, "moved_mail", "", true));
     assertEquals(0, roll.board.amendments());
 
-    relay.onRecipient = to -> to.equals(HERS) ? "550 Unrouteable address" : "250 ok";
-    assertRefused("NO_EMAIL", () -> work.replaceAndMail(her));
+    relay.onRecipient = _ -> "550 5.1.1 no such user";
     assertFalse(work.tell(her, "link_mail", "", false));
-    assertFalse(work.tell(her, "moved_mail", "", true));
-    assertTrue(roll.board.canVote(work.replaceToShow(her).holder().index()));
-    assertEquals(List.of(), relay.taken);
   }
 
   /** B1604. */
