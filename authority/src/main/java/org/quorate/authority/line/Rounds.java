@@ -27,8 +27,8 @@ public final class Rounds<J, M> {
   /** Requests, or masks, that a round takes from a lane. */
   private static final int SHARE = 8 * OPENS;
 
-  /** The masks of one pass. Smaller batches cost more for each: see journal/bugs/B1522.md. */
-  private static final int PASS = 24;
+  /** The masks of one pass. Smaller batches cost more for each: see journal/masks-in-turns.md. */
+  private static final int PASS = 32;
 
   /** A fetch costs about what an open does, and a lying sealer can make her send three. */
   private static final int FETCHES_SHARE = 3 * OPENS;
