@@ -6,19 +6,17 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import puppeteer, { type Page } from "puppeteer-core";
-import { findBrowser, PATIENCE } from "./support/browser.ts";
+import type { Page } from "puppeteer-core";
+import { WORKER_PATIENCE } from "../src/device/unstored-page.ts";
+import { PATIENCE } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { knownBug } from "./support/known-bug.ts";
 import { eventually, ROOT } from "./support/programs.ts";
-import { see } from "./support/puppet.ts";
+import { inFirefoxWindow, launchFirefox, NO_STORAGE, see } from "./support/puppet.ts";
 import { serve } from "./support/static-site.ts";
 
 /** Firefox takes its picture a second after a page has loaded. */
 const STAY = 5000;
-
-/** It leaves the page no service worker. */
-const NO_STORAGE = { "network.cookie.cookieBehavior": 2 };
 
 /** Only its site is used, whose host sends no `Cache-Control`. */
 const cluster = new Cluster();
@@ -44,17 +42,8 @@ async function siteAndProfile(prefs: Record<string, unknown> = {}) {
       join(userDataDir, "thumbnails", `${createHash("md5").update(url).digest("hex")}.png`),
     );
   const inFirefox = async (work: (page: Page) => Promise<unknown>) => {
-    const browser = await puppeteer.launch({
-      browser: "firefox",
-      executablePath: findBrowser("FIREFOX"),
-      args: ["--remote-allow-system-access"],
-      extraPrefsFirefox: {
-        "browser.pagethumbnails.capturing_disabled": false,
-        ...prefs,
-      },
-      userDataDir,
-      timeout: PATIENCE,
-    });
+    const capturing = { "browser.pagethumbnails.capturing_disabled": false };
+    const browser = await launchFirefox({ ...capturing, ...prefs }, { userDataDir });
     await work(await browser.newPage()).finally(() => browser.close());
   };
   return { address, control, userDataDir, hasPicture, inFirefox, tidy };
@@ -104,10 +93,17 @@ async function hasRedPicture(decoder: Page, profile: string): Promise<boolean> {
   );
 }
 
+/** The page's wait for its service worker never runs out, however busy this machine is. */
+const NEVER_GIVES_UP = `{
+  const real = setTimeout;
+  window.setTimeout = (call, ms, ...more) => (ms === ${WORKER_PATIENCE} ? 0 : real(call, ms, ...more));
+}`;
+
 /** Red stands for her answers. The new-tab page also pictures pinned sites, but loads its own copy. */
 async function paintedTab(beside: Page, address: string, shows: string): Promise<Page> {
   const page = await beside.browser().newPage();
   page.setDefaultTimeout(PATIENCE);
+  await page.evaluateOnNewDocument(NEVER_GIVES_UP);
   await page.goto(address);
   await see(page, shows);
   await page.evaluate(
@@ -147,20 +143,9 @@ test("nor does it if the site is pinned, even by an address that the page gave i
   });
 });
 
-/** Asks for the selected tab's preview, as Ctrl+Tab does. Keys that a test sends reach only the page. */
-async function previewSelectedTab(page: Page): Promise<void> {
-  type Reply = { result: { type: string; contexts: { context: string }[] } };
-  const { connection } = page.browser() as unknown as {
-    connection: { send(command: string, parameters: object): Promise<Reply> };
-  };
-  const tree = await connection.send("browsingContext.getTree", { "moz:scope": "chrome" });
-  const { result } = await connection.send("script.evaluate", {
-    expression: "tabPreviews.capture(gBrowser.selectedTab, true).then(() => {})",
-    target: { context: tree.result.contexts[0]?.context },
-    awaitPromise: true,
-  });
-  assert.equal(result.type, "success", JSON.stringify(result));
-}
+/** Asks for the selected tab's preview, as Ctrl+Tab does. */
+const previewSelectedTab = (page: Page) =>
+  inFirefoxWindow(page, "tabPreviews.capture(gBrowser.selectedTab, true).then(() => {})");
 
 async function assertCtrlTabSavesNoPicture(prefs: Record<string, unknown>): Promise<void> {
   const { userDataDir, inFirefox, tidy } = await siteAndProfile(prefs);
@@ -175,7 +160,7 @@ async function assertCtrlTabSavesNoPicture(prefs: Record<string, unknown>): Prom
     for (const visit of ["first", "second"]) {
       const page = await paintedTab(other, cluster.site, "Enter your voting code");
       const hasWorker = await page.evaluate("Boolean(navigator.serviceWorker?.controller)");
-      const cause = hasWorker ? "" : ", since the worker was refused or late";
+      const cause = hasWorker ? "" : ", since the worker was refused";
       await sleep(STAY);
       assert.equal(await isPictured(), false, `a picture was saved at her ${visit} visit${cause}`);
     }

@@ -28,6 +28,7 @@ import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.Problems;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.entries.Amendment;
 
 /**
  * What a registrar can find out while voting is open, from her {@link Register} and the board.
@@ -43,6 +44,9 @@ public record HelpDesk(
     InstantSource clock) {
   /** How many matches a search shows: one screen. */
   static final int SHOWN = 20;
+
+  private static final String UNRECORDED =
+      " has a new code that is not handed out. This file cannot record it until its backup is back.";
 
   /** What the board shows, and which of the register's changes it lacks. */
   record View(CredentialStates states, LostChanges lost, TimeToVote time) {}
@@ -189,6 +193,9 @@ public record HelpDesk(
     if (lacking.isPresent()) {
       return who + lacking.get();
     }
+    if (isUnrecorded(holder.id(), register, states)) {
+      return who + UNRECORDED;
+    }
     Optional<String> renamed = register.journal().renamedTo(holder.id());
     if (renamed.isPresent()) {
       return who + " has the id " + DisplayText.quoted(renamed.get()) + " now.";
@@ -214,7 +221,25 @@ public record HelpDesk(
     boolean spare = holder.index() >= board.manifest().definition().members();
     return who
         + (states.closed() ? " did not vote." : " has not voted.")
-        + (spare ? " Her code is the latest from `roll replace` or `roll add`." : "");
+        + (spare
+            ? " Her code is the latest from `roll replace` or `roll add`: the spare "
+                + holder.index()
+                + "."
+            : "");
+  }
+
+  /**
+   * Whether the board has activated the spare of her pending change, and this turn cannot settle
+   * it.
+   */
+  private static boolean isUnrecorded(String id, Register register, CredentialStates states) {
+    return register.file.onlyReads()
+        && register
+            .journal()
+            .pending(id)
+            .map(Register.Change::activate)
+            .filter(spare -> spare != Amendment.NONE && states.activated().get(spare))
+            .isPresent();
   }
 
   Register open() throws IOException {
@@ -266,8 +291,19 @@ public record HelpDesk(
               return CredentialStates.ask(board, patience);
             });
     markNewer(register, seen, states);
-    register.noteIfCopy();
-    new ChangePoster(this).settle(register, states);
+    // A file that lacks another copy's codes cannot answer before it has followed them.
+    if (register.file.onlyReads() && unknownCodes(register, states) == 0) {
+      Problems unrecorded = new Problems();
+      for (String id : register.journal().pending().keySet()) {
+        if (isUnrecorded(id, register, states)) {
+          unrecorded.add(DisplayText.quoted(id) + UNRECORDED);
+        }
+      }
+      unrecorded.lines().forEach(warn);
+    } else {
+      register.noteIfCopy();
+      new ChangePoster(this).settle(register, states);
+    }
     markNewer(register, seen, states);
     LostChanges lost = LostChanges.in(register, states);
     lost.lines().forEach(warn);
@@ -276,8 +312,8 @@ public record HelpDesk(
     if (missed > 0) {
       warn.accept(
           ("%s is an old copy: it lacks %d new codes, so it does not know who holds them and leaves"
-                  + " those members out. Use the newest copy.")
-              .formatted(turns.path, missed));
+                  + " those members out. Use the newest copy.%s")
+              .formatted(turns.path, missed, new UnknownMembers(this, register, states).advice()));
     } else if (register.journal().followed() > 0) {
       warn.accept(
           "%s is an old copy: it has taken %d changes of code from the board, and may lack corrections. Use the newest copy, unless that is lost."
@@ -302,9 +338,7 @@ public record HelpDesk(
 
   /** How many spares the board shows as given out, to people whom this register does not know. */
   static long unknownCodes(Register register, CredentialStates states) {
-    BitSet unknown = (BitSet) states.activated().clone();
-    unknown.andNot(register.journal().promised());
-    return unknown.cardinality();
+    return UnknownMembers.sparesIn(register, states).cardinality();
   }
 
   /** The spares that neither the register nor the board shows as taken. */

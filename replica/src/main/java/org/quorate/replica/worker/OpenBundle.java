@@ -74,7 +74,7 @@ final class OpenBundle {
     }
     try (DownloadWindow.Slot slot = window.enter(0)) {
       Map<Digest, Batch> found = fetcher.fetch(lacking.values(), window.patience());
-      // Also if it ran out of patience, or a slow link would never be given more.
+      // A search that ran out of time counts too, so that a later one gets more.
       slot.measure();
       if (!keep(lacking, found)) {
         keep(lacking, fetcher.mend(lacking.values(), window.patience()));
