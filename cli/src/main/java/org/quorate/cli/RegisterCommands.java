@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.LinkedHashMap;
@@ -52,6 +53,13 @@ final class RegisterCommands {
             "A file of codes in which to correct her row too, for `quorate mail`. With no member, it brings the file up to earlier corrections, or adds the checks that an older one lacks.")
     private @Nullable Path codes;
 
+    @Option(
+        names = "--spare",
+        paramLabel = "N",
+        description =
+            "If this file is an old copy, which lacks this late member: the spare that she holds. The other registrar's `roll lookup` shows it. This needs the board.")
+    private @Nullable Integer spare;
+
     @Mixin private RollCommand.ListFormat format;
     @Mixin private HelpDeskCommands.Particulars given;
 
@@ -71,6 +79,12 @@ final class RegisterCommands {
     }
 
     private List<Holder> correct(Corrector corrector) throws IOException {
+      if (spare != null) {
+        if (id == null || list != null) {
+          throw new IllegalArgumentException("--spare is for one member. Give her id.");
+        }
+        return corrector.run(given.of(id), spare);
+      }
       if (id == null && list == null && codes != null) {
         given.requireNone();
         return corrector.run();
@@ -143,8 +157,13 @@ final class RegisterCommands {
     @Override
     public Integer call() throws IOException {
       Consumer<String> note = text -> System.err.println("note: " + text);
+      BookBackup book =
+          new BookBackup(
+              Files.exists(secret) ? secret.toRealPath() : secret, InstantSource.system(), note);
+      // After a snapshot, only the earlier backup has the desk's later staff.
+      book.levelIfInReach();
       Optional<String> onlyACopy = RegisterBackup.make(secret, out, note);
-      new BookBackup(secret.toRealPath(), InstantSource.system(), note).level();
+      book.level();
       System.out.println(
           "Copied to "
               + out

@@ -25,10 +25,6 @@ public final class SingleMails {
   private static final Pattern FULL_OR_GONE =
       Pattern.compile("\\d{3}[ -](\\d\\.1\\.([1236]|10)|5\\.2\\.1|\\d\\.2\\.2)\\b");
 
-  /** Those for the sender's address, the mail system, and congestion, which quotas use. */
-  private static final Pattern OF_THE_SENDER =
-      Pattern.compile("\\d{3}[ -]\\d\\.(1\\.[78]|3\\.\\d|4\\.5)\\b");
-
   private final MailServer server;
   private final Messages messages;
   public final URI site;
@@ -66,18 +62,17 @@ public final class SingleMails {
   public void requireRecipient(Holder member) {
     SmtpConnection.Attempt offer = offer(member);
     if (offer.ending() != SmtpConnection.Ending.SENT) {
-      throw new DeskRefusal(
-          refusesHerAddress(offer) ? Reason.NO_EMAIL : Reason.MAIL_DOWN, offer.reason());
+      throw refusesHerAddress(offer)
+          ? new DeskRefusal(Reason.NO_EMAIL, offer.reason())
+          : mailDown(offer);
     }
   }
 
   /** The same, but trouble with her own mailbox alone is no failure. */
   public void requireServer(Holder member) {
     SmtpConnection.Attempt offer = offer(member);
-    if (offer.ending() != SmtpConnection.Ending.SENT
-        && !isFullOrGone(offer)
-        && !refusesHerAddress(offer)) {
-      throw new DeskRefusal(Reason.MAIL_DOWN, offer.reason());
+    if (offer.ending() != SmtpConnection.Ending.SENT && !isFullOrGone(offer)) {
+      throw mailDown(offer);
     }
   }
 
@@ -85,12 +80,19 @@ public final class SingleMails {
     return attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
   }
 
-  private static boolean refusesHerAddress(SmtpConnection.Attempt offer) {
-    return offer.ending() == SmtpConnection.Ending.REFUSED
-        && !offer.isAboutPolicy()
-        && !OF_THE_SENDER.matcher(offer.reason()).lookingAt();
+  private static boolean refusesHerAddress(SmtpConnection.Attempt attempt) {
+    return attempt.ending() == SmtpConnection.Ending.REFUSED && isFullOrGone(attempt);
   }
 
+  private static DeskRefusal mailDown(SmtpConnection.Attempt attempt) {
+    String advice =
+        attempt.ending() == SmtpConnection.Ending.REFUSED
+            ? " (If her address is the cause, the registrar can change it with `quorate roll correct`.)"
+            : "";
+    return new DeskRefusal(Reason.MAIL_DOWN, attempt.reason() + advice);
+  }
+
+  /** Only the server's own code tells. A bare 550 can as well be a spent quota. */
   private static boolean isFullOrGone(SmtpConnection.Attempt attempt) {
     return FULL_OR_GONE.matcher(attempt.reason()).lookingAt();
   }
@@ -128,28 +130,20 @@ public final class SingleMails {
   /**
    * Sends a message with no code. Returns false if the server will never take mail for her.
    *
-   * @param mustArrive whether it must arrive now or never. A lost answer or a spent quota is then a
-   *     failure, and a mailbox that is full counts as refused
+   * @param mustArrive whether it must arrive now or never. A lost answer is then a failure, and a
+   *     mailbox that is full counts as refused
    */
   public boolean tell(
       Holder member, Locale language, String subject, String body, boolean mustArrive) {
     SmtpConnection.Attempt attempt = attempt(member, new MessageText(language, subject, body));
-    if (attempt.ending() == SmtpConnection.Ending.UNKNOWN && !mustArrive) {
+    if (attempt.ending() == SmtpConnection.Ending.SENT
+        || (attempt.ending() == SmtpConnection.Ending.UNKNOWN && !mustArrive)) {
       return true;
     }
-    if (mustArrive && attempt.ending() != SmtpConnection.Ending.SENT) {
-      if (isFullOrGone(attempt)
-          || (attempt.ending() == SmtpConnection.Ending.REFUSED
-              && refusesHerAddress(offer(member)))) {
-        return false;
-      }
-      throw new DeskRefusal(Reason.MAIL_DOWN, attempt.reason());
+    if (mustArrive ? isFullOrGone(attempt) : refusesHerAddress(attempt)) {
+      return false;
     }
-    return switch (attempt.ending()) {
-      case SENT -> true;
-      case REFUSED -> false;
-      case DEFERRED, UNKNOWN -> throw new DeskRefusal(Reason.MAIL_DOWN, attempt.reason());
-    };
+    throw mailDown(attempt);
   }
 
   private SmtpConnection.Attempt attempt(Holder member, MessageText words) {

@@ -25,7 +25,12 @@ import org.quorate.protocol.entries.Amendment;
 /** Decides what one run of an {@link Amender} changes for each member, or refuses them all. */
 final class ChangePlan {
   /** What the first of two registrars asks of the second, by member id. */
-  record Requests(Path file, Map<String, AmendmentRequest> byId) {}
+  record Requests(Path file, Map<String, AmendmentRequest> byId) {
+    /** A migration may have changed her id in one registrar's file alone. */
+    @Nullable AmendmentRequest about(String id) {
+      return byId.getOrDefault(id, byId.get(SecondCodes.otherFormOf(id)));
+    }
+  }
 
   final TimeToVote time;
 
@@ -46,6 +51,10 @@ final class ChangePlan {
   /** The log lacked their changes when this run began, so no copy had handed them out. */
   private final Set<Integer> pendingSpares;
 
+  /** By the register and the board. The second registrar takes the ones that she is asked for. */
+  private final BitSet sparesLeft;
+
+  private final FreeSpares free;
   private final List<Holder> corrected = new ArrayList<>();
   private final List<Holder> addressed = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
@@ -72,15 +81,17 @@ final class ChangePlan {
     this.doubts = doubts;
     mayMove = permit.move();
     cancels = permit.cancel();
-    logCancels = cancels && desk.board().manifest().definition().paperVersion() > 1;
-    Require.that(
-        !cancels || desk.board().manifest().definition().paperVoting().isPresent(),
-        "this election takes no paper ballots, so any new code cancels her letter.");
+    logCancels = cancels && register.logCancels();
+    if (cancels) {
+      register.requirePaper();
+    }
     unlike = permit.unlike();
     this.idChange = idChange;
     this.requests = requests;
     pending = register.journal().pending();
     pendingSpares = pending.values().stream().map(Change::activate).collect(Collectors.toSet());
+    sparesLeft = HelpDesk.sparesLeft(register, states);
+    free = new FreeSpares(sparesLeft, banding::bandAt, states.restoredRound());
   }
 
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
@@ -96,11 +107,17 @@ final class ChangePlan {
     if (action == Action.ADD && missed > 0) {
       members.forEach(asked -> doubts.add(asked.id(), oldCopy(missed)));
     }
-    BitSet spares = HelpDesk.sparesLeft(register, states);
     Problems mistakes = new Problems();
     List<String> refusals = new ArrayList<>();
     List<Change> changes = new ArrayList<>();
     for (Holder asked : members) {
+      if (isNobodyToRevoke(asked.id())) {
+        refusals.add(
+            "there is no member %s, and the request asks nothing for her.%s"
+                .formatted(
+                    DisplayText.quoted(asked.id()), HelpDesk.didYouMean(register, asked.id())));
+        continue;
+      }
       try {
         UnaryOperator<Holder> upToDate = one -> withSureAddress(one, asked, forMail);
         Optional<Holder> holder = toChange(asked.checked(), like, upToDate);
@@ -115,7 +132,7 @@ final class ChangePlan {
               "the election has closed, so its roll cannot be amended.");
         } else {
           Holder now = upToDate.apply(holder.get());
-          changes.add(new Change(now, takeSpare(now, spares), logCancels));
+          changes.add(new Change(now, takeSpare(asked, now), logCancels));
           Holder earlier = register.find(asked.id()).orElse(now);
           notes.addAll(now.changesFrom(earlier));
           if (now.hasCode() && !now.isStoredLike(earlier)) {
@@ -177,6 +194,15 @@ final class ChangePlan {
     return refusals;
   }
 
+  /** The first registrar's list may have a newcomer whose addition the second never began. */
+  private boolean isNobodyToRevoke(String id) {
+    return action == Action.REVOKE
+        && requests != null
+        && requests.about(id) == null
+        && !pending.containsKey(id)
+        && register.find(id).isEmpty();
+  }
+
   /** Refuses to mail a member whose address may have been corrected outside this file. */
   private Holder withSureAddress(Holder member, Holder asked, boolean forMail) {
     if (register.journal().wasChangedElsewhere(member.id())) {
@@ -200,20 +226,15 @@ final class ChangePlan {
     return member;
   }
 
-  /** Her record, before what was typed. A new person under a former id inherits nothing. */
+  /** Her record, before what was typed. */
   private Holder standing(Holder asked) {
     Change begun = pending.get(asked.id());
     if (begun != null) {
       return register.after(begun);
     }
-    if (action != Action.ADD) {
-      return HelpDesk.require(register, asked.id());
-    }
-    return register
-        .find(asked.id())
-        .filter(_ -> register.journal().renamedTo(asked.id()).isEmpty())
-        .filter(earlier -> earlier.hasCode() || asked.mayBe(earlier))
-        .orElse(register.newcomer(asked.id()));
+    return action == Action.ADD
+        ? register.beforeAddition(asked)
+        : HelpDesk.require(register, asked.id());
   }
 
   /** The member as she is to stand, or empty if an earlier run has begun or done this for her. */
@@ -231,7 +252,7 @@ final class ChangePlan {
     Holder holder = action == Action.REVOKE ? earlier : asked.over(earlier, banding);
     Change begun = pending.get(asked.id());
     if (begun != null) {
-      if (Action.of(begun) != action || moves(holder.at(begun.activate()))) {
+      if (Action.of(begun) != action || moves(asked, holder.at(begun.activate()))) {
         throw new IllegalArgumentException(
             "%s for %s was interrupted. Run that again first."
                 .formatted(Action.of(begun).command(), who));
@@ -258,7 +279,7 @@ final class ChangePlan {
     boolean needsRequest =
         idChange != null && desk.board().manifest().definition().registrars() == 2;
     if (hasNewCode(earlier)
-        && !moves(holder)
+        && !moves(asked, holder)
         && !needsRequest
         && (!cancels || register.journal().hasCancelled(earlier.index()))) {
       boolean held = register.journal().isHeld(earlier.index());
@@ -323,15 +344,16 @@ final class ChangePlan {
           "%s is a member already, and her code may have gone to her former address."
               .formatted(DisplayText.quoted(member.id()));
       Require.that(
-          nextOf(HelpDesk.sparesLeft(register, states), banding.bandAt(member.index()))
-              == Amendment.NONE,
+          !free.hasOneOf(banding.bandAt(member.index())),
           doubt + " For a new code, use `quorate roll replace`.");
       notes.add(doubt + " No spare is left to replace it, so ask her to vote soon.");
     }
   }
 
-  private boolean moves(Holder member) {
-    return mayMove && member.needsMove(banding);
+  private boolean moves(Holder asked, Holder member) {
+    return mayMove
+        && member.hasCode()
+        && member.bandAsked(asked, banding) != banding.bandAt(member.index());
   }
 
   private void admit(Holder newcomer, Likeness like) {
@@ -401,8 +423,8 @@ final class ChangePlan {
     }
   }
 
-  private int takeSpare(Holder holder, BitSet spares) {
-    int asked =
+  private int takeSpare(Holder asked, Holder holder) {
+    int requested =
         requests == null ? Amendment.NONE : requested(requests, holder).amendment().activate();
     if (action == Action.REVOKE) {
       return Amendment.NONE;
@@ -411,9 +433,9 @@ final class ChangePlan {
     if (stays) {
       holder.requireNoMoveFrom(HelpDesk.require(register, holder.id()), banding);
     }
-    int band = stays ? banding.bandAt(holder.index()) : holder.band(banding);
-    int spare = requests == null ? nextOf(spares, band) : asked;
-    if (spare == Amendment.NONE || !spares.get(spare)) {
+    int band = stays ? banding.bandAt(holder.index()) : holder.bandAsked(asked, banding);
+    int spare = requests == null ? free.take(band) : requested;
+    if (spare == Amendment.NONE || !sparesLeft.get(spare)) {
       String who = DisplayText.quoted(holder.id());
       if (requests != null) {
         throw new IllegalArgumentException(
@@ -431,17 +453,13 @@ final class ChangePlan {
         banding.bandAt(spare) == band,
         "the request for %s names a spare of another section or weight."
             .formatted(DisplayText.quoted(holder.id())));
-    spares.clear(spare);
+    sparesLeft.clear(spare);
     return spare;
-  }
-
-  private int nextOf(BitSet spares, int band) {
-    return new FreeSpares(spares, banding, states.restoredRound()).nextOf(band);
   }
 
   /** The second registrar signs only what her own register shows to be this change for her. */
   private AmendmentRequest requested(Requests all, Holder holder) {
-    AmendmentRequest request = all.byId.get(requestId(holder));
+    AmendmentRequest request = all.about(requestId(holder));
     if (request == null
         || request.amendment().revoke() != holder.index()
         || Action.of(new Change(holder, request.amendment().activate())) != action) {
@@ -491,7 +509,7 @@ final class ChangePlan {
         || ChangePoster.bar(holder, states).isPresent()) {
       return false;
     }
-    AmendmentRequest request = requests == null ? null : requests.byId.get(requestId(holder));
+    AmendmentRequest request = requests == null ? null : requests.about(requestId(holder));
     return action == Action.ADD
         || (request != null
             ? request.amendment().activate() == holder.index()

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.RollColumns;
@@ -90,7 +91,9 @@ final class Register implements AutoCloseable {
   void putBack(Holder member, int newer, int older) throws IOException {
     if (find(member.id()).filter(now -> now.index() == newer).isPresent()) {
       olderCodes.put(member.id(), older);
-      refused(journal().pending(member.id()).stream().toList());
+      if (!file.onlyReads()) {
+        refused(journal().pending(member.id()).stream().toList());
+      }
     }
   }
 
@@ -229,6 +232,14 @@ final class Register implements AutoCloseable {
     return new Holder(Amendment.NONE, id, "", "", "", Details.blank(columns().others()));
   }
 
+  /** The record that an addition builds on. A new person under a former id inherits nothing. */
+  Holder beforeAddition(Holder asked) {
+    return find(asked.id())
+        .filter(_ -> journal().renamedTo(asked.id()).isEmpty())
+        .filter(earlier -> earlier.hasCode() || asked.mayBe(earlier))
+        .orElse(newcomer(asked.id()));
+  }
+
   /** The spares that no change has taken. */
   BitSet freeSpares() {
     BitSet free = unsentSpares();
@@ -261,6 +272,18 @@ final class Register implements AutoCloseable {
     return Credential.of(manifest, index, HexFormat.of().parseHex(file.tables().spare(index)));
   }
 
+  /** Whether an amendment can say that it cancels letters. */
+  boolean logCancels() {
+    return manifest.definition().paperVersion() > 1;
+  }
+
+  /** Refuses to cancel letters where none has an envelope. */
+  void requirePaper() {
+    Require.that(
+        manifest.definition().paperVoting().isPresent(),
+        "this election takes no paper ballots, so any new code cancels her letter.");
+  }
+
   /** Call it with {@link #begin}, for changes that cancel letters outside the log. */
   void voidLetters(List<Change> changes) throws IOException {
     append(ChangeJournal.VOIDING, changes);
@@ -279,8 +302,9 @@ final class Register implements AutoCloseable {
   void correct(List<Holder> members) throws IOException {
     List<Change> changes = new ArrayList<>();
     List<Change> strayed = new ArrayList<>();
-    List<Holder> rows = new ArrayList<>(members);
+    List<Holder> rows = new ArrayList<>();
     members.forEach(member -> SecondCodes.firstRowAfter(this, member).ifPresent(rows::add));
+    rows.addAll(members);
     for (Holder member : rows) {
       addition(member.id()).ifPresent(begun -> changes.add(new Change(member, begun.activate())));
       Holder earlier = row(member.id()).orElse(null);
@@ -422,7 +446,9 @@ final class Register implements AutoCloseable {
    */
   void recall(Holder member, int activate, boolean cancels) throws IOException {
     List<Change> change = List.of(new Change(placedFor(member, activate), activate));
-    append(ChangeJournal.CANCELLING, cancels ? change : List.of());
+    append(
+        logCancels() ? ChangeJournal.CANCELLING : ChangeJournal.VOIDING,
+        cancels ? change : List.of());
     append("recalled", change);
   }
 

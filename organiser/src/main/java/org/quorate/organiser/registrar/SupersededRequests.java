@@ -36,7 +36,7 @@ record SupersededRequests(
     }
     String id = idChange == null ? asked.id() : idChange.id();
     if (requests != null) {
-      AmendmentRequest request = requests.byId().get(id);
+      AmendmentRequest request = requests.about(id);
       return request != null && !request.amendment().equals(begun.amendment());
     }
     return action == Amender.Action.REPLACE
@@ -47,7 +47,7 @@ record SupersededRequests(
   private int bandFor(Holder asked) {
     Holder now = HelpDesk.require(register, asked.id());
     return mayMove
-        ? asked.over(now, register.banding).band(register.banding)
+        ? asked.over(now, register.banding).bandAsked(asked, register.banding)
         : register.banding.bandAt(now.index());
   }
 }

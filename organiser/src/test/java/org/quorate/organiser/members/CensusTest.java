@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,8 +85,8 @@ class CensusTest {
   @ParameterizedTest
   @ValueSource(strings = {"Shares", "shares"})
   void anExactHeadingIsTheOneMeant(String typed) throws IOException {
-    assertCounted("3 = 1", "id,Shares,% Shares\n1,3,100\n", "", typed);
-    assertCounted("3 = 1", "id,% Shares,Shares\n1,100,3\n", "", typed);
+    assertCounted("3 = 1", "id,Shares,% Shares\n1,3,50\n", "", typed);
+    assertCounted("3 = 1", "id,% Shares,Shares\n1,50,3\n", "", typed);
   }
 
   @Test
@@ -132,6 +135,55 @@ class CensusTest {
   void norDoesItBeforeAColumnOfNumbers(String room) throws IOException {
     String list = "id,Shares,Room,Notes\n1,5,101\n2,1,200," + room + "\n";
     assertRefused("line 3", list, "", "Shares");
-    assertCounted("{ 5 = 1 }", list.replace("5,101", "5,101,"), "", "Shares");
+  }
+
+  /** B1600. Each row has the header's length, and the last may have left out its empty cell. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1,5,\n2,1,200\n",
+        "1,5,paid\r\n2,1,200",
+        "1,5,12\r2,1,200.00\r",
+        "1,5,\"two\r\nlines\"\n\n\"2\",1,200\n",
+        "2,1,200\n1,5\n"
+      })
+  void norDoesItInARowOfTheRightLength(String rows) {
+    assertRefused("\"2\" has 1,200", "A title\nid,Shares,Notes\n" + rows, "", "Shares");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id,Shares,Room\n1,\"5\",\"101\"\n2,1,\"200\"\n",
+        "id;Shares;Room\n1;5;101\n2;1;200\n",
+        "id\tShares\tRoom\n1\t5\t101\n2\t1\t200\n",
+        "id,Room,Shares\n1,101,5\n2,200,1\n",
+        "id,Shares,Room\n1,5,1010\n2,1,20\n"
+      })
+  void aListThatPartsTheTwoCellsIsRead(String list) throws IOException {
+    assertCounted("members = 2\nweights = { 5 = 1 }", list, "", "Shares");
+  }
+
+  /** A row's quotes are read apart from its cells, and the two readings must keep step. */
+  @Test
+  void aSplitWeightIsFoundBelowAnyLineBreaks() {
+    Random random = new Random(1600);
+    List<String> breaks = List.of("\n", "\r\n", "\r", "\n\n", "\n\r", "\r\r\n");
+    Supplier<String> any = () -> breaks.get(random.nextInt(breaks.size()));
+    for (int round = 0; round < 200; round++) {
+      StringBuilder list = new StringBuilder("\ufeffTitle" + any.get() + "id,Notes,Shares,Room");
+      int split = random.nextInt(6);
+      for (int id = 0; id < 6; id++) {
+        String notes = random.nextBoolean() ? "é" : "\"" + any.get() + "\"\"" + any.get() + "\"";
+        list.append(any.get() + id + "," + notes + (id == split ? ",1,200" : ",1,\"200\""));
+      }
+      String text = list + (random.nextBoolean() ? "" : any.get());
+      String said =
+          String.valueOf(
+              assertThrows(IllegalArgumentException.class, () -> count(text, "", "Shares"), text)
+                  .getMessage());
+      assertEquals(2, said.lines().count(), said);
+      assertTrue(said.contains("\"" + split + "\" has 1,200"), said);
+    }
   }
 }

@@ -15,13 +15,17 @@ import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.PendingFile;
 import org.quorate.client.orders.AmendmentList;
+import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.SigningKey;
 import org.quorate.organiser.registrar.MemoryBoard.Posts;
 import org.quorate.protocol.definition.PaperVoting;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.tlog.EntryBundle;
+import org.quorate.tlog.Merkle;
 
 /** B1047. */
 class CancelledLettersTest {
@@ -139,5 +143,51 @@ class CancelledLettersTest {
       }
     }
     assertTrue(refused > 300, refused + " were refused");
+  }
+
+  /** The board has stopped, and its copy has only the manifest. */
+  private AmendmentList export(OpenRoll roll, List<String> replaced, List<String> cancelled)
+      throws IOException {
+    Path copy = dir.resolve("copy");
+    PendingFile.replace(copy.resolve("checkpoint"), roll.board.head);
+    PendingFile.replace(
+        copy.resolve("tile/0/000.p/1"), Merkle.leaf(roll.manifest.encode()).bytes());
+    PendingFile.replace(
+        copy.resolve("tile/entries/000.p/1"), EntryBundle.encode(List.of(roll.manifest.encode())));
+    roll.board.hasQuorum = false;
+    Path out = dir.resolve("list");
+    try (PublicRecord record = PublicRecord.folder(copy)) {
+      new RollRecovery(roll.desk(1))
+          .export(record, new RollRecovery.Recalled(List.of(), replaced, cancelled, null), out);
+    }
+    return AmendmentList.read(out, roll.manifest, ElectionFolder.open(roll.desk(1).election()));
+  }
+
+  private static List<Boolean> cancelsIn(AmendmentList list) {
+    return list.amendments().stream().map(one -> one.amendment().cancels()).toList();
+  }
+
+  /** B1702. */
+  @Test
+  void aRememberedReplacementCancelsLettersIfTheLostOneDid() throws IOException {
+    OpenRoll roll = withPaper(2);
+    List<String> m1 = List.of("M1");
+    List<String> m2 = List.of("M2");
+    assertEquals(List.of(false, true), cancelsIn(export(roll, m1, m2)));
+    assertRefused("does not cancel", () -> export(roll, List.of(), m1));
+    assertEquals(List.of(false, true), cancelsIn(export(roll, m1, m2)));
+  }
+
+  @Test
+  void aRememberedReplacementCancelsLettersInAnEarlierElectionToo() throws IOException {
+    OpenRoll roll = withPaper(1);
+    AmendmentList list = export(roll, List.of("M1"), List.of("M2"));
+    assertEquals(List.of(false, false), cancelsIn(list));
+    CancelledLetters letters = listOf(roll, "letters.csv");
+    assertEquals(
+        List.of(false, true),
+        list.amendments().stream()
+            .map(one -> letters.cancels(one.amendment().revoke(), one.amendment().activate()))
+            .toList());
   }
 }
