@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** A search starts with 5 s for each replica, and gets more when searches have been slow. `OpenBundle` counted only those that succeeded, so it never got more.
 - **Fix:** It counts every search, as `Bundler` does. In the same case the replica was healthy after 46 s, in one run.
 - **Test:** `SlowLinksTest.aStartGetsTheLastBundlesBallotsThoughTheyComeSlowly`.
-- **Cost:** After failed searches, a holder that is slow on purpose is waited for longer. That was not measured.
+- **Cost:** After failed searches, a holder that is slow on purpose is waited for longer. With one such peer, a tester's wiped replica was healthy after 108 s, and with none after 41, in one run each. By reading, the wait after an outage in which only that peer was in reach grows with the outage.
