@@ -11,10 +11,13 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.testing.Eventually;
+import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.LastEntries;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.entries.Notice;
 import org.quorate.tlog.Frontier;
 import org.quorate.tlog.Merkle;
 
@@ -84,7 +87,9 @@ class LastEntriesTest extends OneAuthority {
     append(List.of(replacement(2)));
     awaitKept(List.of(replacement(1), replacement(2)));
     connect(0);
-    for (byte[] inDataFolder : List.of(old, new byte[3])) {
+    byte[] rotten = Files.readAllBytes(file("last-entries"));
+    rotten[rotten.length - 40] ^= 1;
+    for (byte[] inDataFolder : List.of(old, new byte[3], rotten)) {
       node.close();
       Files.write(file("last-entries"), inDataFolder);
       start();
@@ -106,5 +111,28 @@ class LastEntriesTest extends OneAuthority {
     assertEquals(List.of(), asked(lacksABallot));
     assertEquals(List.of(), asked(log));
     assertEquals(List.of(), swapped.after(copy));
+  }
+
+  /** B1708. */
+  @Test
+  void aCounterThatHasMovedIsFoundByTheNoticeThatAReplicaHas() throws IOException {
+    Frontier copy = append(List.of(replacement(1)));
+    awaitKept(List.of(replacement(1)));
+    Notice move =
+        Notice.Author.ofAuthority(fixture.manifest, 1, fixture.election.authorityKeys(1).secrets())
+            .signer()
+            .apply(List.of(new Notice.Move(counterAddress(1), "moved:1")));
+    byte[] notices = new AddressBook(fixture.definition).with(move).encode();
+    network.handlers.put("moved:1", network.handlers.remove(counterAddress(1)));
+    network.handlers.put(
+        fixture.definition.replica(4).workers().getFirst().address(),
+        request ->
+            request.path().equals(Directory.PATH)
+                ? Response.ok(notices).now()
+                : board.handle(request));
+    Directory client = Directory.of(network, fixture.manifest);
+    assertArrayEquals(
+        new Object[] {replacement(1)},
+        LastEntries.ask(fixture.manifest, client, copy, Duration.ofSeconds(30)).toArray());
   }
 }

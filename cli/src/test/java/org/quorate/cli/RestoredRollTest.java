@@ -385,11 +385,32 @@ class RestoredRollTest extends RestoreFixture {
     small.stop(AUTHORITIES);
     roll(0, 1, "revoke", "01");
     loseDisks();
+    // B1707.
+    export(0, 0, "copy", "early", "--revoked=01");
     small.start(AUTHORITIES);
+    assertHolds("different counters", restore(1, "r1", list("early"), "--registrar-file-lost"));
     export(0, 0, "copy", "list", "--revoked=01");
     restoreReplicas(3, list("list"));
     small.awaitStatus("Open until");
     small.vote(5, second);
+  }
+
+  /** B1709. */
+  @Test
+  void anExportStopsForAMemberWhoMayHaveBeenAddedAgain() throws Exception {
+    open(1, 10, "");
+    mirror("copy", 1);
+    Files.copy(secret(1), secret(0));
+    for (String id : List.of("01", "02")) {
+      roll(0, 1, "revoke", id);
+      roll(0, 1, "add", id, SITE);
+    }
+    awaitCounted(5);
+    loseDisks();
+    assertHolds("added again", export(1, 0, "copy", "list", "--replaced=01"));
+    assertHolds("added again", export(1, 0, "copy", "list", "--revoked=02"));
+    export(0, 0, "copy", "list");
+    assertHolds("Restored 5 entries", restore(0, "r1", list("list"), "--registrar-file-lost"));
   }
 
   /** The authorities are left as if the board had gone between its head and its entry. */

@@ -27,7 +27,8 @@ import org.quorate.tlog.TreeHead;
  * whole, so that nobody can leave one out. It names no member.
  *
  * @param registrar from 1
- * @param copy the certified head of the copy that the board is to be restored from, if it is
+ * @param copy the certified head of the copy that the board is to be restored from, if it is. If
+ *     counters have kept entries that follow the copy, it is the head after those
  * @param marks the {@link LogMarks} when she made it
  */
 public record AmendmentList(

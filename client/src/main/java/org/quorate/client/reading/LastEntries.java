@@ -12,7 +12,9 @@ import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Futures;
 import org.quorate.base.Require;
+import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
+import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -21,6 +23,7 @@ import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Frontier;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.Policy;
+import org.quorate.tlog.Sha256;
 import org.quorate.tlog.SignedHead;
 
 /**
@@ -38,7 +41,8 @@ public record LastEntries(SignedHead head, List<byte[]> entries) {
 
   public byte[] encode() {
     ByteWriter out = new ByteWriter().raw(MAGIC).countedBytes(head.note());
-    return out.countedList(entries, (entry, to) -> to.countedBytes(entry)).bytes();
+    out.countedList(entries, (entry, to) -> to.countedBytes(entry));
+    return out.raw(Sha256.of(out.bytes())).bytes();
   }
 
   /** Decodes untrusted bytes and checks the head, or throws {@link IllegalArgumentException}. */
@@ -48,9 +52,13 @@ public record LastEntries(SignedHead head, List<byte[]> entries) {
         in -> {
           Require.that(
               Arrays.equals(in.raw(MAGIC.length), MAGIC), "not last entries of a known version");
-          return new LastEntries(
-              policy.verify(in.countedBytes(SignedHead.MAX_BYTES)),
-              in.countedList(MOST, from -> from.countedBytes(EntryBundle.MAX_ENTRY_BYTES)));
+          LastEntries kept =
+              new LastEntries(
+                  policy.verify(in.countedBytes(SignedHead.MAX_BYTES)),
+                  in.countedList(MOST, from -> from.countedBytes(EntryBundle.MAX_ENTRY_BYTES)));
+          byte[] checksum = Sha256.of(Arrays.copyOf(bytes, bytes.length - in.remaining()));
+          Require.that(Arrays.equals(checksum, in.bytes32()), "its checksum is wrong");
+          return kept;
         });
   }
 
@@ -69,6 +77,7 @@ public record LastEntries(SignedHead head, List<byte[]> entries) {
   /** The most entries that a counter proves to follow this log. A silent counter adds none. */
   public static List<byte[]> ask(
       Manifest manifest, Network network, Frontier log, Duration patience) throws IOException {
+    learnNotices(manifest, network);
     List<CompletableFuture<Response>> replies = new ArrayList<>();
     for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
       Request question = Request.get(PATH).allowingAnswerOf(Request.LONGEST_ANSWER);
@@ -82,6 +91,23 @@ public record LastEntries(SignedHead head, List<byte[]> entries) {
       most = proven.size() > most.size() ? proven : most;
     }
     return most;
+  }
+
+  /** The counters may have moved, which any node that is in reach can tell. */
+  private static void learnNotices(Manifest manifest, Network network) throws IOException {
+    Directory directory = Directory.within(network).orElse(null);
+    if (directory == null) {
+      return;
+    }
+    List<Endpoint> nodes = new ArrayList<>();
+    for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
+      nodes.add(Endpoints.counter(manifest.definition(), j));
+      nodes.addAll(directory.book().servers(j));
+    }
+    for (int r = 1; r <= manifest.definition().replicas().size(); r++) {
+      nodes.addAll(directory.book().publicPorts(r));
+    }
+    directory.askEach(nodes.stream().distinct().toList());
   }
 
   private static List<byte[]> provenIn(Response reply, Manifest manifest, Frontier log) {

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -193,7 +194,8 @@ public record HelpDesk(
     if (lacking.isPresent()) {
       return who + lacking.get();
     }
-    if (isUnrecorded(holder.id(), register, states)) {
+    if (CodeState.of(holder, states) == CodeState.REVOKED
+        && unrecordedIds(register, states).contains(holder.id())) {
       return who + UNRECORDED;
     }
     Optional<String> renamed = register.journal().renamedTo(holder.id());
@@ -228,18 +230,22 @@ public record HelpDesk(
             : "");
   }
 
-  /**
-   * Whether the board has activated the spare of her pending change, and this turn cannot settle
-   * it.
-   */
-  private static boolean isUnrecorded(String id, Register register, CredentialStates states) {
-    return register.file.onlyReads()
-        && register
-            .journal()
-            .pending(id)
-            .map(Register.Change::activate)
-            .filter(spare -> spare != Amendment.NONE && states.activated().get(spare))
-            .isPresent();
+  /** The members whose new codes the board has activated, and this turn cannot record. */
+  private static List<String> unrecordedIds(Register register, CredentialStates states) {
+    if (!register.file.onlyReads()) {
+      return List.of();
+    }
+    ChangeJournal journal = register.journal();
+    BitSet promised = journal.promised();
+    return Stream.concat(
+            journal.pending().values().stream(),
+            journal.withdrawn().stream()
+                .map(ChangeJournal.Withdrawn::change)
+                .filter(one -> one.activate() != Amendment.NONE && !promised.get(one.activate())))
+        .filter(one -> one.activate() != Amendment.NONE && states.activated().get(one.activate()))
+        .map(one -> one.holder().id())
+        .distinct()
+        .toList();
   }
 
   Register open() throws IOException {
@@ -295,11 +301,8 @@ public record HelpDesk(
     // A file that lacks another copy's codes cannot answer before it has followed them.
     if (register.file.onlyReads() && unknownCodes(register, states) == 0) {
       Problems unrecorded = new Problems();
-      for (String id : register.journal().pending().keySet()) {
-        if (isUnrecorded(id, register, states)) {
-          unrecorded.add(DisplayText.quoted(id) + UNRECORDED);
-        }
-      }
+      unrecordedIds(register, states)
+          .forEach(id -> unrecorded.add(DisplayText.quoted(id) + UNRECORDED));
       unrecorded.lines().forEach(warn);
     } else {
       register.noteIfCopy();

@@ -51,7 +51,7 @@ record RecalledChanges(
 
     List<String> news = new ArrayList<>();
     for (Holder member : named) {
-      takeFromCopy(member).ifPresent(news::add);
+      takeFromCopy(member, revoked.contains(member.id())).ifPresent(news::add);
     }
     Require.that(news.isEmpty(), String.join("\n", news));
     if (!replaced.isEmpty()) {
@@ -81,13 +81,13 @@ record RecalledChanges(
    * Says so if the copy has changes of hers that the file lacked, since one may be what the
    * registrar remembers.
    */
-  private Optional<String> takeFromCopy(Holder member) throws IOException {
+  private Optional<String> takeFromCopy(Holder member, boolean isRevoked) throws IOException {
     register.noteIfCopy();
     Holder now = member;
     boolean isNews = false;
     for (Amendment step : inCopy) {
       if (now.hasCode() && step.revoke() == now.index()) {
-        if (kept.contains(step) && step.activate() == Amendment.NONE) {
+        if (isRevoked && isKeptAndFinal(step)) {
           // She keeps her code in the file, so that the same export can be made again.
           break;
         }
@@ -106,7 +106,7 @@ record RecalledChanges(
     String who = DisplayText.quoted(member.id());
     if (!now.hasCode()) {
       return Optional.of(
-          "the copy shows %s as taken off the roll already, so leave her out. If she was added again, this file cannot tell which code she got."
+          "the copy shows %s as taken off the roll already, so leave her out. If she was added again, this file cannot tell which code she got, and that code can vote: after the restore, name her with `quorate roll correct --spare`."
               .formatted(who));
     }
     return !isNews
@@ -114,6 +114,15 @@ record RecalledChanges(
         : Optional.of(
             "the copy has a new code of %s that this file lacked, and a restore keeps it. If that was her last change, leave her out. Name her again only to revoke that code too."
                 .formatted(who));
+  }
+
+  /** Whether counters have this revocation, and no later addition, which could be hers. */
+  private boolean isKeptAndFinal(Amendment step) {
+    return kept.contains(step)
+        && step.activate() == Amendment.NONE
+        && inCopy.stream()
+            .dropWhile(one -> !one.equals(step))
+            .noneMatch(one -> kept.contains(one) && one.revoke() == Amendment.NONE);
   }
 
   private void replace(Holder member, boolean cancels) throws IOException {

@@ -142,7 +142,8 @@ public final class RegisterBackup {
               boolean isBehind =
                   disk.get(
                       () -> {
-                        Copy other = Files.isRegularFile(disk.path) ? Copy.at(disk.path) : own;
+                        Require.that(Files.isRegularFile(disk.path), disk.path + " is not there.");
+                        Copy other = Copy.at(disk.path);
                         return other.sealing.equals(own.sealing) && !own.hasAllOf(other);
                       });
               if (isBehind) {

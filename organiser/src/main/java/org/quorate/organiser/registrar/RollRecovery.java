@@ -90,8 +90,8 @@ public record RollRecovery(HelpDesk desk) {
     CertifiedLog log = new HeadTracker(copy, manifest(), _ -> {}).refresh();
     TreeHead head = log.head().head();
     List<Amendment> inCopy = recalled.isEmpty() ? List.of() : amendmentsIn(copy, log);
-    List<Amendment> kept = recalled.isEmpty() ? List.of() : keptByCounters(copy, log);
-    List<Amendment> inLog = Stream.concat(inCopy.stream(), kept.stream()).toList();
+    Frontier tree = log.frontier();
+    Tail.in(copy, log.size()).forEach(entry -> tree.append(Merkle.leaf(entry)));
     try (Register register = desk.openToAmend()) {
       // This waits for the connections, so that a board is not taken for stopped while they are
       // made.
@@ -100,6 +100,13 @@ public record RollRecovery(HelpDesk desk) {
         throw new IllegalStateException(
             "the board can still take amendments, and a list would lack the later ones. Run this once its operators are ready to restore it. If they have restored it already, use `quorate roll repost`.");
       }
+      List<byte[]> last =
+          register.file.aside(
+              () -> LastEntries.ask(manifest(), desk.board().network(), tree, desk.patience()));
+      last.forEach(entry -> tree.append(Merkle.leaf(entry)));
+      List<Amendment> kept =
+          last.stream().filter(Format.AMENDMENT::begins).map(Amendment::claimed).toList();
+      List<Amendment> inLog = Stream.concat(inCopy.stream(), kept.stream()).toList();
       OthersList other =
           recalled.othersList == null ? null : OthersList.read(desk, register, recalled.othersList);
       List<String> revoked = ids(recalled.revoked);
@@ -113,7 +120,11 @@ public record RollRecovery(HelpDesk desk) {
                   head.size())
               .make(revoked, ids(recalled.replaced), ids(recalled.cancelled));
       AmendmentList list =
-          register.signer.list(Optional.of(head)).withMarks(marks).and(revocations);
+          register
+              .signer
+              .list(Optional.of(last.isEmpty() ? head : tree.head()))
+              .withMarks(marks)
+              .and(revocations);
       if (other != null) {
         list = list.and(other.signLost(desk, register, list, Set.copyOf(inLog)::contains));
       }
@@ -153,16 +164,6 @@ public record RollRecovery(HelpDesk desk) {
         .filter(Format.AMENDMENT::begins)
         .forEach(entry -> all.add(Amendment.decode(manifest(), folder, entry)));
     return all;
-  }
-
-  /** Those that a restore will take from a counter, and put after the copy. */
-  private List<Amendment> keptByCounters(PublicRecord copy, CertifiedLog log) throws IOException {
-    Frontier tree = log.frontier();
-    Tail.in(copy, log.size()).forEach(entry -> tree.append(Merkle.leaf(entry)));
-    return LastEntries.ask(manifest(), desk.board().network(), tree, desk.patience()).stream()
-        .filter(Format.AMENDMENT::begins)
-        .map(Amendment::claimed)
-        .toList();
   }
 
   /** With too few the list is still worth having, in case her file is lost. */

@@ -21,6 +21,13 @@ record UnknownMembers(HelpDesk desk, Register register, CredentialStates states)
   static BitSet sparesIn(Register register, CredentialStates states) {
     BitSet unknown = (BitSet) states.activated().clone();
     unknown.andNot(register.journal().promised());
+    if (register.file.onlyReads()) {
+      // Any other turn has recorded those that were signed after all.
+      register.journal().withdrawn().stream()
+          .mapToInt(one -> one.change().activate())
+          .filter(spare -> spare != Amendment.NONE)
+          .forEach(unknown::clear);
+    }
     return unknown;
   }
 

@@ -120,6 +120,13 @@ class LatestBackupTest {
   }
 
   @Test
+  void aNewBackupSaysThatTheEarlierOneWasNotCompared() throws IOException {
+    Files.move(backup, dir.resolve("away"));
+    RegisterBackup.make(roll.secret(1), dir.resolve("another"), roll.notes::add);
+    assertHolds("keep the earlier backup", roll.notes);
+  }
+
+  @Test
   void noChangeIsMadeWhileACommandHasItOpen() throws IOException {
     try (var _ = new RegisterTurns(backup, roll.manifest, _ -> {}).open()) {
       assertRefused("is using", () -> roll.correct(CORRECTED));

@@ -146,4 +146,22 @@ class WithdrawnRequestTest {
     assertEquals(List.of(), first.run(list, _ -> {}).refusals());
     assertEquals(1, roll.board.amendments());
   }
+
+  /** B1704. */
+  @Test
+  void oneThatIsSignedAfterAllStopsNoLookupWhileTheBackupIsAway() throws IOException {
+    Path backup = dir.resolve("backup");
+    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+    run(Action.REPLACE, MOVED, 1);
+    byte[] earlier = Files.readAllBytes(dir.resolve("request"));
+    run(Action.REVOKE, M1, 1);
+    Files.write(dir.resolve("request"), earlier);
+    run(Action.REPLACE, MOVED, 2);
+    Path away = Files.move(backup, dir.resolve("away"));
+    assertHolds("has not voted", roll.desk(1).lookUp("M2"));
+    assertHolds("until its backup is back", roll.desk(1).lookUp("M1"));
+    Files.move(away, backup);
+    run(Action.REPLACE, MOVED, 1);
+    assertBothHalvesOfOneCodeIn("South");
+  }
 }

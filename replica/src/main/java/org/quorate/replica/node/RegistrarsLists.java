@@ -20,6 +20,7 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.replica.worker.HeadSurvey;
+import org.quorate.tlog.TreeHead;
 
 /**
  * What a restore is given of the registrars' amendments. Those that the copy lacks become the end
@@ -33,8 +34,12 @@ public record RegistrarsLists(List<Path> files, boolean lost, Consumer<String> s
   private static final String IF_LOST =
       " If her newest file is lost, add --registrar-file-lost: a code that she revoked after the copy was made can then vote.";
 
-  /** Appends what the log lacks, or throws if that cannot be known. Returns the lists used. */
-  List<AmendmentList> complete(ExtendedLog log, TailRules rules) throws IOException {
+  /**
+   * Appends what the log lacks, or throws if that cannot be known. Returns the lists used.
+   *
+   * @param base the head that each list must be written for
+   */
+  List<AmendmentList> complete(ExtendedLog log, TailRules rules, TreeHead base) throws IOException {
     int registrars = rules.manifest().definition().registrars();
     if (registrars == 0) {
       return List.of();
@@ -47,7 +52,7 @@ public record RegistrarsLists(List<Path> files, boolean lost, Consumer<String> s
     if (states.closed()) {
       return List.of();
     }
-    List<AmendmentList> lists = read(rules, registrars);
+    List<AmendmentList> lists = read(rules, registrars, base);
     SignedAmendments signed = new SignedAmendments(registrars, lists);
     List<Amendment> history = signed.history(states);
     LostAmendments missing = new LostAmendments(history, states);
@@ -124,14 +129,15 @@ public record RegistrarsLists(List<Path> files, boolean lost, Consumer<String> s
     }
   }
 
-  private List<AmendmentList> read(TailRules rules, int registrars) throws IOException {
+  private List<AmendmentList> read(TailRules rules, int registrars, TreeHead base)
+      throws IOException {
     List<AmendmentList> lists = new ArrayList<>();
     for (Path file : files) {
       AmendmentList list = AmendmentList.read(file, rules.manifest(), rules.files());
       Require.that(
-          list.copy().equals(Optional.of(rules.log().head().head())),
+          list.copy().equals(Optional.of(base)),
           file
-              + " was not written for this copy of the record, and may lack later amendments. The registrar must run `quorate roll export` for this one, and not for another copy.");
+              + " was not written for this copy of the record, and may lack later amendments. The registrar must run `quorate roll export` for this one, and not for another copy, with her newest file. If she did, she and you reached different counters: start the authorities, and have her run the same command again.");
       lists.add(list);
     }
     for (int k = 1; k <= registrars && !lost; k++) {

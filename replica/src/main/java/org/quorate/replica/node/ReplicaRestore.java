@@ -115,7 +115,10 @@ public final class ReplicaRestore {
                     .formatted(kept.size()));
       }
       long copied = log.size();
-      var lists = order.amendments().complete(log, rules);
+      var lists =
+          order
+              .amendments()
+              .complete(log, rules, kept.isEmpty() ? certified.head().head() : log.head());
       long round = RestoredLog.round(log.size(), order.era());
       OldBoard old = new OldBoard(manifest, self, survey, log, copied, round);
       var standings = old.check();
