@@ -148,8 +148,13 @@ final class RegisterCommands {
           new BookBackup(
               Files.exists(secret) ? secret.toRealPath() : secret, InstantSource.system(), note);
       // After a snapshot, only the earlier backup has the desk's later staff.
-      book.levelIfInReach();
+      String uncompared = book.tryToLevel();
       Optional<String> onlyACopy = RegisterBackup.make(secret, out, note);
+      if (!uncompared.isEmpty()) {
+        note.accept(
+            "the earlier backup was not compared: %s If this disk was put back from a snapshot, later corrections and removals of staff are undone. Keep that backup, and check `quorate desk staff`."
+                .formatted(uncompared));
+      }
       book.level();
       System.out.println(
           "Copied to "

@@ -21,7 +21,7 @@ public final class BookBackup {
   private @Nullable Path backup;
   private @Nullable BackupDisk disk;
   private String lastTrouble = "";
-  private volatile boolean wasLevel;
+  private volatile boolean wasInReach;
 
   /** {@code secret} is as for the book. */
   public BookBackup(Path secret, InstantSource clock, Consumer<String> tell) {
@@ -39,21 +39,19 @@ public final class BookBackup {
     lastTrouble = trouble;
   }
 
-  /** The same with no word of any trouble, for a backup that is about to be succeeded. */
-  public void levelIfInReach() {
-    var _ = tryToLevel();
-  }
-
-  /** False while the book may be a snapshot's, with staff who have been removed since. */
+  /**
+   * False until the backup has been in reach, since the book may be a snapshot's. A copy there that
+   * cannot be read would never pass by itself, so it keeps nobody out.
+   */
   boolean isCompared() {
-    if (!wasLevel) {
+    if (!wasInReach) {
       level();
     }
-    return wasLevel;
+    return wasInReach;
   }
 
-  /** Returns why it failed, or nothing. */
-  private synchronized String tryToLevel() {
+  /** As {@link #level}, but it returns why it failed, or nothing. */
+  public synchronized String tryToLevel() {
     try {
       Path latest = Files.exists(secret) ? RegisterBackup.latest(secret).orElse(null) : null;
       if (latest != null) {
@@ -61,12 +59,23 @@ public final class BookBackup {
           backup = latest;
           disk = new BackupDisk(latest);
         }
-        String news = disk.get(() -> levelWith(newestFrom(latest)));
+        String news =
+            disk.get(
+                () -> {
+                  Path newest = newestFrom(latest);
+                  try {
+                    return levelWith(newest);
+                  } finally {
+                    if (Files.isRegularFile(newest)) {
+                      wasInReach = true;
+                    }
+                  }
+                });
         if (!news.isEmpty()) {
           tell.accept(news);
         }
       }
-      wasLevel = true;
+      wasInReach = true;
       return "";
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       return String.valueOf(e.getMessage());

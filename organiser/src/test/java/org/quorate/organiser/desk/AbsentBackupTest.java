@@ -99,6 +99,16 @@ class AbsentBackupTest {
     }
   }
 
+  /** B1747. */
+  @Test
+  void aCopyThatIsThereAndCannotBeReadKeepsNobodyOut() throws Exception {
+    Files.writeString(dir.resolve("safe/copy.desk"), "This is no database. ".repeat(10));
+    try (DeskBook book = book();
+        WebFront front = serve(new StaffPages(book, backup(), () -> roll.now))) {
+      assertEquals(303, signIn(front, "olga").statusCode());
+    }
+  }
+
   /** B1740. */
   @Test
   void theOverviewSaysThatChangesAreRefused() throws Exception {

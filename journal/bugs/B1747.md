@@ -1,0 +1,10 @@
+# B1747: With the backup on a share that has no private modes, nobody can sign in
+
+State: fixed
+
+- **Found by:** a model, as a tester of the fix of [B1611](B1611.md).
+- **How it showed:** The backup's disk was attached, and showed every file as readable by all. Each sign-in was told to attach it. A damaged `.desk` file there did the same.
+- **Cause:** The desk waited for a comparison that could never succeed.
+- **Fix:** It waits only while the backup itself is out of reach. If the copy there cannot be used, its output says that the staff are in no backup.
+- **Test:** `AbsentBackupTest.aCopyThatIsThereAndCannotBeReadKeepsNobodyOut`.
+- **Cost:** None.
