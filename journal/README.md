@@ -58,6 +58,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [crowd-in-virtual-time](crowd-in-virtual-time.md) | What a simulated crowd found in the line, and the choices that it settled |
 | [review-of-the-line](review-of-the-line.md) | What liars, a coercer and a greedy member could do to the line |
 | [review-of-the-early-seal](review-of-the-early-seal.md) | What a model's review of the early seal, the purse and the exact cap found, and what it left unread |
+| [masks-in-turns](masks-in-turns.md) | Why a flood of orders cannot make an honest server late |
 | [witnesses-for-escrow](witnesses-for-escrow.md) | Why an escrow slot needs four authorities' word, and how she gets it without waiting |
 | [lingering](lingering.md) | How long a sealer waits for a late authority's note, and how it measures that |
 | [who-stays-stuck](who-stays-stuck.md) | The line's order after a fault, and what takes the CPU past capacity |

@@ -48,3 +48,19 @@ The first two rules were not measured alone. Those runs used BBR, and so did the
 | 1,000 of 3 KB | 2 | 1 | 49 | 93 |
 
 So a full link carries two to four times the ballots' own bytes. We did not divide that among sealers' spare copies, consensus and TCP.
+
+## After a crash of all replicas
+
+Testers saw long waits when every replica was killed in a burst on slow links, and could not tell whether the board always came back. It did in every run, on four busy cores.
+
+| replicas | links | ballots | runs | all receipts in |
+|---|---|---|---|---|
+| 4 | 2 Mbit/s | 400 | six power cuts in a row | 44 to 55 s from the burst. About 20 s of that was starting the processes |
+| 10 | 1 Mbit/s, 100 ms apart | 300 | one with no crash | 40 to 50 s |
+| | | | one kill | 80 to 90 s from when all listened again |
+
+An independent check of the first row's 2,440 ballots found no broken promise. A tester's slowest run of ten replicas, on starved cores, took over 200 s.
+
+In the runs of ten, members posted straight to replicas, and we counted what the replicas sent. With no crash, batches were 10 MB, where one copy of each ballot to each peer is 4.6 MB.
+Consensus was about 24 MB, mostly blocks and batches' certificates, which are repeated while a round drags. After the kill, copying the unordered batches added 8 MB.
+The links stay full until that ends. We changed nothing, since each of those repeats also mends a loss.

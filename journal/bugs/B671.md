@@ -5,9 +5,9 @@ State: open
 - **Found by:** `kestrel-sites-fail` on separate machines that were too slow for it
 - **How it showed:** They were full at 8,000 a second, and receipts then fell to 4,800 and stayed there. Every promise held. One slow server spent over half its CPU on masks.
 - **Cause:** A busy sealer found its own frames late, and [sent them to itself again](../masks-ordered-twice.md), without end.
-- **Fix:** Its own frames never move, and a backlog of frames is served in order.
+- **Fix of that collapse:** Its own frames never move, and a backlog of frames is served in order.
 - **Test:** `LevelReceiptsTest.aLastingOverloadIssuesEachMaskOnceAndKeepsReceiptsLevel`, with cases in `RelayTest` and `RoundsTest`.
-- **What remains:** Receipts dip while a line first fills, to 72% of capacity in simulation. `LevelReceiptsTest.receiptsStayLevelFromTheFirstSecondsOfABurst` is expected to fail.
+- **What remains:** Receipts dip while a line first fills, in simulation to 70% of what a short line gives. `LevelReceiptsTest.receiptsStayLevelFromTheFirstSecondsOfABurst` is expected to fail.
   On separate machines they [still fell by a fifth](../masks-ordered-twice.md#what-it-does-not-explain) as the crowd outside grew, which no test covers.
 
 ## A shorter line, or one that fills more slowly
@@ -35,7 +35,8 @@ Both runs kept every promise, with 13,094 ballots, and recovered by themselves. 
 | From the restart to a new member's first receipt, s | 70 | 66 |
 | To the last answer for those who were waiting, s | 155 | 136 |
 
-In the second run a cold replica took 38 s to be ready, and then twice lost its quorum for a moment within 15 s. 
+In the second run a cold replica took 38 s to be ready, and then twice lost its quorum for a moment within 15 s.
+
 ### Why receipts stay low
 
 We sampled every thread's CPU, and timed every request.

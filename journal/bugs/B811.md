@@ -8,3 +8,4 @@ State: open
   [B752](B752.md)'s fix changed only the seed's schedule. Over 24 seeds of both cases the figure is 45 to 51 ms with that fix, and over the limit in 14 of 48 runs. At `7191dd6e` it is 46 to 51, and over in 12.
 - **Tried and failed:** Giving up on every request to a worker once one of them is late changed no figure. A shorter patience or a spare verifier would add to the repeated work of an overloaded board, and was not tried.
 - **Test:** `PeakTest.threeReplicasTurnSlowBy300Ms` is expected to fail, at exactly 50 ms. The case of 50 ms passes by chance since [B1430](B1430.md)'s fix changed the schedule again. Their limit and seed are unchanged.
+  That chance is in the code and the seed, and not in the run. Six JVMs, with other collectors, hash codes and numbers of cores, each gave 46 ms and the same 443,795 messages. So it fails only after a change to the sequencer or its simulator.
