@@ -47,5 +47,6 @@ Seven authorities, 120 questions, and one core for the victim, on a busy machine
 |---|---|---|---|
 | Before | 12 | 0 | 15 |
 | The attempt that failed, with passes of 24 | 0 | 0 | 0 |
+| The fix | 0 | 0 | 0 |
 
 Whoever can fill a server's link or its public port can still delay it. [The threat model](../docs/threat-model.md#a-future-quantum-computer) counts that as an outage.
