@@ -572,7 +572,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1547](B1547.md) | An interrupted second addition can be neither finished nor revoked | fixed |
 | [B1548](B1548.md) | A restore puts back an addition that was withdrawn | fixed |
 | [B1549](B1549.md) | After one `roll replace --list`, a restore is refused even with her newest file | fixed |
-| [B1550](B1550.md) | A restore is refused if a node saw an amendment that no list has exactly | open |
+| [B1550](B1550.md) | A restore is refused if a node saw an amendment that no list has exactly | fixed |
 | [B1551](B1551.md) | Faults in the fixes of the register's backup and of lost changes | fixed |
 | [B1570](B1570.md) | `check-device` blames the device for a revoked code | fixed |
 | [B1571](B1571.md) | "Stay" at the browser's prompt leaves a spinner | fixed |
@@ -582,7 +582,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1575](B1575.md) | With storage blocked, a reload makes a member who came in time late | fixed |
 | [B1576](B1576.md) | `check-device` passes over a link that comes out of turn | fixed |
 | [B1577](B1577.md) | The checker fails the honest device that she was told to move to | fixed |
-| [B1600](B1600.md) | A sound list is refused if it has the very bytes of one with a stray comma | a limit |
+| [B1600](B1600.md) | In rows of one length, an unquoted `1,200` is read as the weight 1 | fixed |
 | [B1601](B1601.md) | One clerk's unsaved form is shown to whoever signs in next | fixed |
 | [B1602](B1602.md) | In version 1 of paper voting the desk cannot cancel a letter | fixed |
 | [B1603](B1603.md) | The desk's staff and log are in no backup | fixed |
@@ -593,12 +593,43 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1608](B1608.md) | After an edit of election.toml in the folder, the desk still calls it signed | fixed |
 | [B1630](B1630.md) | `confirm` and `start-late` do not say that an unanswered word may have been taken | fixed |
 | [B1631](B1631.md) | Anyone can undo `extend --withdraw`, and keep the election from closing | fixed, and never released |
-| [B1522](B1522.md) | Three lying authorities can flood an honest one until its slots go into escrow | open |
+| [B1522](B1522.md) | Three lying authorities can flood an honest one until its slots go into escrow | fixed |
 | [B1523](B1523.md) | A lying helper can spoil her session with a mask that she did not ask for | fixed |
 | [B1609](B1609.md) | With many ties at a large weight, `paper sign` searches for minutes | fixed |
-| [B1610](B1610.md) | The search for a Schulze question's stand-ins has no bound on its time | open |
-| [B1611](B1611.md) | After a snapshot, a clerk who was removed since can sign in again | open |
+| [B1610](B1610.md) | Many ties at large weights with no common factor keep `paper sign` searching | fixed |
+| [B1611](B1611.md) | After a snapshot, a clerk who was removed since can sign in again | fixed |
 | [B1632](B1632.md) | Beside a busy desk, `roll replace` fails with "Resource deadlock avoided" | fixed, and never released |
-| [B1633](B1633.md) | After a refused move, any later `--move` repeats it | open |
+| [B1633](B1633.md) | After a refused move, any later `--move` repeats it | fixed |
 | [B1634](B1634.md) | Beside a busy desk, a command says that the board has lost a change | fixed, and never released |
-| [B1635](B1635.md) | In Firefox, "Change my answers" can drop her answers and her code | open |
+| [B1635](B1635.md) | In Firefox, "Change my answers" can drop her answers and her code | fixed |
+| [B1700](B1700.md) | On a restored board, planning a long list stops every other command | fixed |
+| [B1701](B1701.md) | A late member whom an old copy lacks cannot be revoked | fixed |
+| [B1702](B1702.md) | A replacement that an export makes again never cancels letters | fixed |
+| [B1703](B1703.md) | A restore is refused if a node has the head of a lost amendment, and nobody has the amendment | open |
+| [B1704](B1704.md) | With the backup out of reach, `lookup` and `waiting` fail, and the desk blames the board | fixed |
+| [B1705](B1705.md) | With two registrars, a member whom only one file's migration renamed cannot be revoked | fixed |
+| [B1706](B1706.md) | With two registrars, a list of revocations that withdraws an addition is refused whole | fixed |
+| [B1707](B1707.md) | A list that was exported with no counter in reach leaves a revoked code good | fixed |
+| [B1708](B1708.md) | A restore gets no entries from counters that have moved | fixed |
+| [B1709](B1709.md) | An export does not stop for a named member who was added again | fixed |
+| [B1710](B1710.md) | A counter serves its rotten last entries, though it has a whole copy | fixed |
+| [B1711](B1711.md) | A new backup says nothing if the earlier one's disk is not mounted | fixed |
+| [B1720](B1720.md) | After a reload, the voting page leads her into a failed check | fixed |
+| [B1721](B1721.md) | One lost request fails the test of an honest device | fixed |
+| [B1722](B1722.md) | Back from the status page warns her about changing her answers | fixed |
+| [B1723](B1723.md) | Firefox refuses a node's own certificate once it has seen another's | fixed |
+| [B1724](B1724.md) | An honest device fails the check if the session of a scanned square is lost | open |
+| [B1740](B1740.md) | The Overview says nothing while the backup is out of reach | fixed |
+| [B1741](B1741.md) | A portal's answer with no ID token gives a bare error | fixed |
+| [B1742](B1742.md) | Exim's spent quota counts as her dead mailbox | fixed |
+| [B1743](B1743.md) | The search for a Schulze question's stand-ins has no useful bound on its time | open |
+| [B1744](B1744.md) | Once the desk has made the codes, a late replica cannot get the election | fixed |
+| [B1745](B1745.md) | A sound list is refused if it has the very bytes of one with a split weight | a limit |
+| [B1746](B1746.md) | A snapshot undoes a removal of staff that no backup in reach has | a limit |
+| [B1747](B1747.md) | With the backup on a share that has no private modes, nobody can sign in | fixed |
+| [B1760](B1760.md) | `status --all-up` exits with 0 while a shard is down | fixed |
+| [B1761](B1761.md) | A mention of a receipt's first line counts as a damaged receipt | fixed |
+| [B1780](B1780.md) | The desk's benchmark cannot sign its clerks in | fixed |
+| [B1781](B1781.md) | On slow links, a starting worker never copies many unordered batches | fixed |
+| [B1782](B1782.md) | On slow links, a worker never gets the ballots of the last bundle | fixed |
+| [B1790](B1790.md) | After a migration, a newcomer who gets her id is mailed her first code | fixed |
