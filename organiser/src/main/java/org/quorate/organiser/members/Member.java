@@ -9,7 +9,13 @@ import org.quorate.organiser.members.RowSource.Cells;
 
 /** One row below the header of a member list. What the list lacks is empty. */
 public final class Member {
-  private static final Pattern THOUSANDS = Pattern.compile("\\d{1,3},\\d{3}(\\.\\d+)?");
+  /** As in 1,200, or in India 1,20,000. */
+  private static final Pattern THOUSANDS =
+      Pattern.compile("(\\d{1,3}|\\d{1,2}(,\\d{2})+),\\d{3}(\\.\\d+)?");
+
+  /** In how many cells a weight's groups of digits can lie. */
+  private static final int MOST_GROUPS = 4;
+
   private static final Pattern NUMBER = Pattern.compile("\\d+([.,]\\d+)?");
 
   final Header header;
@@ -68,12 +74,15 @@ public final class Member {
     if (column < 0 || header.source.separator().isEmpty()) {
       return Optional.empty();
     }
-    String both = cell(column) + "," + cell(column + 1);
-    if (THOUSANDS.matcher(both).matches() && cells.written().contains(both)) {
-      return Optional.of(
-          about(
-              "has %s, which could be her weight or two cells. Write a weight in digits alone. If they are two cells, save the list as .xlsx, with semicolons or with quotes, or make the weights its last column"
-                  .formatted(both)));
+    String joined = cell(column);
+    for (int next = column + 1; next < column + MOST_GROUPS; next++) {
+      joined += "," + cell(next);
+      if (THOUSANDS.matcher(joined).matches() && cells.written().contains(joined)) {
+        return Optional.of(
+            about(
+                "has %s, which could be her weight or separate cells. Write a weight in digits alone. If they are separate, save the list as .xlsx, with semicolons or with quotes, or make the weights its last column"
+                    .formatted(joined)));
+      }
     }
     if (IntStream.rangeClosed(1, cells.texts().size() - header.width())
         .anyMatch(spare -> NUMBER.matcher(cell(column + spare)).matches())) {

@@ -164,6 +164,12 @@ class CensusTest {
     assertCounted("members = 2\nweights = { 5 = 1 }", list, "", "Shares");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1,20,000,", "12,00,00,000"})
+  void aWeightInIndianGroupsIsRefused(String cells) {
+    assertRefused("could be her weight", "id,Shares,A,B,C\n1," + cells + "\n", "", "Shares");
+  }
+
   /** A row's quotes are read apart from its cells, and the two readings must keep step. */
   @Test
   void aSplitWeightIsFoundBelowAnyLineBreaks() {
