@@ -305,6 +305,28 @@ test("a test that did not reach her sealer is tried again, and passes", async ()
   await seeTested(first, second);
 });
 
+test("she is warned before she drops a test that can be tried again", async () => {
+  const first = await firstDevice(0);
+  await first.route("**/test", (route) => route.abort(), { times: 1 });
+  await press(first, "Test");
+  await first.getByText("could not be finished").waitFor();
+  await press(first, "Change my answers");
+  assert.match(await first.locator("main").innerText(), /before you change your answers/);
+  await press(first, "Test");
+  await square(first, "disclosure");
+});
+
+test("the page's own reload in Firefox is not taken for hers", async () => {
+  const first = await newDevice(browser, { userAgent: "Gecko/20100101" });
+  await first.goto(`${site.address}#${at(cluster.codes, 0)}`);
+  for (const warnings of [0, 1]) {
+    if (warnings > 0) await first.reload();
+    await answerAndCheck(first);
+    await square(first, "mark");
+    assert.equal(await first.getByText("then reloaded this page").count(), warnings);
+  }
+});
+
 /** She reloads the first device, and does as it then says. Returns the second's heading after that. */
 async function reloadAndStartAgain(first: Page, second: Page): Promise<string> {
   await first.reload();

@@ -57,7 +57,7 @@ export class MarkViews {
   /** She wants to change her answers. The second device fails any mark that is left unsettled. */
   goBack(): void {
     if (this.isFinal || this.stage.name === "testing") return;
-    if (this.stage.name === "mark" || this.stage.name === "disclosure") this.turnTo("leaving");
+    if ("bytes" in this.stage) this.turnTo("leaving");
     else this.form.change();
   }
 
@@ -77,6 +77,11 @@ export class MarkViews {
       case "testing":
         return { ...view(h("p", {}, t("wait.sealing"))), mark: "spinner" };
       case "failed": {
+        if (this.front === "leaving") {
+          const test = button(t("device.test"), () => this.test(stage.bytes));
+          const leave = button(t("review.back"), this.form.change, true);
+          return view(notice("warn", t("device.settle")), actions(test, leave));
+        }
         const again = button(t("again"), () => this.test(stage.bytes));
         return view(
           notice("bad", withConnection(t("device.failed"))),
