@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.counting.Erasure;
 import org.quorate.authority.counting.Shard;
 import org.quorate.base.PendingFile;
+import org.quorate.base.testing.Eventually;
 import org.quorate.client.health.AuthorityStatus;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
@@ -336,7 +337,8 @@ class CounterTest extends CounterHarness {
     config = fixture.config(1, data(1), clock).withShards(List.of("live:1", "dead:1"));
     nodes.put(1, AuthorityNode.start(config, network));
     assertOpensRightly(BALLOTS);
-    assertTrue(counted.get() >= 2);
+    // Its last count may still be under way, if the counter has made that one itself.
+    Eventually.sees("two counts from the live shard", counted::get, count -> count >= 2);
   }
 
   @Test
