@@ -69,6 +69,7 @@ The longest times from healing were 2,484 ms with no liars, 2,286 with liars, an
 At `4ea994f7`, 1,000 seeds of whole replicas from 121,000 on **all passed**, as did 100 from 120,000 on, and every planted bug was found.
 At `180e2c86`, B752's seed 91,017,745 passed, and 100,000 seeds from 300,000,000 on **all passed** at the first try. Two in five had short stretches. They went through 4.1M rounds, 13.1M entries and 215,577 lost disks.
 The longest times from healing were 2,438 ms with no liars, 5,943 with liars, and 9,239 with the long grace.
+At `20856852`, seed 91,017,745 passed, and so did all 22,500 from 600,000,000 on, 10,000 of them with short stretches. There was no time for 100,000.
 
 ## Faults found
 

@@ -150,17 +150,70 @@ The longest wait after the cut is about 100 to 150 ms higher in every pair. The 
 
 ## While sites 60 ms apart fail, with the fixes of B1271, B1430, B1500 and B1520
 
-`180e2c86` and `6817a840`, which has those fixes among other changes, ran `scripts/measure-drill` on the same workload with `'.round_trip_ms = 60'`, in turn, three times each, on 32 shared cores of a busy host.
-Every run kept every promise. The first pair cast 54,647 ballots before and 43,537 after, and the other runs about 59,300.
+`7191dd6e` and `20856852`, which has those fixes among other changes, ran `scripts/measure-drill` on the same workload with `'.round_trip_ms = 60'`, in turn, three times each, on an otherwise idle machine of 32 shared cores.
+Every run cast about 59,300 ballots and kept every promise.
 
-| in the order of the runs | before | after | median (range) before | median (range) after |
-|---|---|---|---|---|
-| Healthy median wait, ms | 755, 889, 506 | 4,009, 355, 356 | 755 (506 to 889) | 356 (355 to 4,009) |
-| Healthy p99, ms | 10,663, 3,000, 1,396 | 40,005, 803, 741 | 3,000 (1,396 to 10,663) | 803 (741 to 40,005) |
-| p99 of the worst 5 s, ms | 24,367, 3,829, 2,138 | 69,980, 2,545, 909 | 3,829 (2,138 to 24,367) | 2,545 (909 to 69,980) |
-| Authorities' warmed CPU for each ballot, µs | 16,030, 14,694, 13,555 | 19,903, 13,186, 12,222 | 14,694 (13,555 to 16,030) | 13,186 (12,222 to 19,903) |
-| Replicas' warmed CPU for each ballot, µs | 10,876, 11,141, 11,368 | 14,214, 11,196, 10,572 | 11,141 (10,876 to 11,368) | 11,196 (10,572 to 14,214) |
-| Wait for the host's cores, s | 1,566, 1,249, 853 | 2,238, 603, 320 | 1,249 (853 to 1,566) | 603 (320 to 2,238) |
+| in the order of the runs | before | after |
+|---|---|---|
+| Healthy median wait, ms | 366, 328, 331 | 331, 331, 331 |
+| Healthy p99, ms | 576, 398, 402 | 415, 433, 408 |
+| p99 of the worst 5 s, ms | 797, 788, 784 | 917, 982, 858 |
+| Longest wait, ms | 1,174, 1,820, 1,018 | 1,327, 1,169, 1,122 |
+| Authorities' warmed CPU for each ballot, µs | 12,714, 11,307, 11,532 | 11,793, 12,148, 12,082 |
+| Replicas' warmed CPU for each ballot, µs | 10,642, 9,558, 9,748 | 9,911, 10,160, 10,201 |
+| Wait for the host's cores, s | 413, 2, 7 | 5, 2, 7 |
 
-Every range overlaps, so these runs show neither a cost nor a gain. The host took cores from every run: 320 to 2,238 s, against 3 to 14 s in the earlier runs at 60 ms. In each pair, the build that lost more had the longer healthy waits and the worse 5 s.
-The later build's first run lost the most, and its backlog reached 17,218, against 6,293 in the run before it. The runs do not tell whether the fixes add to that when cores are short. The comparison needs repeating on a quiet host.
+The worst 5 s take 70 to 190 ms longer in each pair, which is no more than before these fixes. The median CPU is 4 to 5% higher, and the ranges overlap.
+
+An earlier comparison, of `180e2c86` and `6817a840`, ran on a busy host, which took 320 to 2,238 s of cores from each run. Every range overlapped, and every promise held.
+Its first pair, which lost 1,566 and 2,238 s, cast only 54,647 ballots before and 43,537 after. Those runs do not tell whether the fixes add to a backlog when cores are short.
+
+## The board at the peak, with the fix of B1430
+
+Does a worker's window cap the board? `180e2c86` and `20856852` ran in turn, three times each, on 32 quiet cores: ten replicas of one worker, 60 ms apart, at 9,000 ballots a second.
+
+```sh
+h=sites-healthy; scripts/measure-board 1 9000 4 $h $h $h $h $h $h sites-silent $h healthy
+```
+
+| in the order of the runs | before | after |
+|---|---|---|
+| The first phase, from idle and cold: p99, ms | 789, 697, 757 | 810, 982, 756 |
+| Healthy p50, ms (median of the second to sixth phase) | 292, 290, 296 | 284, 293, 296 |
+| Healthy p99, ms (the same) | 338, 338, 348 | 329, 342, 350 |
+| Three replicas silent: p99, ms | 553, 685, 569 | 594, 646, 675 |
+| The 4 s after they return: p99, ms | 1,816, 899, 406 | 1,781, 427, 449 |
+
+Every ballot had its receipt, so the window does not cap the board at this rate. No higher rate ran.
+
+## Other fault workloads
+
+`7191dd6e` and `a428fd48` ran these in turn, three times each. Several ran at once on one machine, each on cores of its own, and most were short of CPU. So they show that promises hold, and little of speed.
+
+| workload | cores | rate | every promise held | p99 before, s | p99 after, s |
+|---|---|---|---|---|---|
+| `amendments`, with liars | 10 | full | 6 of 6 | 35, 34, 35 | 37, 34, 35 |
+| `sections`, with a liar | 10 | full | 6 of 6 | 28, 21, 20 | 23, 26, 26 |
+| `one-machine-faults`, with liars | 10 | a quarter | 6 of 6 | 7.5, 9.5, 3.7 | 6.1, 7.1, 6.6 |
+| `rig-silent-and-slow` | 9 | full | 6 of 6 | 0.59, 0.57, 0.54 | 0.63, 0.68, 0.70 |
+| `bad-disks` | 3 | full | 6 of 6 | 15, 16, 17 | 17, 16, 19 |
+| Replicas are killed together, on a board of seven | 9 | 217 a second | 6 of 6 | 22, 22, 20 | 20, 23, 23 |
+| `rig-lies` | 10 | full | no verdict | | |
+
+`rig-lies` had 430 s, which was too little: all six runs were stopped before their reports, with over 30,000 receipts where the last line counted them.
+`amendments` fell so far behind that only 2,783 to 3,046 ballots were cast by its deadline before, and 1,815 to 2,880 after, of about 15,000 arrivals.
+Two medians are higher in every later run: `rig-silent-and-slow`'s, 85 to 96 ms against 125 to 134, and `bad-disks`', 5.3 to 6.1 s against 6.6 to 7.1.
+
+## The desk's search
+
+Each search now waits for its line of the log to reach the disk. `scripts/measure-desk 100000` ran three times on `a428fd48`. Its 50 clerks, the desk and seven nodes shared 3 cores, and drills shared the disk.
+
+| in the order of the runs | how many a second | p99, ms |
+|---|---|---|
+| By id | 244, 203, 187 | 463, 566, 639 |
+| By name | 281, 229, 223 | 331, 460, 426 |
+| By e-mail address | 288, 267, 242 | 305, 342, 465 |
+| By street and town | 303, 261, 203 | 304, 340, 470 |
+| Open, replace and mail | 30, 29, 29 | 3,613, 3,834, 3,715 |
+
+The sync's own cost is not known. On `7191dd6e` the benchmark stopped at an unexpected page in every run, before its first figure, and the cause was not found.
