@@ -7,4 +7,5 @@ State: fixed
 - **Cause:** A search starts with 5 s for each replica, and gets more when searches have been slow. `OpenBundle` counted only those that succeeded, so it never got more.
 - **Fix:** It counts every search, as `Bundler` does. In the same case the replica was healthy after 46 s, in one run.
 - **Test:** `SlowLinksTest.aStartGetsTheLastBundlesBallotsThoughTheyComeSlowly`.
-- **Cost:** After failed searches, a holder that is slow on purpose is waited for longer. With one such peer, a tester's wiped replica was healthy after 108 s, and with none after 41, in one run each. By reading, the wait after an outage in which only that peer was in reach grows with the outage.
+- **Cost:** After failed searches, a holder that is slow on purpose is waited for longer. A tester's wiped replica, with 1.6 MB to fetch at 1 Mbit/s, was healthy after 41 s, and after 108 s with one peer that trickled.
+  By reading, the wait has no limit of its own, so a long outage with only such a peer in reach should delay health by a like time afterwards. That was not run.
