@@ -163,3 +163,19 @@ These verdicts and the next section's are model-reviewed, by a model that made n
 | `thumbnails.test.ts` | The real page, and a search for its paint | Stands, with its control. It looks once for each address, where it looked repeatedly. The case of Ctrl+Tab races the page's 10 s for its worker, and says so if it loses. |
 | `RestoredRollTest`, `RelayTroubleTest`, `MailTroubleTest`, `SectionTablesTest`, `DeskPrepareTest`, `FrozenSentLogTest`, `mishaps.test.ts` | Marks went; more assertions | Stricter. |
 | `PaperCountTest` | Has the registrar's list by default | Stands. A new case has none. |
+
+## From `20856852` on
+
+These verdicts are model-reviewed, by reading, each by a model that did not make the change.
+
+| test | change | verdict |
+|---|---|---|
+| `RoundsTest` | The flood is 50 seeded plays; the others count masks | Stricter. The limit is the same, masks take twice as long, and liars choose their frames. |
+| The crowd's `Server` and `FrameLinks` | Follow the passes, and pay for each | Stands. No limit or seed changed, but [the size of a pass](masks-in-turns.md#the-size-of-a-pass) was chosen after `LingeringTest` had failed with another. |
+| `HungShardTest`, `CounterTest` | Count only orders to count; wait for the second | As strict. Polls of `/health` would have made them weaker, and the wait has a limit. |
+| `RestoredRollTest` | B1550's mark went; the authorities are stopped in the case of a revocation | Stricter. The first now loses every replica's disk, and tries each code. In the second a replica still has the lost head. What remains is [B1703](bugs/B1703.md)'s expected failure. |
+| `StandInVotesTest` | 60 turns, not 400 | Stricter. |
+| `thumbnails.test.ts` | The page's wait for its worker never ends | As strict about a worker that comes. A late one is [B1574](bugs/B1574.md). |
+| `address.test.ts` | Real Firefox, in place of a mock | Stricter. |
+| The earlier mends of `LingerRuleTest`, `OrElseTest`, `OldCopyTest` and `relay.test.ts` | | Each does what its row says. That of `relay.test.ts` excuses only authorities that a note names, or whose note did not come. |
+| `BookBackupTest`, `MailTroubleTest`, `LockFileTest`, `MemberRowTest`, `SharedRegisterTest` | The last changes before that commit | As strict. The new case of `LockFileTest` passes without meeting the deadlock if its child takes over 2 s to reach the second lock. |

@@ -633,3 +633,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1781](B1781.md) | On slow links, a starting worker never copies many unordered batches | fixed |
 | [B1782](B1782.md) | On slow links, a worker never gets the ballots of the last bundle | fixed |
 | [B1790](B1790.md) | After a migration, a newcomer who gets her id is mailed her first code | fixed |
+| [B1791](B1791.md) | A second export keeps a spare that the log has given to another, and a revoked code votes | fixed |
+| [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |

@@ -46,6 +46,19 @@ record RecalledChanges(
     Require.that(
         Collections.disjoint(revoked, replaced),
         "name a member in --revoked or in --replaced, by her last change.");
+    for (Change begun : register.journal().pending().values()) {
+      String id = begun.holder().id();
+      if (hasLostItsSpare(begun)
+          && (replaced.contains(id) || register.journal().isRecalled(begun.activate()))) {
+        boolean cancels =
+            cancelled.contains(id) || register.journal().hasCancelled(begun.activate());
+        register.file.onBothDisks(
+            () -> {
+              register.refused(List.of(begun));
+              replace(member(id), cancels);
+            });
+      }
+    }
     List<Holder> named =
         Stream.concat(revoked.stream(), replaced.stream()).map(this::member).toList();
 
@@ -65,6 +78,17 @@ record RecalledChanges(
     return revoked.stream()
         .map(id -> register.signer.again(new Change(member(id), Amendment.NONE)))
         .toList();
+  }
+
+  /**
+   * Whether the log has given a pending replacement's spare to another. A restore would drop it.
+   */
+  private boolean hasLostItsSpare(Change begun) {
+    int revoke = begun.holder().index();
+    return begun.holder().hasCode()
+        && begun.activate() != Amendment.NONE
+        && inCopy.stream().noneMatch(step -> step.revoke() == revoke)
+        && inCopy.stream().anyMatch(step -> step.activate() == begun.activate());
   }
 
   private Holder member(String id) {
