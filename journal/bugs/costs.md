@@ -217,3 +217,18 @@ Each search now waits for its line of the log to reach the disk. `scripts/measur
 | Open, replace and mail | 30, 29, 29 | 3,613, 3,834, 3,715 |
 
 The sync's own cost is not known. On `7191dd6e` the benchmark stopped at an unexpected page in every run, before its first figure, and the cause was not found.
+
+## While sites 60 ms apart fail, with the fix of B1522
+
+`7191dd6e` and `6447b351`, which has that fix and those above, ran the same sites' failures with `'.round_trip_ms = 60'`, in turn, three times each, on 32 shared cores. Every run cast about 59,300 ballots and kept every promise.
+
+| in the order of the runs | before | after |
+|---|---|---|
+| Healthy median wait, ms | 742, 442, 334 | 442, 347, 336 |
+| Healthy p99, ms | 2,540, 737, 418 | 784, 902, 422 |
+| p99 of the worst 5 s, ms | 4,273, 830, 794 | 1,211, 1,122, 965 |
+| Authorities' warmed CPU for each ballot, µs | 14,880, 13,933, 12,014 | 14,282, 12,121, 13,476 |
+| Replicas' warmed CPU for each ballot, µs | 11,756, 11,862, 10,404 | 12,060, 10,416, 11,236 |
+| Wait for the host's cores, s | 1,096, 567, 4 | 674, 222, 7 |
+
+Every range overlaps, and only the last pair had a quiet host. In it the healthy wait is the same, the worst 5 s take 170 ms longer, and the authorities' and replicas' CPU is 12% and 8% higher. One pair does not show that B1522's fix causes that.
