@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** The desk waited for a comparison that could never succeed.
 - **Fix:** It waits only while the backup itself is out of reach. If the copy there cannot be used, its output says that the staff are in no backup.
 - **Test:** `AbsentBackupTest.aCopyThatIsThereAndCannotBeReadKeepsNobodyOut`.
-- **Cost:** None.
+- **Cost:** With a snapshot put back and a damaged copy, a removed clerk can sign in ([B1746](B1746.md)).

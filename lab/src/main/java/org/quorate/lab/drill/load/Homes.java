@@ -127,7 +127,7 @@ final class Homes {
     }
 
     private VotingClient openPage(Network sockets) {
-      VotingClient page = shared.atHome(steps.timing(sockets), roundTrip, standing);
+      VotingClient page = shared.atHome(steps.timingAtHome(sockets), roundTrip, standing);
       return checksAll ? page : page.checkingHeadsWith(shared);
     }
 

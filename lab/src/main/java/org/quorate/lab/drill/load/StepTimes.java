@@ -2,10 +2,12 @@ package org.quorate.lab.drill.load;
 
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
 import org.quorate.lab.drill.report.Histogram;
@@ -22,12 +24,24 @@ final class StepTimes {
   private final Map<TimedStep, AtomicLongArray> counts = new ConcurrentHashMap<>();
 
   Network timing(Network own) {
+    return timing(own, _ -> true);
+  }
+
+  /** For one member's own sockets. A hello to a node that she has asked before need not connect. */
+  Network timingAtHome(Network own) {
+    Set<Endpoint> asked = ConcurrentHashMap.newKeySet();
+    return timing(own, asked::add);
+  }
+
+  private Network timing(Network own, Predicate<Endpoint> timesHello) {
     return new ForwardingNetwork(own) {
       @Override
       public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
         long began = System.nanoTime();
         CompletableFuture<Response> reply = super.send(to, request, timeout);
+        boolean mayBeHello = timesHello.test(to);
         TimedStep.ofRequest(request.path())
+            .filter(step -> step != TimedStep.HELLO || mayBeHello)
             .ifPresent(
                 step ->
                     Futures.then(
