@@ -395,6 +395,40 @@ class RestoredRollTest extends RestoreFixture {
     small.vote(5, second);
   }
 
+  private Amendment replacementIn(String list, int member) throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(small.election);
+    return AmendmentList.read(dir.resolve(list), manifest, ElectionFolder.open(small.election))
+        .amendments()
+        .stream()
+        .map(AmendmentList.Signed::amendment)
+        .filter(one -> one.revoke() == member)
+        .findAny()
+        .orElseThrow();
+  }
+
+  /** B1791. The second export names nobody. */
+  @Test
+  void anExportGivesUpASpareThatANewerCopyHasGivenToAnother() throws Exception {
+    open(1, 10, "");
+    Manifest manifest = ElectionFolder.readManifest(small.election);
+    int hers = Credential.parse(manifest, firstCode(0)).member();
+    mirror("copy", 1);
+    Files.copy(secret(1), secret(0));
+    small.stop(AUTHORITIES);
+    for (int i = 0; i < 9; i++) {
+      roll(0, 1, "replace", "0" + (2 + i % 3), SITE);
+    }
+    mirror("newer", 10);
+    loseDisks();
+
+    export(0, 0, "copy", "early", "--replaced=01");
+    export(0, 0, "newer", "list");
+
+    int last = manifest.definition().members() + 9;
+    assertNotEquals(last, replacementIn("early", hers).activate());
+    assertEquals(last, replacementIn("list", hers).activate());
+  }
+
   /** B1709. */
   @Test
   void anExportStopsForAMemberWhoMayHaveBeenAddedAgain() throws Exception {

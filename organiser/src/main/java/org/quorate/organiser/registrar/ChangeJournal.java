@@ -402,6 +402,10 @@ final class ChangeJournal {
     return activatedElsewhere.contains(spare);
   }
 
+  boolean hasRecalledPending() {
+    return pending.values().stream().anyMatch(change -> isRecalled(change.activate()));
+  }
+
   boolean isRecalled(int spare) {
     return recalled.contains(spare);
   }

@@ -89,10 +89,13 @@ public record RollRecovery(HelpDesk desk) {
   public Exported export(PublicRecord copy, Recalled recalled, Path out) throws IOException {
     CertifiedLog log = new HeadTracker(copy, manifest(), _ -> {}).refresh();
     TreeHead head = log.head().head();
-    List<Amendment> inCopy = recalled.isEmpty() ? List.of() : amendmentsIn(copy, log);
     Frontier tree = log.frontier();
     Tail.in(copy, log.size()).forEach(entry -> tree.append(Merkle.leaf(entry)));
     try (Register register = desk.openToAmend()) {
+      List<Amendment> inCopy =
+          recalled.isEmpty() && !register.journal().hasRecalledPending()
+              ? List.of()
+              : register.file.aside(() -> amendmentsIn(copy, log));
       // This waits for the connections, so that a board is not taken for stopped while they are
       // made.
       List<Long> marks = register.file.aside(this::marks);
