@@ -140,7 +140,7 @@ final class HelpDeskCommands {
         HelpDesk desk, Amender amender, Particulars given, Amender.Delivery delivery)
         throws IOException {
       try (CommandLog log = CommandLog.amending(desk, amender.action(), id == null ? "" : id)) {
-        Amender.Report report = amend(amender, given, delivery);
+        Amender.Report report = log.around(() -> amend(amender, given, delivery));
         log.ended(report);
         return report;
       }

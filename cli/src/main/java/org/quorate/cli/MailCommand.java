@@ -15,6 +15,7 @@ import org.quorate.client.reading.BoardQuery;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.net.Network;
+import org.quorate.organiser.mail.CodeDeliveries;
 import org.quorate.organiser.mail.Letters;
 import org.quorate.organiser.mail.MailMerge;
 import org.quorate.organiser.mail.MailReport;
@@ -23,6 +24,7 @@ import org.quorate.organiser.mail.Mailing;
 import org.quorate.organiser.mail.Mailing.Resend;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.SentCodes;
 import org.quorate.organiser.mail.SentLog;
 import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.organiser.members.MemberList;
@@ -116,14 +118,33 @@ final class MailCommand {
         description = "Do without the registrar's file. A code may then go to an old address.")
     private boolean ignoreCorrections;
 
+    @Option(
+        names = "--log",
+        paramLabel = "FILE",
+        description =
+            "The log of what was mailed. Letters go into letters.sent, beside it. Default: mail.sent, beside the list.")
+    private @Nullable Path log;
+
+    private Path log() {
+      return log == null ? members.list().file().resolveSibling("mail.sent") : log;
+    }
+
+    private Path registerFile() {
+      return secret == null ? members.list().file().resolveSibling("roll.secret") : secret;
+    }
+
     private Path register() {
-      Path file = secret == null ? members.list().file().resolveSibling("roll.secret") : secret;
+      Path file = registerFile();
       if (!Files.exists(file)) {
         throw new IllegalArgumentException(
             "there is no %s, which says whose addresses have been corrected. Name the registrar's file with --secret. If this machine cannot have it, give --ignore-corrections."
                 .formatted(file));
       }
       return file;
+    }
+
+    private boolean canTellWhoHasACode(Manifest manifest) throws IOException {
+      return Files.exists(registerFile()) && SentCodes.in(log(), manifest).knowsEveryone();
     }
 
     boolean isForSome() {
@@ -158,7 +179,7 @@ final class MailCommand {
         if (!codes.isEmpty()) {
           merge.useCodes(codes);
         }
-        if ((merge.hasCodes() || !codes.isEmpty())
+        if ((merge.hasCodes() || !codes.isEmpty() || canTellWhoHasACode(manifest))
             && definition.registrars() > 0
             && !ignoreCorrections) {
           merge.follow(
@@ -281,18 +302,8 @@ final class MailCommand {
         description = "Also send the messages that may have gone already.")
     private boolean resendUnknown;
 
-    @Option(
-        names = "--log",
-        paramLabel = "FILE",
-        description = "The log of what was sent. Default: mail.sent, beside the list.")
-    private @Nullable Path log;
-
     private Path list() {
       return merge.members.list().file();
-    }
-
-    private Path log() {
-      return log == null ? list().resolveSibling("mail.sent") : log;
     }
 
     int send(Kind kind, int round, boolean again, @Nullable URI site, List<Path> codes)
@@ -313,7 +324,13 @@ final class MailCommand {
             if (site != null) {
               members.useSite(site);
             } else if (!members.hasCodes()) {
-              SentLog.siteIn(log()).map(URI::create).ifPresent(members::useSite);
+              SentLog.siteIn(merge.log()).map(URI::create).ifPresent(members::useSite);
+            }
+            if (kind == Kind.REMINDER) {
+              CodeDeliveries deliveries = members.deliveries(merge.log()).orElse(null);
+              if (deliveries != null) {
+                deliveries.applyTo(members);
+              }
             }
             Mailing mailing = new Mailing(checked(members), smtp, settings);
             if (trial != null) {
@@ -323,11 +340,17 @@ final class MailCommand {
             }
             // Reminders from the file of codes must not touch its own list of failures.
             boolean apart = kind == Kind.REMINDER && members.hasCodes();
-            return run(mailing, apart ? "-reminders-failed.csv" : "-failed.csv");
+            MailReport report = run(mailing, apart ? "-reminders-failed.csv" : "-failed.csv");
+            if (kind == Kind.REMINDER && report.sent() == 0 && report.sentBefore() > 0) {
+              System.out.printf(
+                  "These members have had reminder %d. For another, give --round %d.%n",
+                  round, round + 1L);
+            }
+            return report.isComplete() ? 0 : 1;
           });
     }
 
-    private int run(Mailing mailing, String suffix) throws IOException {
+    private MailReport run(Mailing mailing, String suffix) throws IOException {
       String stem = String.valueOf(list().getFileName()).replaceFirst("\\.\\w+$", "");
       CompletableFuture<Boolean> ended = new CompletableFuture<>();
       // After Ctrl-C the messages under way get their answers, so that none is left unknown.
@@ -341,12 +364,12 @@ final class MailCommand {
       try {
         MailReport report =
             mailing.send(
-                log(),
+                merge.log(),
                 list().resolveSibling(stem + suffix),
                 Progress.to(System.err),
                 System.err::println);
         System.out.println(report.write(list()));
-        return report.isComplete() ? 0 : 1;
+        return report;
       } finally {
         ended.complete(true);
       }
@@ -421,17 +444,32 @@ final class MailCommand {
           Path out)
       throws IOException {
     ElectionFolder.requireOutside(options.folder.dir, out);
-    String report =
+    var _ =
         options.with(
             Kind.LETTER,
             List.of(),
-            merge ->
-                Letters.write(
-                    checked(merge),
-                    all || options.isForSome(),
-                    address.lines,
-                    out,
-                    Progress.to(System.err)));
-    System.out.println(report);
+            merge -> {
+              List<SentCodes.Code> letters = new ArrayList<>();
+              System.out.println(
+                  Letters.write(
+                      checked(merge),
+                      all || options.isForSome(),
+                      address.lines,
+                      out,
+                      Progress.to(System.err),
+                      letters::add));
+              try {
+                SentCodes.noteLetters(
+                    SentCodes.lettersBeside(options.log()), merge.manifest, letters);
+              } catch (IOException e) {
+                warn(
+                    "these letters were not noted, so reminders may leave their members out: " + e);
+              }
+              CodeDeliveries deliveries = merge.deliveries(options.log()).orElse(null);
+              if (deliveries != null && merge.hasEveryCode()) {
+                deliveries.describeLackingLetters().ifPresent(System.out::println);
+              }
+              return letters;
+            });
   }
 }

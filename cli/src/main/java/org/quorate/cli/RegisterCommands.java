@@ -67,7 +67,7 @@ final class RegisterCommands {
     int run(HelpDesk desk) throws IOException {
       List<Holder> done;
       try (CommandLog log = CommandLog.correcting(desk, id == null ? "" : id)) {
-        done = correct(new Corrector(desk, codes));
+        done = log.around(() -> correct(new Corrector(desk, codes)));
         log.done(done);
       }
       done.forEach(member -> System.out.println(member.describe()));

@@ -85,6 +85,24 @@ class CorrectedAddressTest extends DeskFixture {
     return file(Files.readString(dir.resolve("codes-1")).replace(wrong, right));
   }
 
+  /** B2041. */
+  @Test
+  void aMemberWhoWasSentNoCodeGetsNoReminder() throws Exception {
+    open(1, 10, LIST);
+    Path codes = dir.resolve("codes-1");
+    mail(0, codes);
+    roll(0, 1, "correct", "4", "--email=di@x.org", "--codes", codes);
+    Path waiting = file(roll(0, 1, "waiting"));
+    recipients.clear();
+    assertHolds("present address: 3 (\"2\", \"3\", \"4\")", post(0, "remind", waiting));
+    assertEquals(Set.of("a@x.org", "e@x.org"), Set.copyOf(recipients));
+    assertHolds("For another, give --round 2", post(0, "remind", waiting));
+    small.command(0, "mail", "letters", codes, "--member=4", "--out", dir.resolve("letters"));
+    recipients.clear();
+    post(0, "remind", waiting);
+    assertEquals(List.of("di@x.org"), recipients);
+  }
+
   @Test
   void anEditedRowIsRefusedUntilTheRegisterHasItsAddress() throws Exception {
     open(1, 10, LIST);

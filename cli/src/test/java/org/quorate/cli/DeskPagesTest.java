@@ -125,7 +125,7 @@ class DeskPagesTest extends ServedDeskFixture {
         Files.writeString(dir.resolve("new.csv"), "member_id,email\n05,ed@example.net\n"));
     assertHolds("<td>Correct the details<td>05<td>Done", olive.get("/log"));
     await(olive, "/overview", "<td>3<td>5<td>");
-    assertHolds("<td>carl<td>Approve<td>02<td>Failed", olive.get("/log?q=02"));
+    assertHolds("<td>carl<td>Approve a correction<td>02<td>Failed", olive.get("/log?q=02"));
     assertFalse(
         Files.readString(secret(1), ISO_8859_1)
             .contains(HexFormat.of().formatHex(credential(adas).secret())));

@@ -101,7 +101,7 @@ class DeskPrepareTest extends ServedDeskFixture {
       kill();
       start();
       organiser = as("organiser");
-      assertHolds("had not finished", organiser.get("/prepare/result"));
+      assertHolds("publish the result: Failed", organiser.get("/prepare/result"));
       assertHolds("tick the box", press(organiser, "result", "close_early"));
       assertHolds("Closed:", press(organiser, "result", "close_early", "sure", "on"));
       small.awaitStatus("3 of 3 authorities have opened");
@@ -266,7 +266,8 @@ class DeskPrepareTest extends ServedDeskFixture {
     olive.get("/approvals");
     olive.post("/approve");
     assertEquals(List.of(), codesIn(mails.take().text()));
-    assertHolds("no member has a code yet", press(organiser, "codes", "send_reminders"));
+    assertHolds(
+        "Send the codes or print the letters first", press(organiser, "codes", "send_reminders"));
     assertHolds("2 sent", press(organiser, "codes", "send_codes"));
     assertHolds("0 sent, 2 sent before", press(organiser, "codes", "send_codes"));
     Mail bos =

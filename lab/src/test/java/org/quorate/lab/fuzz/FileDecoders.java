@@ -126,7 +126,9 @@ final class FileDecoders {
                     + new UUID(1, 2)
                     + "\nquorate-sent-log/2\nSITE https://a.example/\nquorate-sent-log/3\nFAILED "
                     + new UUID(3, 4)
-                    + " CODE 7\n"),
+                    + " CODE 7\nquorate-sent-log/4\nELECTION 00\nEVERYONE\nSENT "
+                    + new UUID(5, 6)
+                    + " CODE 7 0123abcd\nROUND 1\n"),
             input -> SentLog.countsIn(Files.write(file, input))));
     targets.add(
         new Target(

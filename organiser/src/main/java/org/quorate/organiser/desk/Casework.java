@@ -2,15 +2,18 @@ package org.quorate.organiser.desk;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Allowance;
 import org.quorate.organiser.mail.SingleMails;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.CodeState;
@@ -65,6 +68,15 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
 
   boolean hasClosed() {
     return live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get());
+  }
+
+  VotingState voting() {
+    Optional<CredentialStates> codes = live.heard().map(LiveDesk.Heard::states);
+    return new VotingState(
+        deadline.get(),
+        live.hasClosed(),
+        codes.map(CredentialStates::revoked).orElseGet(BitSet::new),
+        codes.map(CredentialStates::voted).orElseGet(BitSet::new));
   }
 
   /** Why she can get no new code here, as far as is known without asking the board. */
@@ -223,7 +235,11 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     AtomicBoolean told = new AtomicBoolean(true);
     change(
         staff,
-        Act.APPROVE,
+        switch (proposal.kind()) {
+          case CORRECTION -> Act.APPROVE_CORRECTION;
+          case MOVE -> Act.APPROVE_MOVE;
+          case ADDITION -> Act.APPROVE_ADDITION;
+        },
         proposal.member(),
         () -> {
           DeskRefusal.unless(!staff.name().equals(proposal.by()), Reason.OWN_PROPOSAL);
@@ -261,6 +277,12 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
   }
 
   void decline(Staff staff, DeskProposal proposal) throws IOException {
-    change(staff, Act.DECLINE, proposal.member(), () -> live.decline(proposal));
+    Act act =
+        switch (proposal.kind()) {
+          case CORRECTION -> Act.DECLINE_CORRECTION;
+          case MOVE -> Act.DECLINE_MOVE;
+          case ADDITION -> Act.DECLINE_ADDITION;
+        };
+    change(staff, act, proposal.member(), () -> live.decline(proposal));
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Ending;
@@ -12,8 +13,8 @@ import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Holder;
 
 /**
- * Puts a command's change to the roll into the help desk's log, if there is one. It counts as
- * failed unless it is told otherwise. A log that cannot be written holds no change up.
+ * Puts a command's change to the roll into the help desk's log, if there is one. Its ending is not
+ * known until it is told. A log that cannot be written holds no change up.
  */
 public final class CommandLog implements AutoCloseable {
   private interface Writing {
@@ -23,7 +24,7 @@ public final class CommandLog implements AutoCloseable {
   private final HelpDesk desk;
   private @Nullable BookBackup backup;
   private long line;
-  private Ending ending = Ending.FAILED;
+  private Ending ending = Ending.UNKNOWN;
   private List<Holder> members = List.of();
 
   private CommandLog(HelpDesk desk, Act act, String id) {
@@ -57,6 +58,18 @@ public final class CommandLog implements AutoCloseable {
       done(report.done());
     } else if (!report.requested().isEmpty()) {
       ending = Ending.BEGUN;
+    } else {
+      ending = Ending.FAILED;
+    }
+  }
+
+  /** Runs the command's change, and takes the ending from its failure if it has one. */
+  public <T> T around(IOSupplier<T> change) throws IOException {
+    try {
+      return change.get();
+    } catch (IOException | RuntimeException e) {
+      ending = Ending.after(e);
+      throw e;
     }
   }
 

@@ -53,12 +53,23 @@ public final class DeskBook implements AutoCloseable {
     CANCEL_LETTERS,
     ASK_CORRECTION,
     ASK_ADDITION,
+    /** These two are from earlier releases, which did not say what was asked for. */
     APPROVE,
     DECLINE,
+    APPROVE_CORRECTION,
+    APPROVE_MOVE,
+    APPROVE_ADDITION,
+    DECLINE_CORRECTION,
+    DECLINE_MOVE,
+    DECLINE_ADDITION,
     SEND_LINK,
     PORTAL_CODE,
     PREPARE,
     ADD_STAFF,
+    MADE_CLERK,
+    MADE_OFFICER,
+    MADE_ORGANISER,
+    NEW_LIMIT,
     REMOVE_STAFF,
     ADD_MEMBER,
     CORRECT_DETAILS,
@@ -69,8 +80,28 @@ public final class DeskBook implements AutoCloseable {
   enum Ending {
     BEGUN,
     DONE,
+    PARTLY_DONE,
     FAILED,
-    STOPPED
+    STOPPED,
+    /** A step's button was pressed, and the step did not start. */
+    NOT_STARTED,
+    /** The roll has changed, and the mail server has not confirmed the mail with her new code. */
+    CODE_NOT_SENT,
+    /** The board or a disk did not answer, so the change may have been made. */
+    UNKNOWN;
+
+    /** Of a change to the roll that threw this. Every other refusal comes before any change. */
+    static Ending after(Exception failure) {
+      if (failure instanceof DeskRefusal refusal) {
+        return switch (refusal.reason) {
+          case NOT_TAKEN, NOT_MAILED -> CODE_NOT_SENT;
+          default -> FAILED;
+        };
+      }
+      return failure instanceof IllegalArgumentException || failure instanceof IllegalStateException
+          ? FAILED
+          : UNKNOWN;
+    }
   }
 
   /** The acts that count towards one limit. */
@@ -151,6 +182,9 @@ public final class DeskBook implements AutoCloseable {
               staff.limit(),
               staff.passwordHash());
           insert(by, Act.ADD_STAFF, staff.name(), Ending.DONE, "");
+          for (Act change : staff.changesFrom(earlier)) {
+            insert(by, change, staff.name(), Ending.DONE, "");
+          }
         });
     return find(name).orElseThrow();
   }
@@ -168,7 +202,7 @@ public final class DeskBook implements AutoCloseable {
   synchronized boolean hasStayed(String name, String member) throws IOException {
     long asked =
         database.number(
-            "SELECT coalesce(max(number), 0) FROM log WHERE act IN ('ASK_CORRECTION', 'ASK_ADDITION') AND member = ? AND who = ? AND outcome <> 'FAILED'",
+            "SELECT coalesce(max(number), 0) FROM log WHERE act IN ('ASK_CORRECTION', 'ASK_ADDITION') AND member = ? AND who = ? AND outcome IN ('BEGUN', 'DONE')",
             member,
             name);
     // Format 1 has the removed name under "who".
@@ -209,10 +243,13 @@ public final class DeskBook implements AutoCloseable {
   void change(String who, Act act, String member, Allowance allowance, Database.Work work)
       throws IOException {
     long number = begin(who, act, member, allowance);
-    Ending ending = Ending.FAILED;
+    Ending ending = Ending.UNKNOWN;
     try {
       work.run();
       ending = Ending.DONE;
+    } catch (IOException | RuntimeException e) {
+      ending = Ending.after(e);
+      throw e;
     } finally {
       end(number, ending);
     }
@@ -250,7 +287,7 @@ public final class DeskBook implements AutoCloseable {
       throws IOException {
     long spent =
         database.number(
-            "SELECT count(*) FROM log WHERE allowance = ? AND (? OR outcome <> 'FAILED') AND millis > ?",
+            "SELECT count(*) FROM log WHERE allowance = ? AND (? OR outcome IN ('BEGUN', 'DONE')) AND millis > ?",
             allowance.name,
             allowance.countsFailures,
             allowance.isDaily ? clock.millis() - Duration.ofDays(1).toMillis() : Long.MIN_VALUE);
@@ -281,10 +318,11 @@ public final class DeskBook implements AutoCloseable {
         most);
   }
 
+  /** The last one that started. */
   synchronized Optional<Line> last(Act act, String member) throws IOException {
     return database
         .list(
-            "SELECT * FROM log WHERE act = ? AND member = ? ORDER BY number DESC LIMIT 1",
+            "SELECT * FROM log WHERE act = ? AND member = ? AND outcome <> 'NOT_STARTED' ORDER BY number DESC LIMIT 1",
             DeskBook::lineIn,
             act.name(),
             member)

@@ -96,7 +96,7 @@ public final class DeskService implements AutoCloseable {
         };
     OrganiserSteps preparation = new OrganiserSteps(folder, given, opener);
     opened.push(preparation::close);
-    pages.preparation = new PreparationPages(preparation, book, clock, pages::deadline);
+    pages.preparation = new PreparationPages(preparation, book, clock, pages::voting);
   }
 
   /** Serves the pages about members, and those for them. */

@@ -12,7 +12,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.quorate.election.Zones;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.mail.SentLog;
@@ -188,7 +190,11 @@ record OfficerPages(
   private Map<String, String> row(DeskWords words, DeskBook.Line line) {
     // An organiser's line has her step where the others have a member.
     boolean isStep = line.act() == DeskBook.Act.PREPARE;
-    String step = isStep ? ": " + words.all().getOrDefault(line.member(), line.member()) : "";
+    String step =
+        Stream.of(line.member().replaceFirst("^files/", "download ").split(" ", 2))
+            .filter(_ -> isStep)
+            .map(part -> ": " + words.all().getOrDefault(part, part))
+            .collect(Collectors.joining());
     return Map.of(
         "time",
         time(line.at()),

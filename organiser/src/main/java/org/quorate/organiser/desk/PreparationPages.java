@@ -13,12 +13,17 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.quorate.base.Require;
+import org.quorate.organiser.desk.DeskBook.Ending;
 import org.quorate.organiser.electionfile.DefinitionSummary;
+import org.quorate.organiser.mail.CodeDeliveries;
+import org.quorate.organiser.mail.CodeDeliveries.Route;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.organiser.prepare.ColumnsEdit;
 import org.quorate.organiser.prepare.DeskJob;
 import org.quorate.organiser.prepare.ListChoices;
 import org.quorate.organiser.prepare.OfficeFolder;
 import org.quorate.organiser.prepare.OrganiserSteps;
+import org.quorate.organiser.prepare.OrganiserSteps.LettersFor;
 import org.quorate.organiser.prepare.OrganiserSteps.Step;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Manifest;
@@ -40,23 +45,30 @@ final class PreparationPages {
   private final PreparedFiles files;
   private final InstantSource clock;
 
+  /** Empty until the codes are out. */
+  private final Supplier<Optional<VotingState>> voting;
+
   PreparationPages(
-      OrganiserSteps work, DeskBook book, InstantSource clock, Supplier<Instant> deadline) {
+      OrganiserSteps work,
+      DeskBook book,
+      InstantSource clock,
+      Supplier<Optional<VotingState>> voting) {
     this.work = work;
     this.book = book;
     this.clock = clock;
+    this.voting = voting;
     folder = work.folder;
     views = new StepViews(work, book, new FormSeal());
     election = new ElectionFormPages(work);
-    files = new PreparedFiles(work, deadline);
+    files =
+        new PreparedFiles(work, () -> voting.get().map(VotingState::deadline).orElse(Instant.MAX));
   }
 
   /** Returns false if there is no such page. */
   boolean serve(PageCall call, Staff staff) throws IOException {
     String page = call.path().substring(PATH.length());
     if (call.path().startsWith(PreparedFiles.PATH)) {
-      book.look(staff.name(), DeskBook.Act.PREPARE, page, DeskBook.Allowance.UNLIMITED);
-      return files.send(call, call.path().substring(PreparedFiles.PATH.length()));
+      return download(call, staff, page);
     }
     if (!call.isPost() || !isPage(call)) {
       return showAgain(call, 200);
@@ -72,6 +84,18 @@ final class PreparationPages {
       show(call, page, status);
     }
     return true;
+  }
+
+  /** Its line in the log is done once the last byte has left. */
+  private boolean download(PageCall call, Staff staff, String page) throws IOException {
+    long line = book.begin(staff.name(), DeskBook.Act.PREPARE, page, DeskBook.Allowance.UNLIMITED);
+    boolean isSent = false;
+    try {
+      isSent = files.send(call, call.path().substring(PreparedFiles.PATH.length()));
+      return isSent;
+    } finally {
+      end(line, isSent ? Ending.DONE : Ending.FAILED);
+    }
   }
 
   private static boolean isPage(PageCall call) {
@@ -90,8 +114,13 @@ final class PreparationPages {
   /** Returns where to go next. A step's line in the log ends when the step does. */
   private String act(PageCall call, Staff staff) throws IOException {
     String action = call.field("action");
+    String logged =
+        work.running()
+            .filter(_ -> action.matches("stop|agree"))
+            .map(running -> action + " " + StepViews.actionOf(running))
+            .orElse(action);
     long line =
-        book.begin(staff.name(), DeskBook.Act.PREPARE, action, DeskBook.Allowance.UNLIMITED);
+        book.begin(staff.name(), DeskBook.Act.PREPARE, logged, DeskBook.Allowance.UNLIMITED);
     Step step =
         Stream.of(Step.values())
             .filter(one -> StepViews.actionOf(one).equals(action))
@@ -100,21 +129,21 @@ final class PreparationPages {
     try {
       if (step == null) {
         String next = actAtOnce(call, action);
-        end(line, DeskJob.State.DONE);
+        end(line, Ending.DONE);
         return next;
       }
-      start(call, step).whenEnded(state -> end(line, state));
+      start(call, step).whenEnded(state -> end(line, Ending.valueOf(state.name())));
     } catch (IOException | RuntimeException e) {
-      end(line, DeskJob.State.FAILED);
+      end(line, step == null ? Ending.FAILED : Ending.NOT_STARTED);
       throw e;
     }
     work.awaitBriefly(step);
     return PATH + StepViews.pageOf(step);
   }
 
-  private void end(long line, DeskJob.State state) {
+  private void end(long line, Ending ending) {
     try {
-      book.end(line, DeskBook.Ending.valueOf(state.name()));
+      book.end(line, ending);
     } catch (IOException e) {
       LOG.warn("the log does not say how a step ended", e);
     }
@@ -147,7 +176,7 @@ final class PreparationPages {
       case SEND_TRIAL -> work.sendTrial(call.field("email"));
       case SEND_CODES -> work.sendCodes(number(call, "rate"));
       case SEND_REMINDERS -> work.sendReminders(number(call, "rate"), number(call, "round"));
-      case WRITE_LETTERS -> work.writeLetters(isTicked(call, "everyone"), addressLines(call));
+      case WRITE_LETTERS -> work.writeLetters(lettersFor(call), addressLines(call));
       case DELETE_CODES -> whenSure(call, work::deleteCodes);
       case CLOSE_EARLY -> whenSure(call, work::closeEarly);
       case PUBLISH_RESULT -> work.publishResult();
@@ -170,6 +199,13 @@ final class PreparationPages {
         call.field("email_column"),
         call.field("sheet"),
         call.field("keep_line"));
+  }
+
+  private static LettersFor lettersFor(PageCall call) {
+    return Stream.of(LettersFor.values())
+        .filter(whom -> whom.name().equals(call.field("whom")))
+        .findFirst()
+        .orElse(LettersFor.THOSE_WITHOUT_EMAIL);
   }
 
   private static List<String> addressLines(PageCall call) {
@@ -234,13 +270,7 @@ final class PreparationPages {
         model.put("summary", fault.isPresent() ? "" : summary());
         model.put("hasPreview", work.hasCurrentPreview());
       }
-      case "codes" -> {
-        model.put("hasCodes", Files.exists(folder.codes));
-        var letters = files.links("letters");
-        model.put("letters", letters);
-        model.put("failures", files.failures());
-        model.put("lettersAreOld", letters.isEmpty() && Files.exists(folder.letters));
-      }
+      case "codes" -> fillCodes(call);
       case "result" -> {
         model.put("results", files.links("result"));
         model.put("hasResult", !files.links("result").isEmpty());
@@ -248,6 +278,41 @@ final class PreparationPages {
       }
       default -> fillSetUp(call);
     }
+  }
+
+  private void fillCodes(PageCall call) throws IOException {
+    Map<String, Object> model = call.model;
+    model.put("failures", files.failures());
+    VotingState now = voting.get().orElse(null);
+    // A mailing's log changes with each message, and has millions.
+    CodeDeliveries deliveries =
+        now == null || model.containsKey("running") ? null : work.deliveries(now).orElse(null);
+    if (now == null || deliveries == null) {
+      return;
+    }
+    var letters = files.links("letters");
+    model.put("hasCodes", Files.exists(folder.codes));
+    model.put("letters", letters);
+    model.put("lettersAreOld", letters.isEmpty() && Files.exists(folder.letters));
+    model.put("round", work.nextRound());
+    model.put("mayDelete", now.closed() || deliveries.count(Route.NOT_SENT) == 0);
+    model.put(
+        "routes",
+        Stream.of(Route.values())
+            .filter(route -> route != Route.NEW_CODE_NOT_SENT || deliveries.count(route) > 0)
+            .map(
+                route ->
+                    Map.of(
+                        "label",
+                        call.words.get(route),
+                        "count",
+                        call.words.count(deliveries.count(route))))
+            .toList());
+    model.put(
+        "lettersFor",
+        Stream.of(LettersFor.values())
+            .map(whom -> Map.of("value", whom.name(), "label", call.words.get(whom)))
+            .toList());
   }
 
   private String summary() throws IOException {

@@ -75,6 +75,9 @@ record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
 
   /** Returns false if there is no such file. */
   boolean send(PageCall call, String name) throws IOException {
+    if (!call.route().startsWith("GET ")) {
+      return false;
+    }
     if (name.equals("site.zip") && work.folder.codesAreOut()) {
       sendSite(call);
       return true;
@@ -92,7 +95,12 @@ record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
     }
     String type =
         name.endsWith(".html") ? "text/html" : name.endsWith(".csv") ? "text/csv" : "text/plain";
-    transfer(file, call.stream(type + "; charset=utf-8", POLICY));
+    OutputStream out = call.stream(type + "; charset=utf-8", POLICY);
+    transfer(file, out);
+    out.flush();
+    if (name.startsWith("letters/")) {
+      work.noteLettersOpened(parts.group(2));
+    }
     return true;
   }
 

@@ -3,7 +3,9 @@ package org.quorate.organiser.desk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.text.Normalizer;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import org.quorate.base.Require;
 import org.quorate.group.Entropy;
@@ -46,6 +48,23 @@ public record Staff(String name, Role role, int limit, String passwordHash) {
         "a name is up to 64 letters, digits and . _ @ -, and starts with a letter or a digit.");
     Require.that(limit >= 0, "--limit must be at least 0.");
     return new Staff(plain(name), role, limit, hash(password));
+  }
+
+  /** For the log. A new name starts as a clerk's, with the usual limit. */
+  List<DeskBook.Act> changesFrom(Staff earlier) {
+    List<DeskBook.Act> changes = new ArrayList<>();
+    if (role != earlier.role) {
+      changes.add(
+          switch (role) {
+            case CLERK -> DeskBook.Act.MADE_CLERK;
+            case OFFICER -> DeskBook.Act.MADE_OFFICER;
+            case ORGANISER -> DeskBook.Act.MADE_ORGANISER;
+          });
+    }
+    if (limit != earlier.limit) {
+      changes.add(DeskBook.Act.NEW_LIMIT);
+    }
+    return changes;
   }
 
   boolean isOfficer() {

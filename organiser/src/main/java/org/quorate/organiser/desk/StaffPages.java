@@ -2,13 +2,13 @@ package org.quorate.organiser.desk;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.protocol.definition.Definition;
 
 /** Lets staff in, and sends each request to its page if her role allows it. */
@@ -55,10 +55,9 @@ final class StaffPages implements WebFront.Pages {
     return Optional.ofNullable(members).map(open -> open.officer.live().definition());
   }
 
-  /** The one in force. There is none until the codes are out. */
-  Instant deadline() {
-    AboutMembers open = members;
-    return open == null ? Instant.MAX : open.clerk.work().deadline().get();
+  /** What the board last showed. Empty until the codes are out. */
+  Optional<VotingState> voting() {
+    return Optional.ofNullable(members).map(open -> open.clerk.work().voting());
   }
 
   @Override

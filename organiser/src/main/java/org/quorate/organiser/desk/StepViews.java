@@ -57,7 +57,7 @@ record StepViews(OrganiserSteps work, DeskBook book, FormSeal seal) {
     throw new DeskRefusal(DeskRefusal.Reason.CHANGED_MEANWHILE);
   }
 
-  /** Of the time before this desk started, the log tells what is unfinished. */
+  /** Of the time before this desk started, the log tells what did not end well. */
   private Optional<DeskJob.View> view(Step step, DeskWords words) throws IOException {
     Optional<DeskJob.View> view = work.job(step).map(DeskJob::view);
     if (view.isPresent() || step.compareTo(Step.ISSUE_CODES) <= 0) {
@@ -67,10 +67,16 @@ record StepViews(OrganiserSteps work, DeskBook book, FormSeal seal) {
         .filter(line -> line.ending() != DeskBook.Ending.DONE)
         .map(
             line ->
-                line.ending() == DeskBook.Ending.FAILED
-                    ? DeskJob.State.FAILED
-                    : DeskJob.State.STOPPED)
-        .map(state -> new DeskJob.View(state, List.of(), words.get("cut_short")));
+                switch (line.ending()) {
+                  case BEGUN -> earlier(DeskJob.State.STOPPED, words.get("cut_short"));
+                  case STOPPED -> earlier(DeskJob.State.STOPPED, words.get("details_gone"));
+                  case PARTLY_DONE -> earlier(DeskJob.State.PARTLY_DONE, words.get("details_gone"));
+                  default -> earlier(DeskJob.State.FAILED, words.get("details_gone"));
+                });
+  }
+
+  private static DeskJob.View earlier(DeskJob.State state, String note) {
+    return new DeskJob.View(state, List.of(), note);
   }
 
   void fill(PageCall call, String page, boolean mayReload) throws IOException {
@@ -97,7 +103,7 @@ record StepViews(OrganiserSteps work, DeskBook book, FormSeal seal) {
                 "note",
                 work.folder.shorten(view.note()),
                 "hasFailed",
-                view.state() == DeskJob.State.FAILED,
+                view.state() == DeskJob.State.FAILED || view.state() == DeskJob.State.PARTLY_DONE,
                 "command",
                 (output + " " + view.note()).contains(" --") ? commandOf(step) : "",
                 "question",

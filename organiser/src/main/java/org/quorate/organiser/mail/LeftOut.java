@@ -6,15 +6,16 @@ import java.util.stream.Stream;
 import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.members.Member;
 
-/** The members who get nothing, because the code in their row can no longer vote. */
+/** The members who get nothing, because they have no code that can vote. */
 final class LeftOut {
   private final SomeIds revoked = new SomeIds();
   private final SomeIds voted = new SomeIds();
+  private final SomeIds notSent = new SomeIds();
 
   /** Returns whether she is one of them. */
   boolean add(Member member, Use use) {
     if (use != Use.LIVE) {
-      (use == Use.REVOKED ? revoked : voted).add(member);
+      (use == Use.REVOKED ? revoked : use == Use.NOT_SENT ? notSent : voted).add(member);
     }
     return use != Use.LIVE;
   }
@@ -22,7 +23,8 @@ final class LeftOut {
   List<String> lines() {
     return Stream.of(
             revoked.line("Left out, since the code in this file was replaced or revoked"),
-            voted.line("Left out, since the code has voted"))
+            voted.line("Left out, since the code has voted"),
+            notSent.line("Left out, since no code has gone to her present address"))
         .flatMap(Optional::stream)
         .toList();
   }

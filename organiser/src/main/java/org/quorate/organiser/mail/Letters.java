@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
@@ -63,14 +63,14 @@ public final class Letters {
     return write(merge, everyone, addressLines, folder, progress, _ -> {});
   }
 
-  /** The same, and {@code onLetter} takes the roll index of each letter's code. */
+  /** The same, and {@code onLetter} takes each letter's code, in the files' order. */
   public static String write(
       MailMerge merge,
       boolean everyone,
       List<String> addressLines,
       Path folder,
       Progress progress,
-      IntConsumer onLetter)
+      Consumer<SentCodes.Code> onLetter)
       throws IOException {
     if (Files.exists(folder)) {
       throw new FileAlreadyExistsException(folder.toString());
@@ -93,7 +93,7 @@ public final class Letters {
             }
             if (isDue(member, everyone) && !letters.leftOut.add(member, use)) {
               letters.add(member);
-              onLetter.accept(merge.index(member));
+              onLetter.accept(merge.sentCode(member));
             }
           });
       letters.flush();
@@ -104,6 +104,11 @@ public final class Letters {
       letters.deleteDraft();
     }
     return letters.report();
+  }
+
+  /** The name of the file that has the letter after this many. */
+  public static String fileOf(int letter) {
+    return String.format(Locale.ROOT, "letters-%04d.html", letter / LETTERS_IN_A_FILE + 1);
   }
 
   private static boolean isDue(Member member, boolean everyone) {
@@ -157,10 +162,7 @@ public final class Letters {
     if (!waiting.isEmpty()) {
       String html =
           head(merge.messages) + waiting.parallelStream().map(this::page).collect(joining());
-      SecretDraft.create(
-          draft.resolve(
-              String.format(Locale.ROOT, "letters-%04d.html", written / LETTERS_IN_A_FILE + 1)),
-          html.getBytes(UTF_8));
+      SecretDraft.create(draft.resolve(fileOf(written)), html.getBytes(UTF_8));
       written += waiting.size();
       waiting.clear();
     }

@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -22,6 +25,7 @@ import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
 import org.quorate.organiser.members.Member;
+import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.SteadyList;
 import org.quorate.organiser.registrar.AddressCheck;
@@ -40,6 +44,8 @@ public final class MailMerge {
     LIVE,
     REVOKED,
     VOTED,
+    /** She has not been sent a code, so a reminder would be of no use to her. */
+    NOT_SENT,
     /** The code is good, but the register has another address for it. */
     MISADDRESSED
   }
@@ -48,13 +54,16 @@ public final class MailMerge {
   record Issued(int index, String code, String check) {}
 
   final MemberList list;
-  final Manifest manifest;
+  public final Manifest manifest;
   private final SteadyList steady;
   final Messages messages;
   private final Supplier<VotingState> voting;
+  private final List<String> headings;
   private final Columns columns;
   private final Set<Version> used = new LinkedHashSet<>();
-  private @Nullable Set<String> only;
+  private final Set<String> withoutCode = new HashSet<>();
+  private @Nullable Predicate<Member> only;
+  private long rows;
   private @Nullable Links links;
   private @Nullable ReminderCodes reminderCodes;
   private @Nullable CorrectedAddresses corrections;
@@ -78,7 +87,8 @@ public final class MailMerge {
     if (over.isPresent()) {
       throw new IllegalStateException(over.get());
     }
-    columns = new Columns(list.headings());
+    headings = list.headings();
+    columns = new Columns(headings);
     if (kind() != Kind.REMINDER && !hasCodes()) {
       throw new IllegalArgumentException(
           list.file() + " has no codes and links. Name the file that `quorate roll issue` wrote.");
@@ -106,7 +116,31 @@ public final class MailMerge {
   }
 
   private void choose(Map<String, Member> chosen) {
-    only = chosen.values().stream().map(Member::id).collect(Collectors.toSet());
+    Set<String> ids = chosen.values().stream().map(Member::id).collect(Collectors.toSet());
+    only = member -> ids.contains(member.id());
+  }
+
+  /** Leaves out everyone else, by the places of their codes in the roll. */
+  public void restrictTo(BitSet codes) {
+    only = member -> codes.get(index(member));
+  }
+
+  boolean isRestricted() {
+    return only != null;
+  }
+
+  /** Whether it has as many codes as {@code roll issue} made. Call {@link #check} first. */
+  public boolean hasEveryCode() {
+    return hasCodes() && rows >= definition().members();
+  }
+
+  /** Sends this member no reminder, unless that holds her code. */
+  void leaveOut(String id, String email) {
+    withoutCode.add(idAndAddress(id, email));
+  }
+
+  private static String idAndAddress(String id, String email) {
+    return MemberIds.likeness(id) + " " + AddressCheck.hashOf(email);
   }
 
   /** The voting page, for a list with no links. */
@@ -127,12 +161,28 @@ public final class MailMerge {
 
   /** Leaves out those who vote meanwhile, by the places of their codes in the last column. */
   public void skipVoters() throws IOException {
-    placeColumn = list.headings().size() - 1;
+    placeColumn = headings.size() - 1;
   }
 
   /** From now on no code goes to an address that the register has corrected. */
   public void follow(CorrectedAddresses corrected) {
     corrections = corrected;
+  }
+
+  /** By this log of mails and the log of letters beside it. Empty unless it follows a register. */
+  public Optional<CodeDeliveries> deliveries(Path sentLog) throws IOException {
+    if (corrections == null) {
+      return Optional.empty();
+    }
+    SentCodes mails = SentCodes.in(sentLog, manifest);
+    return Optional.of(
+        new CodeDeliveries(
+            definition().members(),
+            mails,
+            SentCodes.in(SentCodes.lettersBeside(sentLog), manifest),
+            mails.knowsEveryone(),
+            corrections,
+            state()));
   }
 
   /** Which of two registrars sends these, for a list that does not say. */
@@ -145,12 +195,12 @@ public final class MailMerge {
   }
 
   void forEach(String what, Progress progress, MemberList.Visitor visitor) throws IOException {
-    Set<String> wanted = only;
+    Predicate<Member> wanted = only;
     steady.forEach(
         what,
         progress,
         member -> {
-          if (wanted == null || wanted.contains(member.id())) {
+          if (wanted == null || wanted.test(member)) {
             visitor.visit(member);
           }
         });
@@ -171,14 +221,15 @@ public final class MailMerge {
     boolean numbered = definition().registrars() == 2 && messages.asksFor("registrar");
     Map<String, Integer> unserved = new LinkedHashMap<>();
     used.addAll(messages.intended());
-    List<String> headings = list.headings();
+    rows = 0;
     forEach(
         "Checking the codes",
         progress,
         member -> {
           first = first == null ? member : first;
+          rows++;
           requireOwnCode(member);
-          requireUnedited(member, headings);
+          requireUnedited(member);
           if (numbered && !registrar(member).matches("[12]")) {
             throw new IllegalArgumentException(
                 "this election has two registrars, and %s does not say whose codes it holds. Give --registrar 1 or --registrar 2."
@@ -212,7 +263,7 @@ public final class MailMerge {
   }
 
   /** Only the register holds addresses. A mail needs only her e-mail address to be that one. */
-  private void requireUnedited(Member member, List<String> headings) {
+  private void requireUnedited(Member member) {
     if (!hasCodes() || !columns.has(AddressCheck.KEY)) {
       return;
     }
@@ -220,11 +271,7 @@ public final class MailMerge {
     String email = DisplayText.fromCell(member.email());
     String check =
         kind() == Kind.LETTER
-            ? AddressCheck.of(
-                code,
-                email,
-                new Details(
-                    headings, IntStream.range(0, headings.size()).mapToObj(member::cell).toList()))
+            ? AddressCheck.of(code, email, details(member))
             : AddressCheck.ofEmail(code, email);
     if (!cell(member, AddressCheck.KEY).startsWith(check)) {
       throw new IllegalArgumentException(
@@ -232,6 +279,20 @@ public final class MailMerge {
               "has an address that was changed in this file, where the help desk cannot see it. Give it with `quorate roll correct --codes %s`."
                   .formatted(list.file())));
     }
+  }
+
+  private Details details(Member member) {
+    return new Details(
+        headings, IntStream.range(0, headings.size()).mapToObj(member::cell).toList());
+  }
+
+  /** Her code, and the address that this kind of message takes it to. */
+  SentCodes.Code sentCode(Member member) {
+    return new SentCodes.Code(
+        index(member),
+        kind() == Kind.LETTER
+            ? AddressCheck.hashOf(details(member))
+            : AddressCheck.hashOf(DisplayText.fromCell(member.email())));
   }
 
   private void requireOwnCode(Member member) {
@@ -273,15 +334,27 @@ public final class MailMerge {
       if (linked.isPresent()) {
         return state.voted().get(linked.get().index()) ? Use.VOTED : byAddress(linked.get());
       }
-      return place(member).filter(state.voted()::get).isPresent() ? Use.VOTED : Use.LIVE;
+      if (place(member).filter(state.voted()::get).isPresent()) {
+        return Use.VOTED;
+      }
+      return wasSentNoCode(member) ? Use.NOT_SENT : Use.LIVE;
     }
     int index = index(member);
     if (state.revoked().get(index) || (corrections != null && corrections.isRevoked(index))) {
       return Use.REVOKED;
     }
-    return state.voted().get(index)
-        ? Use.VOTED
+    if (state.voted().get(index)) {
+      return Use.VOTED;
+    }
+    return wasSentNoCode(member) && !messages.asksFor("code") && !messages.asksFor("link")
+        ? Use.NOT_SENT
         : byAddress(new Issued(index, cell(member, "code"), cell(member, AddressCheck.KEY)));
+  }
+
+  private boolean wasSentNoCode(Member member) {
+    return !withoutCode.isEmpty()
+        && withoutCode.contains(
+            idAndAddress(DisplayText.fromCell(member.id()), DisplayText.fromCell(member.email())));
   }
 
   private Use byAddress(Issued row) throws IOException {

@@ -116,6 +116,19 @@ public final class MailReport {
     return !cutShort && toGo == 0 && missed.size() == withoutAddress.size();
   }
 
+  /** Whether everyone has had her turn, and somebody her message. */
+  synchronized boolean endsARound() {
+    return !cutShort && toGo == 0 && sent + sentBefore > 0;
+  }
+
+  public synchronized long sent() {
+    return sent;
+  }
+
+  public synchronized long sentBefore() {
+    return sentBefore;
+  }
+
   /** Brings the list of failures up to date, and returns the report on this list in words. */
   public synchronized String write(Path list) throws IOException {
     int kept = failures.write(Stream.concat(missed.values().stream(), untried.stream()).toList());

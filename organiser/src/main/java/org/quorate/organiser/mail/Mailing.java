@@ -114,8 +114,14 @@ public final class Mailing {
               FailureList.read(failures), log.hasAnySent(), merge.kind() == Messages.Kind.REMINDER);
       MessageKeys keys = new MessageKeys(merge, settings.round(), log);
       long[] due = {0};
+      log.noteElection(merge.manifest.idHex());
       merge.forEach(
-          "Counting the messages", progress, member -> due[0] += isDue(member, keys) ? 1 : 0);
+          "Counting the messages",
+          progress,
+          member -> {
+            due[0] += isDue(member, keys) ? 1 : 0;
+            keys.noteIfSentByEarlierRelease(member);
+          });
       if (due[0] > 0) {
         SmtpConnection first = connections.take();
         first.connect();
@@ -125,6 +131,9 @@ public final class Mailing {
             Forecast.of(
                 due[0], settings.perSecond(), Instant.now(), merge.state(), merge.definition()));
       }
+      if (merge.kind() == Messages.Kind.CODE && merge.hasEveryCode()) {
+        log.noteFact(SentCodes.EVERYONE);
+      }
       if (settings.resend() == Resend.ALL) {
         merge.forEach("", Progress.NONE, member -> log.forget(keys.of(member)));
       }
@@ -133,6 +142,9 @@ public final class Mailing {
         new Run(log, keys, connections, senders, report, task, say).sendAll();
       }
       pace.whyStopped().ifPresent(report::stopped);
+      if (merge.kind() == Messages.Kind.REMINDER && !merge.isRestricted() && report.endsARound()) {
+        log.noteFact(SentCodes.ROUND + settings.round());
+      }
       return report;
     }
   }
@@ -304,7 +316,7 @@ public final class Mailing {
         return;
       }
       if (attempt.ending() == Ending.SENT) {
-        log.noteEnd(key, State.SENT, whose);
+        keys.noteSent(member);
       } else if (attempt.ending() != Ending.UNKNOWN) {
         log.noteEnd(key, job.before == State.UNKNOWN ? State.UNKNOWN : State.FAILED, whose);
       }

@@ -1,5 +1,6 @@
 package org.quorate.organiser.mail;
 
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.UUID;
@@ -34,6 +35,26 @@ record MessageKeys(MailMerge merge, int round, SentLog log) {
                 () ->
                     SentLog.key(merge.manifest.idHex(), MemberIds.likeness(member.id()))
                         .toString());
+  }
+
+  void noteSent(Member member) throws IOException {
+    if (merge.kind() == Kind.CODE) {
+      log.noteSent(of(member), whose(member), merge.sentCode(member));
+    } else {
+      log.noteEnd(of(member), State.SENT, whose(member));
+    }
+  }
+
+  /** Those logs do not say whose code a message held, and only the file of codes can tell. */
+  void noteIfSentByEarlierRelease(Member member) throws IOException {
+    if (merge.kind() == Kind.CODE && log.lacksFact(of(member)) && before(member) == State.SENT) {
+      if (log.before(of(member)).isPresent()) {
+        noteSent(member);
+      } else {
+        // Version 1 has the message under another key, and it must not be counted twice.
+        log.noteFact(merge.sentCode(member).fact());
+      }
+    }
   }
 
   /** The state that earlier runs left. */

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,9 +33,9 @@ import org.quorate.tlog.Sha256;
 
 /**
  * What became of each message, so that a later run sends none twice. A line is a version, a state
- * and a message's key, or the voting page's address. A failure also says whose it is. The log holds
- * no member's name, address or code. One of an earlier version goes on in the latest, after a line
- * that says so.
+ * and a message's key, the voting page's address, or a fact for {@link SentCodes}. A failure also
+ * says whose it is. The log holds no member's name, address or code. One of an earlier version goes
+ * on in the latest, after a line that says so.
  */
 public final class SentLog implements AutoCloseable {
   /** From the least to the most that can have arrived. */
@@ -48,12 +49,18 @@ public final class SentLog implements AutoCloseable {
   }
 
   private static final String VERSION_1 = "quorate-sent-log/1";
-  private static final String LATEST = "quorate-sent-log/3";
-  private static final Set<String> LATER_VERSIONS = Set.of("quorate-sent-log/2", LATEST);
+  private static final String LATEST = "quorate-sent-log/4";
+  private static final Set<String> LATER_VERSIONS =
+      Set.of("quorate-sent-log/2", "quorate-sent-log/3", LATEST);
   private static final String SITE = "SITE ";
+
+  /** The facts after it are about this election. */
+  private static final String ELECTION = "ELECTION ";
+
   private static final Pattern MESSAGE =
       Pattern.compile(
-          "(UNSENT|FAILED|UNKNOWN|SENT) ([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})(?: (\\w+ [0-9a-f-]+))?");
+          "(UNSENT|FAILED|UNKNOWN|SENT) ([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})(?: (\\w+ [0-9a-f-]+)| (%s))?"
+              .formatted(SentCodes.FACT));
   private static final Pattern WITH_INDEX = Pattern.compile("\\w+ (\\d{1,9})");
 
   private final FileChannel channel;
@@ -72,6 +79,14 @@ public final class SentLog implements AutoCloseable {
   /** By whose it is, the last message that failed. */
   private final Map<String, UUID> lastFailure = new HashMap<>();
 
+  /** Earlier versions do not say whose code a message held. */
+  private boolean hasEarlierVersionsLines;
+
+  /** In a log with such lines, the messages whose lines do say it. */
+  private final Set<UUID> withFacts = new HashSet<>();
+
+  private BiConsumer<String, String> facts = (_, _) -> {};
+  private String election = "";
   private long lines;
   private boolean hasVersion1Keys;
   private String site = "";
@@ -118,6 +133,17 @@ public final class SentLog implements AutoCloseable {
       SentLog log = new SentLog(channel, null);
       var _ = log.read(file, (_, _) -> {});
       return Optional.of(log.site).filter(site -> !site.isEmpty());
+    }
+  }
+
+  /** Gives each fact with its election's id. It needs no lock, and there need be no such file. */
+  static void readFacts(Path file, BiConsumer<String, String> facts) throws IOException {
+    if (Files.isRegularFile(file)) {
+      try (FileChannel channel = FileChannel.open(file, READ)) {
+        SentLog log = new SentLog(channel, null);
+        log.facts = facts;
+        var _ = log.read(file, (_, _) -> {});
+      }
     }
   }
 
@@ -197,13 +223,24 @@ public final class SentLog implements AutoCloseable {
         version = line;
       } else if (LATER_VERSIONS.contains(version) && line.startsWith(SITE)) {
         site = line.substring(SITE.length());
+      } else if (version.equals(LATEST) && line.startsWith(ELECTION)) {
+        election = line.substring(ELECTION.length());
       } else if (whole > 0 && message.matches()) {
         UUID key = UUID.fromString(message.group(2));
         messages.accept(key, State.valueOf(message.group(1)));
         if (message.group(4) != null) {
           lastFailure.put(message.group(4), key);
         }
+        if (message.group(5) != null) {
+          facts.accept(election, message.group(5));
+          if (hasEarlierVersionsLines) {
+            withFacts.add(key);
+          }
+        }
         hasVersion1Keys |= version.equals(VERSION_1);
+        hasEarlierVersionsLines |= !version.equals(LATEST);
+      } else if (version.equals(LATEST) && SentCodes.FACT.matcher(line).matches()) {
+        facts.accept(election, line);
       } else {
         throw new IOException(
             "%s is damaged at byte %d, or is no log of sent mail. Without it, members could get a message twice."
@@ -254,9 +291,36 @@ public final class SentLog implements AutoCloseable {
     }
   }
 
+  /** Call it before any fact is noted. */
+  void noteElection(String id) throws IOException {
+    if (!id.equals(election)) {
+      election = id;
+      append(ELECTION + id);
+    }
+  }
+
+  void noteFact(String fact) throws IOException {
+    append(fact);
+  }
+
+  /** Whether an earlier version may have noted this message, and nothing has said whose it is. */
+  boolean lacksFact(UUID key) {
+    return hasEarlierVersionsLines && !withFacts.contains(key);
+  }
+
+  /** The same as {@link #noteEnd}, for a code that the server has taken. */
+  void noteSent(UUID key, String whose, SentCodes.Code code) throws IOException {
+    append(State.SENT + " " + key + " " + code.fact());
+    settleEarlier(key, whose);
+  }
+
   /** Notes how a message ended. It takes the place of one of hers that failed in an earlier run. */
   void noteEnd(UUID key, State state, String whose) throws IOException {
     append(state + " " + key + (state == State.FAILED ? " " + whose : ""));
+    settleEarlier(key, whose);
+  }
+
+  private void settleEarlier(UUID key, String whose) throws IOException {
     UUID earlier = lastFailure.get(whose);
     if (earlier != null && !earlier.equals(key) && before.get(earlier) == State.FAILED) {
       note(earlier, State.UNSENT);

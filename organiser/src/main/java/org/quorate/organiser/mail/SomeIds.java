@@ -14,8 +14,12 @@ final class SomeIds {
   private long count;
 
   void add(Member member) {
+    add(member.id());
+  }
+
+  void add(String id) {
     if (count++ < NAMED) {
-      first.add(member.id());
+      first.add(id);
     }
   }
 

@@ -40,7 +40,9 @@ public final class TypedWords {
 
   /** Whether one of the names has all the other's words, in any order. */
   public static boolean mayBeOneName(String one, String other) {
-    return of(one).containsAll(of(other)) || of(other).containsAll(of(one));
+    return of(one).containsAll(of(other))
+        || of(other).containsAll(of(one))
+        || Spellings.areOneName(one, other);
   }
 
   /** Whether it is more than a placeholder, such as a dash. */

@@ -22,6 +22,7 @@ public final class DeskJob implements Operator {
     RUNNING,
     ASKING,
     DONE,
+    PARTLY_DONE,
     FAILED,
     STOPPED
   }
@@ -32,6 +33,13 @@ public final class DeskJob implements Operator {
    * @param note how far it has come, or else its question or the cause of its failure
    */
   public record View(State state, List<String> lines, String note) {}
+
+  /** Ends a step that has done some of its work. */
+  static final class PartlyDone extends IllegalStateException {
+    PartlyDone(String whyNotAll) {
+      super(whyNotAll);
+    }
+  }
 
   interface Work {
     void run(DeskJob job) throws IOException, InterruptedException;
@@ -65,7 +73,7 @@ public final class DeskJob implements Operator {
         | IllegalStateException e) {
       // A file's failure has only the path as its message, and the cause as its class.
       end(
-          State.FAILED,
+          e instanceof PartlyDone ? State.PARTLY_DONE : State.FAILED,
           e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage()));
     } finally {
       end(State.FAILED, "internal error. The desk's output has the details.");

@@ -2,45 +2,64 @@ package org.quorate.organiser.prepare;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import org.quorate.organiser.mail.Letters;
+import org.quorate.organiser.mail.SentCodes;
 import org.quorate.organiser.mail.SingleMails;
 import org.quorate.organiser.registrar.CorrectedAddresses;
-import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Holder;
+import org.quorate.protocol.definition.Manifest;
 
 /** What a batch of letters was made from. Make it before them, so that it misses no change. */
 final class LetterSources {
   private final OfficeFolder folder;
+  private final Manifest manifest;
   private final CorrectedAddresses register;
   private final String electionFile;
-  private final Map<Integer, Optional<Holder>> changes;
+  private final Map<Integer, Holder> corrected;
+  private final Map<String, List<SentCodes.Code>> byFile = new HashMap<>();
 
   /** The roll indexes of the letters' codes. */
-  final BitSet codes = new BitSet();
+  private final BitSet codes = new BitSet();
 
+  private int letters;
   Instant deadline = Instant.MIN;
 
-  LetterSources(OfficeFolder folder, HelpDesk desk) throws IOException {
+  LetterSources(OfficeFolder folder, Manifest manifest, CorrectedAddresses register)
+      throws IOException {
     this.folder = folder;
-    register = new CorrectedAddresses(desk);
+    this.manifest = manifest;
+    this.register = register;
     electionFile = folder.text();
-    changes = register.changes();
+    corrected = register.changes().corrected();
+  }
+
+  void add(SentCodes.Code letter) {
+    byFile.computeIfAbsent(Letters.fileOf(letters++), _ -> new ArrayList<>()).add(letter);
+    codes.set(letter.index());
+  }
+
+  /** A letter that nobody has opened cannot have been printed, so it counts only from now. */
+  synchronized void noteOpened(String file) throws IOException {
+    List<SentCodes.Code> opened = byFile.get(file);
+    if (opened != null) {
+      SentCodes.noteLetters(folder.lettersLog, manifest, opened);
+      byFile.remove(file);
+    }
   }
 
   /** Whether each letter would still say the same, and nobody else has come to need one. */
   boolean areUnchanged(Instant deadlineNow) throws IOException {
-    Map<Integer, Optional<Holder>> now = register.changes();
+    CorrectedAddresses.Changes now = register.changes();
     return !deadlineNow.isAfter(deadline)
         && electionFile.equals(folder.text())
-        && now.entrySet().stream()
-            .filter(one -> !one.getValue().equals(changes.get(one.getKey())))
-            .noneMatch(
-                one ->
-                    codes.get(one.getKey())
-                        || one.getValue()
-                            .filter(member -> !SingleMails.canReach(member.email()))
-                            .isPresent());
+        && !codes.intersects(now.revoked())
+        && now.corrected().values().stream()
+            .filter(member -> !member.equals(corrected.get(member.index())))
+            .allMatch(member -> !codes.get(member.index()) && SingleMails.canReach(member.email()));
   }
 }

@@ -16,6 +16,7 @@ import org.quorate.base.Require;
 import org.quorate.client.site.Picture;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.mail.SentCodes;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.SectionNames;
 import org.quorate.organiser.registrar.RegisterFiles;
@@ -33,6 +34,7 @@ public final class OfficeFolder implements AutoCloseable {
   public final Path codes;
   public final Path sentLog;
   public final Path letters;
+  final Path lettersLog;
   public final Path preview;
   public final Path officerKeys;
 
@@ -69,6 +71,7 @@ public final class OfficeFolder implements AutoCloseable {
     codes = folder.resolve("codes.csv");
     sentLog = folder.resolve("mail.sent");
     letters = folder.resolve("letters");
+    lettersLog = SentCodes.lettersBeside(sentLog);
     preview = folder.resolve("preview");
     officerKeys = folder.resolve("officer.key");
     coordinators = folder.resolve("set-up");

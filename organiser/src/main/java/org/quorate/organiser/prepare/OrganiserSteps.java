@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.mail.CodeDeliveries;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Census;
 import org.quorate.organiser.members.MemberList;
@@ -56,6 +58,13 @@ public final class OrganiserSteps implements AutoCloseable {
     PUBLISH_RESULT
   }
 
+  /** Whose letters to make. Each is the key of its words. */
+  public enum LettersFor {
+    THOSE_WITHOUT_EMAIL,
+    THOSE_NOT_SENT,
+    ALL_MEMBERS
+  }
+
   /**
    * What only the person who starts the desk can set.
    *
@@ -81,7 +90,7 @@ public final class OrganiserSteps implements AutoCloseable {
   public final OfficeFolder folder;
   public final Settings settings;
   private final HelpDeskOpener opener;
-  private volatile @Nullable HelpDesk helpDesk;
+  private volatile @Nullable CodeRecords records;
   private volatile @Nullable LetterSources letters;
   private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
   private volatile String previewed = "";
@@ -351,7 +360,7 @@ public final class OrganiserSteps implements AutoCloseable {
         folder,
         settings,
         folder.manifest().orElseThrow(() -> new DeskRefusal(DeskRefusal.Reason.NOT_SET_UP)),
-        helpDesk);
+        records);
   }
 
   public synchronized DeskJob issueCodes() throws IOException {
@@ -367,9 +376,9 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   private void openToMembers() throws IOException {
-    if (helpDesk == null && folder.codesAreOut()) {
+    if (records == null && folder.codesAreOut()) {
       signed().writeSiteOnce();
-      helpDesk = opener.open(signed().messages(Kind.CODE));
+      records = new CodeRecords(folder, opener.open(signed().messages(Kind.CODE)));
     }
   }
 
@@ -385,12 +394,12 @@ public final class OrganiserSteps implements AutoCloseable {
     return start(Step.SEND_REMINDERS, job -> signed().sendReminders(perSecond, round, job));
   }
 
-  public DeskJob writeLetters(boolean everyone, List<String> address) {
+  public DeskJob writeLetters(LettersFor whom, List<String> address) {
     return start(
         Step.WRITE_LETTERS,
         job -> {
           letters = null;
-          letters = signed().writeLetters(everyone, address, job);
+          letters = signed().writeLetters(whom, address, job);
         });
   }
 
@@ -400,8 +409,28 @@ public final class OrganiserSteps implements AutoCloseable {
     return made != null && made.areUnchanged(deadline);
   }
 
+  /** Call it once the organiser has been given this whole file of the current letters. */
+  public void noteLettersOpened(String file) throws IOException {
+    LetterSources made = letters;
+    if (made != null) {
+      made.noteOpened(file);
+    }
+  }
+
+  /** Empty until the codes are out. */
+  public Optional<CodeDeliveries> deliveries(VotingState voting) throws IOException {
+    CodeRecords open = records;
+    return open == null ? Optional.empty() : Optional.of(open.deliveries(voting));
+  }
+
+  /** The reminder that comes next, or that was stopped before its end. */
+  public int nextRound() throws IOException {
+    CodeRecords open = records;
+    return open == null ? 1 : open.nextRound();
+  }
+
   public DeskJob deleteCodes() {
-    return start(Step.DELETE_CODES, _ -> signed().deleteCodes());
+    return start(Step.DELETE_CODES, job -> signed().deleteCodes(job));
   }
 
   public DeskJob closeEarly() {

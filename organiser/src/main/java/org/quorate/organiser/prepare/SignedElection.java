@@ -19,7 +19,6 @@ import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.orders.ClosingOrder;
-import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.ForkException;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.site.Explanations;
@@ -29,20 +28,19 @@ import org.quorate.election.OfficerKeyring;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.mail.CodeDeliveries;
+import org.quorate.organiser.mail.CodeDeliveries.Route;
 import org.quorate.organiser.mail.Letters;
 import org.quorate.organiser.mail.MailMerge;
 import org.quorate.organiser.mail.MailReport;
 import org.quorate.organiser.mail.Mailing;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.Messages.Kind;
-import org.quorate.organiser.mail.SentLog;
 import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.operators.Backup;
 import org.quorate.organiser.operators.WaitForMembers;
-import org.quorate.organiser.registrar.CorrectedAddresses;
 import org.quorate.organiser.registrar.Corrector;
-import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Registrar;
 import org.quorate.organiser.result.ElectionResult;
 import org.quorate.organiser.result.ResultFiles;
@@ -53,7 +51,7 @@ record SignedElection(
     OfficeFolder folder,
     OrganiserSteps.Settings settings,
     Manifest manifest,
-    @Nullable HelpDesk helpDesk) {
+    @Nullable CodeRecords records) {
   private interface MergeWork {
     void on(MailMerge merge) throws IOException;
   }
@@ -94,23 +92,29 @@ record SignedElection(
   }
 
   private void merge(Kind kind, DeskJob job, MergeWork work) throws IOException {
-    new Corrector(deskWithCodes(), folder.codes).catchUp();
+    new Corrector(withCodes().desk, folder.codes).catchUp();
     merge(folder.codes, kind, job, MailMerge::requireAddressChecks, work);
   }
 
-  private HelpDesk deskWithCodes() {
-    if (helpDesk == null || !Files.exists(folder.codes)) {
+  private CodeRecords open() {
+    if (records == null) {
+      throw new IllegalStateException("the codes have not been made yet.");
+    }
+    return records;
+  }
+
+  private CodeRecords withCodes() {
+    if (!Files.exists(folder.codes)) {
       throw new IllegalStateException("there is no file of codes.");
     }
-    return helpDesk;
+    return open();
   }
 
   private void merge(Path list, Kind kind, DeskJob job, MergeWork setUp, MergeWork work)
       throws IOException {
-    try (Network network = Directory.open(manifest, folder.election);
-        VotingWatch watch = VotingWatch.start(new BoardQuery(manifest, network), job::say)) {
+    try (VotingWatch watch = VotingWatch.start(open().desk.board(), job::say)) {
       MailMerge merge = new MailMerge(MemberList.of(list), manifest, messages(kind), watch);
-      merge.follow(new CorrectedAddresses(requireNonNull(helpDesk)));
+      merge.follow(open().register);
       setUp.on(merge);
       merge.check(job.progress()).forEach(job::say);
       work.on(merge);
@@ -146,60 +150,70 @@ record SignedElection(
 
   /** The register says who is waiting. The file of codes lacks late members and new codes. */
   void sendReminders(int perSecond, int round, DeskJob job) throws IOException {
-    if (helpDesk == null
-        || (Files.exists(folder.codes)
-            && !Files.exists(folder.letters)
-            && SentLog.countsIn(folder.sentLog).sent() == 0)) {
-      throw new IllegalStateException(
-          "no member has a code yet. Send the codes or print the letters first.");
-    }
     Messages words = messages(Kind.REMINDER);
     Path waiting = folder.uploads.resolve("waiting.csv");
     MergeWork setUp =
         merge -> {
           merge.useSite(settings.site());
           merge.skipVoters();
+          open().deliveries(merge.state()).applyTo(merge);
           if (words.asksFor("link") || words.asksFor("code")) {
             merge.useCodes(Stream.of(folder.codes).filter(Files::exists).toList());
           }
         };
+    MergeWork remind =
+        merge -> {
+          MailReport report =
+              send(mailing(merge, perSecond, round), "codes-reminders-failed.csv", job);
+          Require.that(
+              report.sent() > 0,
+              report.sentBefore() > 0
+                  ? "nothing was sent, since everyone has had reminder %d. For another, send reminder %d."
+                      .formatted(round, open().nextRound())
+                  : "nothing was sent: no member who waits has both an e-mail address and a code. Send the codes or print the letters first.");
+        };
     try {
-      if (helpDesk.saveWaitingToMerge(waiting) == 0) {
+      if (open().desk.saveWaitingToMerge(waiting) == 0) {
         job.say("Every member has voted.");
         return;
       }
-      merge(
-          waiting,
-          Kind.REMINDER,
-          job,
-          setUp,
-          merge -> send(mailing(merge, perSecond, round), "codes-reminders-failed.csv", job));
+      merge(waiting, Kind.REMINDER, job, setUp, remind);
     } finally {
       PendingFile.delete(waiting);
     }
   }
 
-  private void send(Mailing mailing, String failures, DeskJob job) throws IOException {
+  private MailReport send(Mailing mailing, String failures, DeskJob job) throws IOException {
     // The messages under way get their answers, so that none is left unknown.
     job.stopBy(() -> mailing.stop("stopped at the desk."));
     MailReport report =
         mailing.send(folder.sentLog, folder.resolve(failures), job.progress(), job::say);
     job.say(report.write(folder.codes));
-    Require.that(report.isComplete(), "some members were not reached.");
+    if (!report.isComplete()) {
+      String why = "some members were not reached.";
+      throw report.sent() > 0 ? new DeskJob.PartlyDone(why) : new IllegalStateException(why);
+    }
+    return report;
   }
 
-  LetterSources writeLetters(boolean everyone, List<String> address, DeskJob job)
+  LetterSources writeLetters(OrganiserSteps.LettersFor whom, List<String> address, DeskJob job)
       throws IOException {
-    LetterSources sources = new LetterSources(folder, deskWithCodes());
+    LetterSources sources = new LetterSources(folder, manifest, withCodes().register);
     merge(
         Kind.LETTER,
         job,
         merge -> {
+          CodeDeliveries deliveries = open().deliveries(merge.state());
+          if (whom == OrganiserSteps.LettersFor.THOSE_NOT_SENT) {
+            merge.restrictTo(deliveries.codes(Route.NOT_SENT));
+          }
           deleteLetters();
           sources.deadline = merge.state().deadline();
+          boolean anyAddress = whom != OrganiserSteps.LettersFor.THOSE_WITHOUT_EMAIL;
           job.say(
               Letters.write(
-                  merge, everyone, address, folder.letters, job.progress(), sources.codes::set));
+                  merge, anyAddress, address, folder.letters, job.progress(), sources::add));
+          deliveries.describeLackingLetters().ifPresent(job::say);
         });
     return sources;
   }
@@ -208,7 +222,19 @@ record SignedElection(
     PathUtils.deleteDirectory(PendingFile.createFolder(folder.letters));
   }
 
-  void deleteCodes() throws IOException {
+  /** No other copy of a code exists until it is sent, and the spares are too few to replace all. */
+  void deleteCodes(DeskJob job) throws IOException {
+    try (VotingWatch watch = VotingWatch.start(open().desk.board(), _ -> {})) {
+      Optional<String> notSent =
+          watch.get().closed() || !Files.exists(folder.codes)
+              ? Optional.empty()
+              : open().deliveries(watch.get()).describeNotSent();
+      if (notSent.isPresent()) {
+        job.say(notSent.get());
+        throw new IllegalStateException(
+            "nothing was deleted. Send these members their codes first, or make their letters and open each file.");
+      }
+    }
     deleteLetters();
     PendingFile.delete(folder.codes);
   }

@@ -2,6 +2,7 @@ package org.quorate.organiser.registrar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
 import java.util.Locale;
 import org.quorate.organiser.members.Headings;
 import org.quorate.organiser.members.MailAddress;
@@ -31,6 +32,24 @@ public final class AddressCheck {
   /** How the cell starts. */
   public static String ofEmail(String code, String email) {
     return letters(code, plain(email));
+  }
+
+  /** Tells, in a log that holds no address, whether a code went to this one. */
+  public static int hashOf(String email) {
+    return shortHash(plain(email));
+  }
+
+  /** The same for a postal address. */
+  public static int hashOf(Details details) {
+    return shortHash(details.postalWords());
+  }
+
+  private static int shortHash(String address) {
+    return ByteBuffer.wrap(Sha256.of(address.getBytes(UTF_8))).getInt();
+  }
+
+  public static boolean hasPostalColumns(Details details) {
+    return !details.postalHeadings().isEmpty();
   }
 
   static String plain(String email) {

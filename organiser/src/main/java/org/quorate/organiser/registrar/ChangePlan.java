@@ -16,6 +16,7 @@ import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Problems;
+import org.quorate.organiser.members.Spellings;
 import org.quorate.organiser.members.TypedWords;
 import org.quorate.organiser.registrar.Amender.Action;
 import org.quorate.organiser.registrar.Register.Change;
@@ -99,7 +100,7 @@ final class ChangePlan {
     boolean forMail = delivery.file().isPresent() || !delivery.isFinal();
     Likeness like =
         new Lookalikes(register)
-            .likenessWithNamesakes(
+            .likenessForNewcomers(
                 action == Action.ADD
                     ? members.stream().map(asked -> asked.over(standing(asked), banding)).toList()
                     : List.of());
@@ -359,7 +360,7 @@ final class ChangePlan {
   private void admit(Holder newcomer, Likeness like) {
     DisplayText.requireUngarbled(newcomer.id());
     List<Holder> others =
-        like.othersLikeOrNamed(newcomer).stream()
+        like.othersWhoMayBe(newcomer).stream()
             .filter(other -> !unlike.contains(other.id()))
             .toList();
     if (!others.isEmpty()) {
@@ -374,12 +375,11 @@ final class ChangePlan {
 
   /** An address that is in doubt cannot be compared, so a name alone must do. */
   private void requireNoNamesakeInDoubt(Holder newcomer) {
-    String name = Likeness.nameOf(newcomer);
     for (Holder other : register.journal().doubted().values()) {
       boolean mayBeTwice =
           other.id().equals(newcomer.id())
               ? !newcomer.givesAnAddress()
-              : Likeness.nameOf(other).equals(name)
+              : Spellings.areOneName(other.name(), newcomer.name())
                   && register.find(other.id()).filter(Holder::hasCode).isPresent();
       Require.that(
           !mayBeTwice,

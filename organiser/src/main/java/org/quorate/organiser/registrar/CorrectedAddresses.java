@@ -1,11 +1,12 @@
 package org.quorate.organiser.registrar;
 
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import org.quorate.client.reading.CredentialStates;
+import org.quorate.protocol.entries.Amendment;
 
 /**
  * Tells a mailer which rows of a file of codes have an address that the register has given up. It
@@ -13,28 +14,61 @@ import java.util.stream.Collectors;
  * Thread-safe.
  */
 public final class CorrectedAddresses {
+  /**
+   * What has changed since the codes were issued, by roll index. Nobody may change these.
+   *
+   * @param corrected each corrected member who holds a code, as she is now
+   * @param activated the spares that have gone to members
+   * @param unsent the spares that may not have left the register
+   */
+  public record Changes(
+      Map<Integer, Holder> corrected, BitSet revoked, BitSet activated, BitSet unsent) {}
+
   private final RegisterTurns turns;
   private Map<String, Object> readAt = Map.of();
-  private Map<Integer, Holder> byIndex = Map.of();
-  private Set<Integer> revoked = Set.of();
+  private Changes changes = new Changes(Map.of(), new BitSet(), new BitSet(), new BitSet());
 
   public CorrectedAddresses(HelpDesk desk) throws IOException {
     turns = desk.turns();
-    var _ = current();
+    var _ = changes();
   }
 
-  private synchronized Map<Integer, Holder> current() throws IOException {
+  public synchronized Changes changes() throws IOException {
     if (!readAt.equals(turns.touched())) {
       try (Register register = turns.openPatiently()) {
-        byIndex = register.correctedByIndex();
-        revoked =
-            register.journal().logged().stream()
-                .map(change -> change.holder().index())
-                .collect(Collectors.toSet());
+        Map<Integer, Holder> corrected = new HashMap<>(register.correctedByIndex());
+        corrected.remove(Amendment.NONE);
+        var states = new CredentialStates(false, new BitSet(), new BitSet(), new BitSet());
+        register.journal().logged().forEach(change -> change.markIn(states));
+        changes =
+            new Changes(corrected, states.revoked(), states.activated(), register.unsentSpares());
         readAt = turns.touched();
       }
     }
-    return byIndex;
+    return changes;
+  }
+
+  /** Visits the holders of these codes. It reads the whole register, unless all are spares. */
+  public void forEachHolder(BitSet codes, Consumer<Holder> visitor) throws IOException {
+    if (codes.isEmpty()) {
+      return;
+    }
+    Consumer<Holder> ifWanted =
+        member -> {
+          if (member.hasCode() && codes.get(member.index())) {
+            visitor.accept(member);
+          }
+        };
+    try (Register register = turns.openPatiently()) {
+      if (codes.nextSetBit(0) < turns.manifest.definition().members()) {
+        register.forEachMember(ifWanted::accept);
+      } else {
+        codes.stream()
+            .forEach(
+                code ->
+                    register.journal().holderOf(code).flatMap(register::find).ifPresent(ifWanted));
+      }
+    }
   }
 
   /**
@@ -44,27 +78,18 @@ public final class CorrectedAddresses {
    * @param byPost whether her postal address counts too
    */
   public boolean outdate(int index, String code, String check, boolean byPost) throws IOException {
-    Holder hers = current().get(index);
+    Holder hers = changes().corrected().get(index);
     if (hers == null) {
       return false;
     }
     return !check.startsWith(
-        byPost && !hers.details().postalHeadings().isEmpty()
+        byPost && AddressCheck.hasPostalColumns(hers.details())
             ? AddressCheck.of(code, hers.email(), hers.details())
             : AddressCheck.ofEmail(code, hers.email()));
   }
 
   /** Whether the register has seen this code revoked. No correction reaches its row any more. */
-  public synchronized boolean isRevoked(int index) throws IOException {
-    var _ = current();
-    return revoked.contains(index);
-  }
-
-  /** By roll index, each corrected member as she is now, and nobody for each revoked code. */
-  public synchronized Map<Integer, Optional<Holder>> changes() throws IOException {
-    Map<Integer, Optional<Holder>> all = new HashMap<>();
-    current().forEach((index, member) -> all.put(index, Optional.of(member)));
-    revoked.forEach(index -> all.put(index, Optional.empty()));
-    return all;
+  public boolean isRevoked(int index) throws IOException {
+    return changes().revoked().get(index);
   }
 }

@@ -16,11 +16,13 @@ import java.util.stream.Stream;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.Repeats;
+import org.quorate.organiser.members.Spellings;
 import org.quorate.organiser.members.TypedWords;
 
 /**
  * Finds the member whom a newcomer may be: one with a like id, or with her name and her e-mail or
- * postal address. Someone with her name alone may be she too, at a new address.
+ * postal address. Someone with her name alone may be she too, at a new address, and so may someone
+ * with her address alone, under a new name.
  */
 final class Likeness {
   /** A common name has thousands. The latest are shown, so one who was just added always is. */
@@ -28,17 +30,25 @@ final class Likeness {
 
   private final Map<String, List<Holder>> byTerm = new HashMap<>();
 
-  /** In the order in which they came. */
-  private final Map<String, SequencedMap<String, Holder>> byName = new HashMap<>();
+  /** By the letters of their names and by their addresses, in the order in which they came. */
+  private final Map<String, SequencedMap<String, Holder>> byNameOrAddress = new HashMap<>();
 
   Likeness(Stream<Holder> members) {
     members.forEach(this::add);
   }
 
   void add(Holder member) {
-    byName.computeIfAbsent(nameOf(member), _ -> new LinkedHashMap<>()).putLast(member.id(), member);
+    for (String key : keysOf(member)) {
+      byNameOrAddress.computeIfAbsent(key, _ -> new LinkedHashMap<>()).putLast(member.id(), member);
+    }
     termsOf(member)
         .forEach(term -> byTerm.computeIfAbsent(term, _ -> new ArrayList<>()).add(member));
+  }
+
+  private static List<String> keysOf(Holder member) {
+    return Stream.concat(addressesOf(member).stream(), Stream.of(Spellings.letters(member.name())))
+        .filter(key -> !key.isEmpty())
+        .toList();
   }
 
   private Stream<Holder> with(String term) {
@@ -55,19 +65,54 @@ final class Likeness {
     return termsOf(newcomer).stream().flatMap(this::with).filter(one -> ids.add(one.id())).toList();
   }
 
-  /** The same, and then those who have only her name. */
-  List<Holder> othersLikeOrNamed(Holder newcomer) {
-    List<Holder> others = new ArrayList<>(othersLike(newcomer));
-    Set<String> ids = new HashSet<>(Set.of(newcomer.id()));
-    others.forEach(one -> ids.add(one.id()));
-    SequencedMap<String, Holder> named = byName.get(nameOf(newcomer));
-    if (named != null && !nameOf(newcomer).isEmpty()) {
-      named.sequencedValues().reversed().stream()
-          .filter(one -> !ids.contains(one.id()))
+  /** The same, and then some of those who have only her address, or only her name. */
+  List<Holder> othersWhoMayBe(Holder newcomer) {
+    Map<String, Holder> others = new LinkedHashMap<>();
+    othersLike(newcomer).forEach(one -> others.put(one.id(), one));
+    for (String key : keysOf(newcomer)) {
+      byNameOrAddress.getOrDefault(key, new LinkedHashMap<>()).sequencedValues().reversed().stream()
+          .filter(one -> !one.id().equals(newcomer.id()) && !others.containsKey(one.id()))
+          .filter(one -> haveOneName(one, newcomer) || haveOneAddress(one, newcomer))
           .limit(NAMESAKES_SHOWN)
-          .forEach(others::add);
+          .toList()
+          .forEach(one -> others.put(one.id(), one));
     }
-    return others;
+    return List.copyOf(others.values());
+  }
+
+  static boolean haveOneName(Holder one, Holder other) {
+    return !Spellings.letters(one.name()).isEmpty()
+        && Spellings.areOneName(one.name(), other.name());
+  }
+
+  /**
+   * A street needs a number, and one of the two postal addresses must have all the other's words.
+   */
+  static boolean haveOneAddress(Holder one, Holder other) {
+    String email = AddressCheck.plain(one.email());
+    if (!email.isEmpty() && email.equals(AddressCheck.plain(other.email()))) {
+      return true;
+    }
+    if (numberedStreets(one).noneMatch(numberedStreets(other).toList()::contains)) {
+      return false;
+    }
+    List<String> words = postalParts(one);
+    List<String> others = postalParts(other);
+    return words.containsAll(others) || others.containsAll(words);
+  }
+
+  private static Stream<String> numberedStreets(Holder member) {
+    return streetsOf(member).filter(street -> street.chars().anyMatch(Character::isDigit));
+  }
+
+  /** Those beside her street, which may be written in several ways. */
+  private static List<String> postalParts(Holder member) {
+    Details details = member.details();
+    return details.postalHeadings().stream()
+        .map(details::get)
+        .filter(cell -> details.streets().noneMatch(street -> street.contains(cell)))
+        .map(cell -> String.join("", Spellings.parts(cell)))
+        .toList();
   }
 
   /** The terms of the index that a member shares with anyone whom she resembles. */
@@ -88,9 +133,11 @@ final class Likeness {
             other ->
                 (idTerm(other.id()).equals(idTerm(newcomer.id()))
                         ? " looks like"
-                        : Collections.disjoint(termsOf(other), termsOf(newcomer))
-                            ? " has the name of"
-                            : " has the name and address of")
+                        : !haveOneName(other, newcomer)
+                            ? " has the address of"
+                            : Collections.disjoint(addressesOf(other), addressesOf(newcomer))
+                                ? " has the name of"
+                                : " has the name and address of")
                     + " the member "
                     + DisplayText.quoted(other.id()))
         .collect(Collectors.joining(", and", DisplayText.quoted(newcomer.id()), "."));
@@ -98,9 +145,13 @@ final class Likeness {
 
   private static List<String> addressesOf(Holder member) {
     String email = MailAddress.in(member.email()).orElse("").toLowerCase(Locale.ROOT);
-    Stream<String> streets =
-        member.details().streets().map(street -> String.join("", TypedWords.of(street)));
-    return Stream.concat(Stream.of(email), streets).filter(address -> !address.isEmpty()).toList();
+    return Stream.concat(Stream.of(email), streetsOf(member))
+        .filter(address -> !address.isEmpty())
+        .toList();
+  }
+
+  private static Stream<String> streetsOf(Holder member) {
+    return member.details().streets().map(street -> String.join("", TypedWords.of(street)));
   }
 
   private static String person(Holder member, String address) {
@@ -108,7 +159,7 @@ final class Likeness {
   }
 
   /** A name's words may come in any order. */
-  static String nameOf(Holder member) {
+  private static String nameOf(Holder member) {
     String[] words = TypedWords.of(member.name()).toArray(String[]::new);
     Arrays.sort(words);
     return String.join(" ", words);

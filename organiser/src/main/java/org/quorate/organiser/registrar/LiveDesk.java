@@ -379,11 +379,11 @@ public final class LiveDesk implements AutoCloseable {
 
   /** The members whom a newcomer resembles, and then the newcomers who wait for approval. */
   private static List<Holder> othersLike(Holder newcomer, Register register) throws IOException {
-    Likeness like = new Lookalikes(register).likenessWithNamesakes(List.of(newcomer));
+    Likeness like = new Lookalikes(register).likenessForNewcomers(List.of(newcomer));
     register.journal().proposals().values().stream()
         .filter(one -> one.kind() == DeskProposal.Kind.ADDITION)
         .forEach(one -> like.add(one.member()));
-    return like.othersLikeOrNamed(newcomer);
+    return like.othersWhoMayBe(newcomer);
   }
 
   private static void requireAllShown(DeskProposal addition, List<Holder> others) {

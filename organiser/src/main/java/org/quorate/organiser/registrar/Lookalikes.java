@@ -30,19 +30,27 @@ record Lookalikes(Register register) {
                         .withId(register.journal().idToBe(change.holder().id()))));
   }
 
-  /** The same, with those who have only the name of one of these newcomers. */
-  Likeness likenessWithNamesakes(List<Holder> newcomers) throws IOException {
-    List<Holder> named = new ArrayList<>();
+  /** The same, with those who have only the name, or only an address, of one of these newcomers. */
+  Likeness likenessForNewcomers(List<Holder> newcomers) throws IOException {
+    List<Holder> others = new ArrayList<>();
     Set<String> searched = new HashSet<>();
     for (Holder newcomer : newcomers) {
-      String name = Likeness.nameOf(newcomer);
-      if (searched.add(name)) {
-        register.search(newcomer.name(), Integer.MAX_VALUE).members().stream()
-            .filter(one -> one.hasCode() && Likeness.nameOf(one).equals(name))
-            .forEach(named::add);
+      for (String query : queriesFor(newcomer)) {
+        if (searched.add(query)) {
+          register.search(query, Integer.MAX_VALUE).members().stream()
+              .filter(Holder::hasCode)
+              .forEach(others::add);
+        }
       }
     }
-    return new Likeness(Stream.concat(named.stream(), resembling(newcomers.stream())));
+    return new Likeness(Stream.concat(others.stream(), resembling(newcomers.stream())));
+  }
+
+  private static List<String> queriesFor(Holder newcomer) {
+    Stream<String> streets =
+        newcomer.details().streets().filter(street -> street.chars().anyMatch(Character::isDigit));
+    return Stream.concat(Stream.of(newcomer.name(), AddressCheck.plain(newcomer.email())), streets)
+        .toList();
   }
 
   /** A member with a code whose id is like this one. */

@@ -3,15 +3,20 @@ package org.quorate.organiser.registrar;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.organiser.members.MailAddress;
+import org.quorate.organiser.members.Spellings;
+import org.quorate.organiser.members.TypedWords;
 
 /**
  * Matches the members who have every word of a query in their id, name, address or other cells. The
- * start of a word is enough, but not the start of a number. An e-mail address must match whole.
+ * start of a word is enough, but not the start of a number. An e-mail address must match whole. It
+ * finds each of a name's {@link Spellings}, by asking the index for each in turn, and gives those
+ * with the typed one first.
  *
  * <p>In a locked register every word must. Hashes of words' starts would show the tree of them all,
  * from which names can be read letter by letter.
@@ -28,12 +33,29 @@ public final class MemberSearch {
 
   private final boolean wholeWords;
   private final String email;
-  private final List<String> wanted;
+
+  /** A match has every word of one of these readings of the query. */
+  private final Set<List<String>> wanted = new LinkedHashSet<>();
+
+  /** The index has a match under one of those or of these. */
+  private final Set<List<String>> cut = new LinkedHashSet<>();
 
   MemberSearch(String query, boolean wholeWords) {
     this.wholeWords = wholeWords;
-    email = MailAddress.in(query.strip()).orElse("");
-    wanted = SearchWords.ofQuery(query, wholeWords);
+    email =
+        MailAddress.in(query.strip())
+            .or(() -> MailAddress.in(Spellings.withPlainApostrophes(query.strip())))
+            .orElse("");
+    Set<List<String>> readings = new LinkedHashSet<>(List.of(TypedWords.of(query)));
+    if (email.isEmpty()) {
+      readings.addAll(Spellings.withEachApostrophe(query));
+      readings.addAll(Spellings.closedUp(Spellings.parts(query)));
+      Spellings.cut(Spellings.parts(query))
+          .forEach(words -> cut.add(SearchWords.ofQuery(words, wholeWords)));
+    }
+    readings.forEach(words -> wanted.add(SearchWords.ofQuery(words, wholeWords)));
+    cut.removeAll(wanted);
+    wanted.remove(List.<String>of());
   }
 
   /** All that the index has for a member. A change to this needs a new format of the register. */
@@ -75,13 +97,13 @@ public final class MemberSearch {
     return words;
   }
 
-  /** Terms that every match has. */
-  private List<String> terms() {
+  /** Terms that every match of this reading has. */
+  private List<String> terms(List<String> reading) {
     if (!email.isEmpty()) {
       return List.of(mailTerm(email));
     }
     List<String> terms = new ArrayList<>();
-    for (String word : wanted) {
+    for (String word : reading) {
       if (wholeWords || endsWithDigit(word)) {
         terms.add(word + ".");
       } else {
@@ -91,12 +113,24 @@ public final class MemberSearch {
     return terms;
   }
 
-  /** It gives up once it has read {@code effort} members. */
+  /** It gives a reading up once it has read {@code effort} members for it. */
   Found in(RegisterTables tables, int most, int effort) throws IOException {
+    Set<Holder> found = new LinkedHashSet<>();
+    boolean hasMore = false;
+    for (List<String> reading : Stream.concat(wanted.stream(), cut.stream()).toList()) {
+      if (!hasMore) {
+        Found some = with(tables, terms(reading), most, effort);
+        found.addAll(some.members);
+        hasMore = found.size() > most || (some.hasMore && wanted.contains(reading));
+      }
+    }
+    return new Found(found.stream().limit(most).toList(), hasMore);
+  }
+
+  private Found with(RegisterTables tables, List<String> all, int most, int effort)
+      throws IOException {
     // The index walks the whole list of each term, which for "road" is millions long. So it is
-    // first
-    // asked for the other terms alone. Every candidate is checked anyway.
-    List<String> all = terms();
+    // first asked for the other terms alone. Every candidate is checked anyway.
     List<String> rare = new ArrayList<>();
     for (String term : all) {
       if (all.size() == 1 || !tables.isCommon(term)) {
@@ -116,7 +150,7 @@ public final class MemberSearch {
       throws IOException {
     List<Holder> found = new ArrayList<>();
     int[] read = {0};
-    if (!wanted.isEmpty()) {
+    if (!terms.isEmpty()) {
       tables.candidates(
           terms,
           member -> {
@@ -135,12 +169,28 @@ public final class MemberSearch {
           || member.details().cells().stream().anyMatch(email::equalsIgnoreCase);
     }
     List<String> words = wordsOf(member, wholeWords);
-    for (String part : wanted) {
-      boolean whole = wholeWords || endsWithDigit(part);
-      if (whole ? !words.contains(part) : words.stream().noneMatch(w -> w.startsWith(part))) {
-        return false;
-      }
+    if (hasOneOf(wanted, words)) {
+      return true;
     }
-    return !wanted.isEmpty();
+    // The two pieces of a word that was cut must be neighbours in one of her cells.
+    return hasOneOf(cut, words)
+        && hasOneOf(
+            wanted,
+            Stream.concat(
+                    words.stream(),
+                    Stream.concat(Stream.of(member.name()), member.details().cells().stream())
+                        .flatMap(cell -> Spellings.runs(cell).stream()))
+                .toList());
+  }
+
+  private boolean hasOneOf(Set<List<String>> readings, List<String> words) {
+    return readings.stream()
+        .anyMatch(reading -> reading.stream().allMatch(part -> has(part, words)));
+  }
+
+  private boolean has(String part, List<String> words) {
+    return wholeWords || endsWithDigit(part)
+        ? words.contains(part)
+        : words.stream().anyMatch(word -> word.startsWith(part));
   }
 }

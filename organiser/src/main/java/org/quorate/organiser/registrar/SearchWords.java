@@ -37,9 +37,11 @@ final class SearchWords {
     return words;
   }
 
-  static List<String> ofQuery(String query, boolean wholeWords) {
-    List<String> words = TypedWords.of(query);
-    return wholeWords || !mayBeUnspaced(query) ? words : pieces(composed(words), 2);
+  /** The words of one reading of a query. */
+  static List<String> ofQuery(List<String> words, boolean wholeWords) {
+    return wholeWords || words.stream().noneMatch(SearchWords::mayBeUnspaced)
+        ? words
+        : pieces(composed(words), 2);
   }
 
   private static boolean mayBeUnspaced(String text) {

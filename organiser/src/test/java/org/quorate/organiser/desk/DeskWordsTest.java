@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.quorate.organiser.mail.CodeDeliveries;
 import org.quorate.organiser.prepare.DeskJob;
 import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.registrar.CodeState;
@@ -21,6 +22,8 @@ class DeskWordsTest {
               Staff.Role.values(),
               OrganiserSteps.Step.values(),
               DeskJob.State.values(),
+              OrganiserSteps.LettersFor.values(),
+              CodeDeliveries.Route.values(),
               DeskRefusal.Reason.values(),
               DeskBook.Act.values(),
               DeskBook.Ending.values())

@@ -28,24 +28,50 @@ class FrozenSentLogTest {
   void eachKindOfMessageAndEachState(@TempDir Path folder) throws IOException {
     try (SentLog log = SentLog.open(folder.resolve("sent"))) {
       log.noteSite("https://vote.example.org/");
+      log.noteElection(ElectionFolder.readManifest(FROZEN.resolve("election")).idHex());
+      log.noteFact(SentCodes.EVERYONE);
       for (Messages.Kind kind : Messages.Kind.values()) {
         for (State state : State.values()) {
           MessageKeys keys = keys(kind, log);
-          log.noteEnd(keys.of(firstMember()), state, keys.whose(firstMember()));
+          if (state == State.SENT) {
+            keys.noteSent(firstMember());
+          } else {
+            log.noteEnd(keys.of(firstMember()), state, keys.whose(firstMember()));
+          }
         }
       }
+      log.noteFact(SentCodes.ROUND + 1);
     }
     assertEquals(
         Files.readString(FROZEN.resolve("sent")), Files.readString(folder.resolve("sent")));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sent-1", "sent-2"})
+  @ValueSource(strings = {"sent-1", "sent-2", "sent-3"})
   void aLogOfAnEarlierVersionStillKnowsHerMessage(String name, @TempDir Path folder)
       throws IOException {
     try (SentLog log = SentLog.open(Files.copy(FROZEN.resolve(name), folder.resolve("sent")))) {
       assertEquals(State.SENT, keys(Messages.Kind.CODE, log).before(firstMember()));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sent-1", "sent-2", "sent-3"})
+  void theNextMailingNotesWhoseCodeSuchAMessageHeld(String name, @TempDir Path folder)
+      throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(FROZEN.resolve("election"));
+    Path file = Files.copy(FROZEN.resolve(name), folder.resolve("sent"));
+    for (int run = 0; run < 2; run++) {
+      try (SentLog log = SentLog.open(file)) {
+        log.noteElection(manifest.idHex());
+        keys(Messages.Kind.CODE, log).noteIfSentByEarlierRelease(firstMember());
+      }
+    }
+    assertEquals("{2}", SentCodes.in(file, manifest).indexes().toString());
+    assertEquals(
+        name.equals("sent-1") ? 2 : 1,
+        Files.readAllLines(file).stream().filter(SentCodes.FACT.asPredicate()).count());
+    assertEquals(SentLog.countsIn(FROZEN.resolve(name)), SentLog.countsIn(file));
   }
 
   private MessageKeys keys(Messages.Kind kind, SentLog log) throws IOException {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.organiser.Database;
 
 class MemberSearchTest {
+  private static final Comparator<Holder> BY_CODE = Comparator.comparing(Holder::index);
+
   private final Random random = new Random(7);
 
   private String word() {
@@ -55,8 +58,8 @@ class MemberSearchTest {
         for (String query : List.of(start, member.email(), member.details().get("Town"), word())) {
           MemberSearch search = new MemberSearch(query, tables.key.isLocked());
           assertEquals(
-              members.values().stream().filter(search::matches).toList(),
-              search.in(tables, 1000, 1000).members(),
+              members.values().stream().filter(search::matches).sorted(BY_CODE).toList(),
+              search.in(tables, 1000, 1000).members().stream().sorted(BY_CODE).toList(),
               query);
         }
       }
@@ -72,6 +75,10 @@ class MemberSearchTest {
           Di O'Dale    | dale      | true  | true
           Di O’Dale    | odale     | true  | true
           Di ODale     | O'Dale    | true  | true
+          Di O´Dale    | O'Dale    | true  | true
+          Di O´Dale    | odale     | true  | true
+          Di ODale     | O Dale    | true  | true
+          Alan Davies  | ada       | false | false
           Di Tisdale   | dale      | false | false
           Léa Lebœuf   | Leboeuf   | true  | true
           Kjaergaard   | KJÆRGAARD | true  | true

@@ -1,6 +1,8 @@
 package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.organiser.members.Spellings;
 import org.quorate.organiser.members.TypedWords;
 
 /** However her name is typed, she is one person. */
@@ -22,6 +25,66 @@ class SpellingsTest {
     Holder again =
         Holder.named("N1", "Lea LEBOEUF", "m1@example.org").with(Map.of("Branch", "North"));
     assertRefused("the member \"M1\"", () -> roll.amend(Amender.Action.ADD, again));
+  }
+
+  private static final List<String> MARKS =
+      List.of(
+          "'", "’", "‘", "´", "`", "′", "ʼ", "ʻ", "ʿ", "＇", "-", "–", " ", "' ", "\u00ad", "\u200b",
+          "");
+
+  private static Holder newcomer(String name, String email, String street, String town) {
+    return Holder.named("N1", name, email)
+        .with(Map.of("Branch", "North", "Street", street, "Town", town));
+  }
+
+  /** B2044. */
+  @Test
+  void anyMarkInHerNameFindsHerAndRefusesASecondCode(@TempDir Path dir) throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 1);
+    HelpDesk desk = roll.desk(1);
+    Amender add = new Amender(desk, Amender.Action.ADD, Amender.Permit.NONE, null);
+    for (String stored : MARKS) {
+      roll.correct(Holder.named("M1", "Sean O" + stored + "Dale", ""));
+      for (String typed : MARKS) {
+        if (stored.equals("ʿ") && !typed.matches("['’‘´`′ʼʻʿ＇]")) {
+          continue; // The index has this one as a letter, so only an apostrophe stands for it.
+        }
+        String name = "O" + typed + "DALE, Sean";
+        String pair = "\"" + stored + "\" typed as \"" + typed + "\"";
+        assertTrue(desk.lookUp(name).getFirst().startsWith("\"M1\""), pair);
+        assertRefused(
+            "has the name of the member \"M1\"",
+            () -> add.run(List.of(newcomer(name, "new@example.org", "", "")), _ -> {}));
+      }
+    }
+    assertEquals(0, roll.board.amendments());
+  }
+
+  @Test
+  void anAddressThatIsAMembersIsADoubtUnderAnyName(@TempDir Path dir) throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 1);
+    for (Holder again :
+        List.of(
+            newcomer("Jo Other", "M2@Example.org", "", ""),
+            newcomer("Jo Other", "Jo <m2@example.org\u200b>", "", ""),
+            newcomer("", "m2@example.org", "", ""),
+            newcomer("Jo Other", "", "2, PEAR LANE", "leeds"))) {
+      assertRefused(
+          "has the address of the member \"M2\"", () -> roll.amend(Amender.Action.ADD, again));
+      try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+        assertRefused(
+            "LIKE_A_MEMBER", () -> desk.propose(DeskProposal.addition("carl", again, List.of())));
+      }
+    }
+    Holder elsewhere = newcomer("Jo Other", "jo@example.org", "2 Pear Lane", "York");
+    assertEquals(1, roll.amend(Amender.Action.ADD, elsewhere).done().size());
+  }
+
+  @Test
+  void anAnagramIsAnotherName() {
+    assertTrue(Spellings.areOneName("Anne-Marie Mc Donald", "MCDONALD Annemarie"));
+    assertFalse(Spellings.areOneName("Amy Lee", "May Lee"));
+    assertFalse(Spellings.areOneName("Member 12", "Member 21"));
   }
 
   @Test
