@@ -100,6 +100,13 @@ final class DeskOptions {
           "Where staff connect. Any but this machine's own needs --certificate. Default: 127.0.0.1:8100.")
   private String listen = "127.0.0.1:8100";
 
+  @Option(
+      names = "--staff-url",
+      paramLabel = "URL",
+      description =
+          "The address that staff open, if a proxy on this machine passes it to --listen.")
+  private @Nullable URI staffUrl;
+
   @Option(names = "--certificate", paramLabel = "FILE", description = "The PEM chain for HTTPS.")
   private @Nullable Path chain;
 
@@ -129,14 +136,11 @@ final class DeskOptions {
   DeskService.Settings settings(Path sentLog) throws IOException {
     Require.that(portal == null || membersUrl != null, "--portal needs --members-url.");
     Require.that((chain == null) == (key == null), "--certificate goes with --certificate-key.");
-    Require.that(
-        membersUrl == null
-            || membersUrl
-                .toString()
-                .matches("(https://[^/?#@]+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?)/?"),
-        "give --members-url as in https://help.example.org/, with no path.");
+    requireOrigin("--members-url", membersUrl);
+    requireOrigin("--staff-url", staffUrl);
     return new DeskService.Settings(
         socket(listen),
+        staffUrl,
         membersUrl == null
             ? null
             : new DeskService.ForMembers(
@@ -145,9 +149,23 @@ final class DeskOptions {
                         membersListen,
                         "127.0.0.1:" + (membersUrl.getPort() < 0 ? 8101 : membersUrl.getPort()))),
                 membersUrl,
-                portal == null ? null : new Portal(portal.client(), membersUrl)),
+                portal == null
+                    ? null
+                    : new Portal(
+                        portal.client(),
+                        membersUrl,
+                        text -> System.err.println("warning: " + text))),
         chain == null || key == null ? null : new PublicCertificate(chain, key),
         sentLog);
+  }
+
+  private static void requireOrigin(String option, @Nullable URI address) {
+    Require.that(
+        address == null
+            || address
+                .toString()
+                .matches("(https://[^/?#@]+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?)/?"),
+        "give " + option + " as in https://help.example.org/, with no path.");
   }
 
   private static InetSocketAddress socket(String address) {

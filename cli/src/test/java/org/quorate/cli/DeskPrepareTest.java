@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -104,6 +105,7 @@ class DeskPrepareTest extends ServedDeskFixture {
       assertHolds("publish the result: Failed", organiser.get("/prepare/result"));
       assertHolds("tick the box", press(organiser, "result", "close_early"));
       assertHolds("Closed:", press(organiser, "result", "close_early", "sure", "on"));
+      assertFalse(organiser.page.contains("close_early"), "it still offers to close");
       small.awaitStatus("3 of 3 authorities have opened");
       assertHolds("3 of 5 members", press(organiser, "result", "publish_result"));
       small.stop("a1", "a2", "a3", "r1", "r2", "r3", "r4");
@@ -190,6 +192,13 @@ class DeskPrepareTest extends ServedDeskFixture {
         SmallElection.inMinutes(60),
         "question1_text",
         "A shed?");
+    String opens = requireNonNull(organiser.fields.get("opens"));
+    String warning = "voting opens has passed";
+    assertHolds(warning, press(organiser, "election", "save_form", "opens", "2020-01-01 09:00"));
+    assertHolds(warning, organiser.get("/prepare/setup"));
+    press(organiser, "election", "save_form", "opens", SmallElection.inMinutes(30));
+    assertFalse(organiser.page.contains(warning));
+    press(organiser, "election", "save_form", "opens", opens);
     assertHolds("part of the postal address", press(organiser, "preview", "make_preview"));
     assertHolds("name=\"address\"", organiser.page);
     press(organiser, "preview", "make_preview", "address", "Street, Town");

@@ -7,17 +7,25 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import org.apache.commons.codec.digest.DigestUtils;
 
 /** Counts tries by network address, in spans of ten minutes. An IPv6 /64 is one address. */
 final class Attempts {
   private static final Duration SPAN = Duration.ofMinutes(10);
 
-  /** Past this many in one span, new addresses are refused. */
-  private static final int MAX_ADDRESSES = 100_000;
+  /** Past this many counts in one span, a try that has none yet is refused. */
+  private static final int MAX_COUNTS = 100_000;
+
+  /** The same for one address, so that it cannot use up those of others. */
+  static final int MAX_COUNTS_OF_AN_ADDRESS = 256;
 
   private final int most;
   private final InstantSource clock;
-  private final Map<String, Integer> tries = new HashMap<>();
+
+  /** By address, and then by the hash of what was tried. */
+  private final Map<String, Map<String, Integer>> tries = new HashMap<>();
+
+  private int counts;
   private Instant spanEnds = Instant.MIN;
 
   Attempts(int most, InstantSource clock) {
@@ -29,22 +37,33 @@ final class Attempts {
   synchronized boolean allow(InetAddress from, String what) {
     if (clock.instant().isAfter(spanEnds)) {
       tries.clear();
+      counts = 0;
       spanEnds = clock.instant().plus(SPAN);
     }
-    String key = key(from, what);
-    return (tries.size() < MAX_ADDRESSES || tries.containsKey(key))
-        && tries.merge(key, 1, Integer::sum) <= most;
+    Map<String, Integer> own = tries.getOrDefault(key(from), new HashMap<>());
+    String hash = DigestUtils.sha256Hex(what);
+    if (!own.containsKey(hash)) {
+      if (counts == MAX_COUNTS || own.size() == MAX_COUNTS_OF_AN_ADDRESS) {
+        return false;
+      }
+      counts++;
+      tries.put(key(from), own);
+    }
+    return own.merge(hash, 1, Integer::sum) <= most;
   }
 
   synchronized void forget(InetAddress from, String what) {
-    tries.remove(key(from, what));
+    Map<String, Integer> own = tries.get(key(from));
+    if (own != null && own.remove(DigestUtils.sha256Hex(what)) != null) {
+      counts--;
+      if (own.isEmpty()) {
+        tries.remove(key(from));
+      }
+    }
   }
 
-  private static String key(InetAddress from, String what) {
+  private static String key(InetAddress from) {
     byte[] address = from.getAddress();
-    // One address can fill only 256 places, whatever it tries.
-    return HexFormat.of().formatHex(address, 0, Math.min(8, address.length))
-        + " "
-        + (what.hashCode() & 255);
+    return HexFormat.of().formatHex(address, 0, Math.min(8, address.length));
   }
 }

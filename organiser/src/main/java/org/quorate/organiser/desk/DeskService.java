@@ -37,11 +37,13 @@ public final class DeskService implements AutoCloseable {
   /**
    * Where the desk listens.
    *
+   * @param staffAddress where staff reach it, if a proxy is in front
    * @param members for "Send my code again", if it is offered
    * @param sentLog the log of {@code mail send}
    */
   public record Settings(
       InetSocketAddress staff,
+      @Nullable URI staffAddress,
       @Nullable ForMembers members,
       @Nullable PublicCertificate certificate,
       Path sentLog) {}
@@ -68,7 +70,7 @@ public final class DeskService implements AutoCloseable {
     backup.level();
     opened.push(backup::level);
     pages = new StaffPages(book, backup, clock);
-    staff = new WebFront(settings.staff, settings.certificate, pages);
+    staff = new WebFront(settings.staff, settings.staffAddress, settings.certificate, pages);
   }
 
   /**
@@ -118,7 +120,10 @@ public final class DeskService implements AutoCloseable {
           new LostCodePages(work, settings.members.address, settings.members.portal, clock);
       opened.push(lostCodes::close);
       var once = new RepeatedPosts(clock).around(lostCodes);
-      opened.push(new WebFront(settings.members.listen, settings.certificate, once)::close);
+      opened.push(
+          new WebFront(
+                  settings.members.listen, settings.members.address, settings.certificate, once)
+              ::close);
     }
     DeskWatch watch =
         new DeskWatch(live, book, backup, new StatusProbe(manifest, nodes), settings.sentLog);

@@ -17,6 +17,7 @@ import org.quorate.group.Entropy;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Allowance;
+import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.members.MemberIds;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.CodeState;
@@ -84,12 +85,9 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
       case "POST /" -> ask(call);
       case "GET /confirm", "POST /confirm" -> confirm(call);
       case "POST /vote" -> vote(call);
-      case String route when portal != null && route.equals("GET /portal") -> {
-        String cookie = HexFormat.of().formatHex(Entropy.bytes(32));
-        call.setCookieForReturn(COOKIE, cookie);
-        call.redirect(portal.signInPage(cookie).toASCIIString());
-      }
-      case String route when portal != null && route.equals("GET " + Portal.RETURN_PATH) ->
+      case String route when portal != null && route.equals("GET /portal") -> sendTo(call, portal);
+      case String route
+          when portal != null && !call.isHead() && route.equals("GET " + Portal.RETURN_PATH) ->
           welcome(call, portal);
       default -> say(call, 404, "no_page");
     }
@@ -98,6 +96,26 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
   private static void say(PageCall call, int status, String key) throws IOException {
     call.model.put(status == 200 ? "news" : "problem", call.words.get(key));
     call.show(status, "lost_code");
+  }
+
+  private static void sendTo(PageCall call, Portal portal) throws IOException {
+    // Another tab may be signing in under the cookie that she has.
+    String cookie =
+        call.cookie(COOKIE).matches("[0-9a-f]{64}")
+            ? call.cookie(COOKIE)
+            : HexFormat.of().formatHex(Entropy.bytes(32));
+    Optional<URI> page = portal.signInPage(cookie);
+    if (page.isEmpty()) {
+      sayOfPortal(call, 503, "portal_down");
+      return;
+    }
+    call.setCookieForReturn(COOKIE, cookie);
+    call.redirect(page.get().toASCIIString());
+  }
+
+  private static void sayOfPortal(PageCall call, int status, String key) throws IOException {
+    call.model.put("signsInAgain", true);
+    say(call, status, key);
   }
 
   private void ask(PageCall call) throws IOException {
@@ -112,19 +130,18 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
   }
 
   private List<Holder> named(String typed) throws IOException {
+    Optional<String> address = MailAddress.typed(typed);
     return work.live().search(typed).members().stream()
         .filter(
             member ->
-                member.email().equalsIgnoreCase(typed)
+                address.filter(member.email()::equalsIgnoreCase).isPresent()
                     || MemberIds.likeness(member.id()).equals(MemberIds.likeness(typed)))
         .toList();
   }
 
   private void mailLinks(String typed) {
     try {
-      List<Holder> asTyped = named(typed);
-      // A phone's keyboard curls an apostrophe.
-      for (Holder member : asTyped.isEmpty() ? named(typed.replaceAll("[‘’]", "'")) : asTyped) {
+      for (Holder member : named(typed)) {
         try {
           mailLink(member.id());
         } catch (DeskRefusal refusal) {
@@ -202,7 +219,7 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
       LOG.warn("a sign-in at the portal failed: {}", e.getMessage());
     }
     if (id.isEmpty()) {
-      say(call, 403, "portal_failed");
+      sayOfPortal(call, 403, "portal_failed");
       return;
     }
     attempts.forget(call.from(), COOKIE);
@@ -221,7 +238,7 @@ final class LostCodePages implements WebFront.Pages, AutoCloseable {
     Holder member = byPortal.holder(call).orElse(null);
     List<Amender.NewCode> made = new ArrayList<>();
     if (member == null) {
-      say(call, 403, "portal_failed");
+      sayOfPortal(call, 403, "portal_failed");
     } else if (replace(call, Act.PORTAL_CODE, member, () -> made.add(work.replaceToShow(member)))) {
       Amender.NewCode fresh = made.getFirst();
       String link = work.mails().linkTo(fresh);

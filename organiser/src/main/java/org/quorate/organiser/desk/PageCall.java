@@ -6,7 +6,6 @@ import com.samskivert.mustache.Escapers;
 import com.samskivert.mustache.Mustache;
 import com.samskivert.mustache.Template;
 import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpsExchange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -59,12 +58,19 @@ final class PageCall {
   final Map<String, Object> model = new HashMap<>();
 
   private final HttpExchange exchange;
+  private final boolean isSecure;
   private final Map<String, String> fields;
   private Map<String, Path> files = Map.of();
   private Consumer<PageAnswer> told = _ -> {};
   private boolean isUnsaved;
 
-  PageCall(HttpExchange exchange, Map<String, String> fields, Optional<Definition> election) {
+  /** {@code isSecure} is whether the browser uses TLS, which a proxy may end. */
+  PageCall(
+      HttpExchange exchange,
+      boolean isSecure,
+      Map<String, String> fields,
+      Optional<Definition> election) {
+    this.isSecure = isSecure;
     this.exchange = exchange;
     this.fields = fields;
     words =
@@ -166,9 +172,13 @@ final class PageCall {
     return exchange.getRequestURI().getRawPath();
   }
 
-  /** As in {@code GET /member}. */
+  boolean isHead() {
+    return exchange.getRequestMethod().equals("HEAD");
+  }
+
+  /** As in {@code GET /member}, which it is for HEAD too. */
   String route() {
-    return exchange.getRequestMethod() + " " + path();
+    return (isHead() ? "GET" : exchange.getRequestMethod()) + " " + path();
   }
 
   /** Empty if there is none. */
@@ -184,13 +194,9 @@ final class PageCall {
     return Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(name), "");
   }
 
-  private boolean isSecure() {
-    return exchange instanceof HttpsExchange;
-  }
-
   /** Cookies do not tell ports apart, and two desks may share a host. */
   private String cookieName(String name) {
-    return (isSecure() ? "__Host-" : "")
+    return (isSecure ? "__Host-" : "")
         + "quorate-"
         + exchange.getLocalAddress().getPort()
         + "-"
@@ -227,7 +233,7 @@ final class PageCall {
         .add(
             "Set-Cookie",
             "%s=%s; Path=/; HttpOnly; SameSite=%s%s"
-                .formatted(cookieName(name), value, sameSite, isSecure() ? "; Secure" : ""));
+                .formatted(cookieName(name), value, sameSite, isSecure ? "; Secure" : ""));
   }
 
   void show(String page) throws IOException {

@@ -1,9 +1,7 @@
 package org.quorate.organiser.desk;
 
 import com.nimbusds.jose.JOSEException;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.proc.BadJOSEException;
-import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.oauth2.sdk.AuthorizationCode;
 import com.nimbusds.oauth2.sdk.AuthorizationCodeGrant;
 import com.nimbusds.oauth2.sdk.GeneralException;
@@ -11,11 +9,9 @@ import com.nimbusds.oauth2.sdk.ResponseType;
 import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
 import com.nimbusds.oauth2.sdk.TokenResponse;
-import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
 import com.nimbusds.oauth2.sdk.auth.Secret;
 import com.nimbusds.oauth2.sdk.http.HTTPRequest;
 import com.nimbusds.oauth2.sdk.id.ClientID;
-import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.oauth2.sdk.id.State;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
@@ -23,8 +19,6 @@ import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.Nonce;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
-import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
-import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -32,20 +26,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.election.SmallFile;
 
 /**
  * The organisation's own sign-in, by OpenID Connect's code flow with PKCE. A sign-in's state, nonce
- * and verifier all derive from one cookie, so the desk stores nothing for it.
+ * and verifier all derive from the browser's cookie and a random name that the state carries. So
+ * the desk stores nothing for it, and each tab has its own.
  */
 public final class Portal {
   static final String RETURN_PATH = "/portal/back";
-
-  private static final int TIMEOUT_MILLIS = 10_000;
-  private static final int MAX_KEYS_BYTES = 256 << 10;
 
   /** The claims that OpenID Connect Core, section 5.1, vouches for only with a flag beside them. */
   private static final Set<String> TYPED_BY_USERS = Set.of("email", "phone_number");
@@ -60,71 +52,94 @@ public final class Portal {
 
   private final Client client;
   private final URI back;
-  private final ClientSecretBasic login;
-  private final OIDCProviderMetadata provider;
-  private final IDTokenValidator validator;
+  private final Secret secret;
+  private final Consumer<String> warn;
   private final FormSeal seal = new FormSeal();
+  private @Nullable OpenIdProvider known;
+  private volatile long failedFetches;
+  private String lastFailure = "";
 
-  /** Fetches the provider's settings. {@code members} is where members reach the desk. */
-  public Portal(Client client, URI members) throws IOException {
+  /**
+   * Refuses a provider that the desk cannot use. One that does not answer is asked again when a
+   * member comes.
+   *
+   * @param members where members reach the desk
+   */
+  public Portal(Client client, URI members, Consumer<String> warn) throws IOException {
     this.client = client;
+    this.warn = warn;
     back = members.resolve(RETURN_PATH);
-    String secret = SmallFile.readText(client.secretFile, 4096).strip();
-    Require.that(!secret.isEmpty(), client.secretFile + " is empty.");
-    login = new ClientSecretBasic(new ClientID(client.id), new Secret(secret));
-    requireTls(client.issuer);
+    String text = SmallFile.readText(client.secretFile, 4096).strip();
+    Require.that(!text.isEmpty(), client.secretFile + " is empty.");
+    secret = new Secret(text);
+    OpenIdProvider.requireTls(client.issuer);
     try {
-      provider =
-          OIDCProviderMetadata.resolve(new Issuer(client.issuer), TIMEOUT_MILLIS, TIMEOUT_MILLIS);
-    } catch (GeneralException | IOException e) {
-      throw new IOException(
-          "cannot use %s as an OpenID provider: %s".formatted(client.issuer, e.getMessage()), e);
+      known = new OpenIdProvider(client.issuer, new ClientID(client.id), secret);
+    } catch (IOException e) {
+      noteFailure(e);
     }
-    Stream.of(
-            provider.getAuthorizationEndpointURI(),
-            provider.getTokenEndpointURI(),
-            provider.getJWKSetURI())
-        .forEach(Portal::requireTls);
-    validator =
-        new IDTokenValidator(
-            provider.getIssuer(),
-            login.getClientID(),
-            JWSAlgorithm.RS256,
-            provider.getJWKSetURI().toURL(),
-            new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_KEYS_BYTES));
   }
 
-  private static void requireTls(@Nullable URI address) {
-    Require.that(
-        String.valueOf(address)
-            .matches("https://.+|http://(localhost|127\\.0\\.0\\.1)(:\\d+)?(/.*)?"),
-        "the portal's address " + address + " must start with https://.");
+  private synchronized void noteFailure(Exception failure) {
+    failedFetches++;
+    String cause = String.valueOf(failure.getMessage());
+    if (!cause.equals(lastFailure)) {
+      lastFailure = cause;
+      warn.accept("no member can sign in at the portal until this is over: " + cause);
+    }
   }
 
-  /** Where to send the browser that has this cookie. */
-  URI signInPage(String cookie) {
-    return new AuthenticationRequest.Builder(
-            ResponseType.CODE, Scope.parse("openid " + client.scope), login.getClientID(), back)
-        .endpointURI(provider.getAuthorizationEndpointURI())
-        .state(new State(seal.of("state", cookie)))
-        .nonce(nonce(cookie))
-        .codeChallenge(verifier(cookie), CodeChallengeMethod.S256)
-        .build()
-        .toURI();
+  /** One thread at a time asks, and those that waited for it share its failure. */
+  private Optional<OpenIdProvider> provider() {
+    long failedBefore = failedFetches;
+    synchronized (this) {
+      if (known == null && failedFetches == failedBefore) {
+        try {
+          known = new OpenIdProvider(client.issuer, new ClientID(client.id), secret);
+        } catch (IOException | IllegalArgumentException e) {
+          noteFailure(e);
+        }
+      }
+      return Optional.ofNullable(known);
+    }
+  }
+
+  /** Where to send the browser that has this cookie. Empty while the provider is down. */
+  Optional<URI> signInPage(String cookie) {
+    String state = state(cookie, PageCall.randomName());
+    return provider()
+        .map(
+            provider ->
+                new AuthenticationRequest.Builder(
+                        ResponseType.CODE,
+                        Scope.parse("openid " + client.scope),
+                        new ClientID(client.id),
+                        back)
+                    .endpointURI(provider.settings.getAuthorizationEndpointURI())
+                    .state(new State(state))
+                    .nonce(nonce(state))
+                    .codeChallenge(verifier(state), CodeChallengeMethod.S256)
+                    .build()
+                    .toURI());
+  }
+
+  private String state(String cookie, String name) {
+    return name + "-" + seal.of("state " + name, cookie);
   }
 
   /** The id of who has signed in, or nothing if this browser began no such sign-in. */
   Optional<String> memberId(String cookie, String state, String code) throws IOException {
-    if (code.isEmpty() || !FormSeal.same(seal.of("state", cookie), state)) {
+    if (code.isEmpty() || !FormSeal.same(state(cookie, state.split("-", 2)[0]), state)) {
       return Optional.empty();
     }
-    var grant = new AuthorizationCodeGrant(new AuthorizationCode(code), back, verifier(cookie));
+    OpenIdProvider provider = provider().orElseThrow();
+    var grant = new AuthorizationCodeGrant(new AuthorizationCode(code), back, verifier(state));
     HTTPRequest request =
-        new TokenRequest.Builder(provider.getTokenEndpointURI(), login, grant)
+        new TokenRequest.Builder(provider.settings.getTokenEndpointURI(), provider.login, grant)
             .build()
             .toHTTPRequest();
-    request.setConnectTimeout(TIMEOUT_MILLIS);
-    request.setReadTimeout(TIMEOUT_MILLIS);
+    request.setConnectTimeout(OpenIdProvider.TIMEOUT_MILLIS);
+    request.setReadTimeout(OpenIdProvider.TIMEOUT_MILLIS);
     request.setFollowRedirects(false);
     try {
       TokenResponse answer = OIDCTokenResponseParser.parse(request.send());
@@ -135,9 +150,7 @@ public final class Portal {
         throw new IOException("the portal's answer has no ID token");
       }
       return Optional.of(
-          idIn(
-              validator.validate(tokens.getOIDCTokens().getIDToken(), nonce(cookie)).toJSONObject(),
-              client.claim));
+          idIn(provider.claimsOf(tokens.getOIDCTokens().getIDToken(), nonce(state)), client.claim));
     } catch (GeneralException | BadJOSEException | JOSEException e) {
       throw new IOException("the portal's answer is not valid: " + e.getMessage(), e);
     }
@@ -160,11 +173,11 @@ public final class Portal {
     return id.toString();
   }
 
-  private Nonce nonce(String cookie) {
-    return new Nonce(seal.of("nonce", cookie));
+  private Nonce nonce(String state) {
+    return new Nonce(seal.of("nonce", state));
   }
 
-  private CodeVerifier verifier(String cookie) {
-    return new CodeVerifier(seal.of("verifier 1", cookie) + seal.of("verifier 2", cookie));
+  private CodeVerifier verifier(String state) {
+    return new CodeVerifier(seal.of("verifier 1", state) + seal.of("verifier 2", state));
   }
 }

@@ -25,6 +25,7 @@ import org.quorate.organiser.prepare.OfficeFolder;
 import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.prepare.OrganiserSteps.LettersFor;
 import org.quorate.organiser.prepare.OrganiserSteps.Step;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Manifest;
 import org.slf4j.Logger;
@@ -60,8 +61,7 @@ final class PreparationPages {
     folder = work.folder;
     views = new StepViews(work, book, new FormSeal());
     election = new ElectionFormPages(work);
-    files =
-        new PreparedFiles(work, () -> voting.get().map(VotingState::deadline).orElse(Instant.MAX));
+    files = new PreparedFiles(work, this::deadline);
   }
 
   /** Returns false if there is no such page. */
@@ -169,7 +169,7 @@ final class PreparationPages {
   private DeskJob start(PageCall call, Step step) throws IOException {
     return switch (step) {
       case CHECK_LIST -> work.checkList(call.files().get("file"), choices(call), columnsEdit(call));
-      case MAKE_PREVIEW -> work.makePreview(addressLines(call));
+      case MAKE_PREVIEW -> work.makePreview(addressLines(call), deadline());
       case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER ->
           work.setUp(call.field("reset").lines().toList(), isTicked(call, "officer"));
       case ISSUE_CODES -> work.issueCodes();
@@ -248,6 +248,9 @@ final class PreparationPages {
                 .toList()));
     call.model.put("codesAreOut", folder.codesAreOut());
     call.model.put("electionId", folder.manifest().map(Manifest::idHex).orElse(""));
+    call.model.put("hasClosed", hasClosed());
+    call.model.put(
+        "openingHasPassed", !folder.codesAreOut() && folder.opensBefore(clock.instant()));
     switch (page) {
       case "election" -> election.showForm(call, status);
       case "text" -> election.showText(call, status);
@@ -268,7 +271,7 @@ final class PreparationPages {
         Optional<String> fault = folder.faultWithList();
         model.put("fault", fault.orElse(""));
         model.put("summary", fault.isPresent() ? "" : summary());
-        model.put("hasPreview", work.hasCurrentPreview());
+        model.put("hasPreview", work.hasCurrentPreview(deadline()));
       }
       case "codes" -> fillCodes(call);
       case "result" -> {
@@ -295,7 +298,8 @@ final class PreparationPages {
     model.put("letters", letters);
     model.put("lettersAreOld", letters.isEmpty() && Files.exists(folder.letters));
     model.put("round", work.nextRound());
-    model.put("mayDelete", now.closed() || deliveries.count(Route.NOT_SENT) == 0);
+    model.put(
+        "mayDelete", now.closed() || folder.hasResult() || deliveries.count(Route.NOT_SENT) == 0);
     model.put(
         "routes",
         Stream.of(Route.values())
@@ -316,9 +320,26 @@ final class PreparationPages {
   }
 
   private String summary() throws IOException {
-    return folder.codesAreOut()
-        ? DefinitionSummary.of(folder.manifest().orElseThrow().definition(), clock.instant())
-        : DefinitionSummary.of(folder.electionFile, clock.instant());
+    if (!folder.codesAreOut()) {
+      return DefinitionSummary.of(folder.electionFile, clock.instant());
+    }
+    Definition signed = folder.manifest().orElseThrow().definition();
+    return DefinitionSummary.of(signed, deadline().orElse(signed.closes()), clock.instant());
+  }
+
+  private Optional<Instant> deadline() {
+    return voting.get().map(VotingState::deadline);
+  }
+
+  /** The board's news of a close from here takes some seconds, and the nodes may be off since. */
+  private boolean hasClosed() throws IOException {
+    return voting
+            .get()
+            .filter(now -> now.closed() || !clock.instant().isBefore(now.deadline()))
+            .isPresent()
+        || book.last(DeskBook.Act.PREPARE, StepViews.actionOf(Step.CLOSE_EARLY))
+            .filter(line -> line.ending() == Ending.DONE)
+            .isPresent();
   }
 
   private void fillMembers(PageCall call) throws IOException {

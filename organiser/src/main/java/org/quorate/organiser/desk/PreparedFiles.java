@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,9 +22,9 @@ import org.quorate.organiser.prepare.OrganiserSteps;
  * Serves the organiser what the steps have written for her, while it is current, and no other file
  * of the folder.
  *
- * @param deadline the one in force
+ * @param deadline the one in force, once the codes are out
  */
-record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
+record PreparedFiles(OrganiserSteps work, Supplier<Optional<Instant>> deadline) {
   static final String PATH = "/prepare/files/";
   private static final Pattern NAME =
       Pattern.compile("(preview|letters|result)/((?:templates/)?\\w[\\w.-]*)");
@@ -53,8 +54,8 @@ record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
 
   private boolean isCurrent(String kind) throws IOException {
     return switch (kind) {
-      case "preview" -> work.hasCurrentPreview();
-      case "letters" -> work.hasCurrentLetters(deadline.get());
+      case "preview" -> work.hasCurrentPreview(deadline.get());
+      case "letters" -> work.hasCurrentLetters(deadline.get().orElse(Instant.MAX));
       default -> true;
     };
   }
@@ -75,7 +76,7 @@ record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
 
   /** Returns false if there is no such file. */
   boolean send(PageCall call, String name) throws IOException {
-    if (!call.route().startsWith("GET ")) {
+    if (call.isHead() || !call.route().startsWith("GET ")) {
       return false;
     }
     if (name.equals("site.zip") && work.folder.codesAreOut()) {

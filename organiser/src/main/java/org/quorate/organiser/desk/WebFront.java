@@ -26,13 +26,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A port that serves pages. It is on loopback unless it has TLS. It answers only under its own
- * name, takes forms only from its own pages, and lets no page run a script or fetch anything.
+ * name, or that of the proxy in front of it, takes forms only from its own pages, and lets no page
+ * run a script or fetch anything.
  */
 final class WebFront implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WebFront.class);
   private static final Pattern LOOPBACK =
       Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
   private static final String REQUEST_SECONDS = "sun.net.httpserver.maxReqTime";
+  private static final String BEHIND_A_PROXY =
+      " Behind a proxy, start the desk with the proxy's address as --staff-url or --members-url.";
   private static final String STYLE = DeskWords.resource("desk.css");
 
   interface Pages {
@@ -45,9 +48,23 @@ final class WebFront implements AutoCloseable {
   private final HttpServer server;
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final boolean secure;
+  private final @Nullable URI reachedAt;
 
   WebFront(InetSocketAddress address, @Nullable PublicCertificate certificate, Pages pages)
       throws IOException {
+    this(address, null, certificate, pages);
+  }
+
+  /**
+   * {@code reachedAt} is the address in the browser, which may be that of a proxy that ends TLS.
+   */
+  WebFront(
+      InetSocketAddress address,
+      @Nullable URI reachedAt,
+      @Nullable PublicCertificate certificate,
+      Pages pages)
+      throws IOException {
+    this.reachedAt = reachedAt;
     Require.that(
         !address.isUnresolved(), address.getHostString() + " is no address of this machine.");
     Require.that(
@@ -117,16 +134,37 @@ final class WebFront implements AutoCloseable {
       String host = String.valueOf(exchange.getRequestHeaders().getFirst("Host"));
       String origin = exchange.getRequestHeaders().getFirst("Origin");
       // Without TLS, another site could point its own name at this port and read the pages.
-      if (!secure && !LOOPBACK.matcher(host).matches()) {
-        send(exchange, 421, "text/plain", "Open this page as localhost.");
-      } else if (posts && origin != null && !origin.equals(scheme() + "://" + host)) {
-        send(exchange, 403, "text/plain", "This form came from another site.");
+      if (!secure && !LOOPBACK.matcher(host).matches() && !isPublicName(host)) {
+        send(exchange, 421, "text/plain", "Open this page as localhost." + BEHIND_A_PROXY);
+      } else if (posts && origin != null && !isOwnOrigin(origin, host)) {
+        send(exchange, 403, "text/plain", "This form came from another site." + BEHIND_A_PROXY);
       } else if ("/desk.css".equals(exchange.getRequestURI().getRawPath())) {
         send(exchange, 200, "text/css", STYLE);
       } else {
         serve(exchange, posts, pages);
       }
     }
+  }
+
+  /** A proxy may pass the name on with its port or without. */
+  private boolean isPublicName(String host) {
+    return reachedAt != null
+        && host.replaceFirst(":\\d+$", "").equalsIgnoreCase(reachedAt.getHost());
+  }
+
+  private boolean isOwnOrigin(String origin, String host) {
+    // Without TLS here, http:// before a public name is a page that anyone on the way could write.
+    if (origin.equals(scheme() + "://" + host) && (secure || LOOPBACK.matcher(host).matches())) {
+      return true;
+    }
+    return reachedAt != null
+        && origin.equalsIgnoreCase(
+            (reachedAt.getScheme() + "://" + reachedAt.getAuthority())
+                .replaceFirst("^(https:.*):443$|^(http:.*):80$", "$1$2"));
+  }
+
+  private boolean browserHasTls() {
+    return secure || (reachedAt != null && "https".equals(reachedAt.getScheme()));
   }
 
   private void serve(HttpExchange exchange, boolean posts, Pages pages) throws IOException {
@@ -143,7 +181,7 @@ final class WebFront implements AutoCloseable {
       return;
     }
     try {
-      pages.serve(new PageCall(exchange, fields, pages.election()));
+      pages.serve(new PageCall(exchange, browserHasTls(), fields, pages.election()));
     } catch (IOException | RuntimeException e) {
       LOG.warn("a page failed", e);
       if (exchange.getResponseCode() < 0) {

@@ -39,7 +39,12 @@ public final class DefinitionSummary {
   }
 
   public static String of(Definition definition, Instant now) {
-    return of(definition, now, new StandIns());
+    return of(definition, definition.closes(), now);
+  }
+
+  /** {@code deadline} is the one in force, which the authorities may have moved. */
+  public static String of(Definition definition, Instant deadline, Instant now) {
+    return of(definition, deadline, now, new StandIns());
   }
 
   /** Where sections and weights come from. That there are no weights is said too. */
@@ -58,18 +63,20 @@ public final class DefinitionSummary {
   /** An election file, which need not name the parties' cards yet. */
   public static String of(Path file, Instant now) throws IOException {
     StandIns standIns = new StandIns();
-    return of(
-        ElectionFile.read(file, ElectionFile.text(file), standIns, new byte[32]), now, standIns);
+    Definition definition =
+        ElectionFile.read(file, ElectionFile.text(file), standIns, new byte[32]);
+    return of(definition, definition.closes(), now, standIns);
   }
 
-  private static String of(Definition definition, Instant now, StandIns standIns) {
+  private static String of(
+      Definition definition, Instant deadline, Instant now, StandIns standIns) {
     DefinitionSummary summary = new DefinitionSummary(standIns);
-    summary.terms(definition);
+    summary.terms(definition, deadline);
     summary.questions(definition);
     definition.terms().get(Term.SECTIONS).ifPresent(summary::sections);
     summary.lines.addAll(of(definition.terms().get(Term.LIST_COLUMNS).orElse(ListColumns.NONE)));
     summary.parties(definition);
-    summary.warnings(definition, now);
+    summary.warnings(definition, deadline, now);
     return summary.lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
 
@@ -92,11 +99,15 @@ public final class DefinitionSummary {
     return HexFormat.of().formatHex(definition.hash());
   }
 
-  private void terms(Definition d) {
+  private void terms(Definition d, Instant deadline) {
     byte[] officer = d.officerKey();
     lines.add("Title     " + d.title());
     lines.add("Opens     " + Zones.startText(d.opens(), d.zone()));
-    lines.add("Closes    " + DisplayText.time(d.closes(), d.zone()));
+    lines.add("Closes    " + DisplayText.time(deadline, d.zone()));
+    if (!deadline.equals(d.closes())) {
+      lines.add(
+          "          The authorities have moved it from " + DisplayText.time(d.closes(), d.zone()));
+    }
     lines.add("Grace     " + d.grace().toSeconds() + " s more for members who have started");
     lines.add("Members   " + DisplayText.count(d.members()));
     lines.add(
@@ -257,7 +268,7 @@ public final class DefinitionSummary {
     return standIns.made(card) ? "to come" : card.fingerprint();
   }
 
-  private void warnings(Definition d, Instant now) {
+  private void warnings(Definition d, Instant deadline, Instant now) {
     SectionNames.twins(d.sections()).ifPresent(twins -> lines.add("Warning: " + twins));
     lines.add("");
     int needed = ElectionFile.replicasNeeded(d.threshold());
@@ -266,7 +277,7 @@ public final class DefinitionSummary {
           "Warning: with fewer than %d replicas, ballot secrecy also rests on the board not forking."
               .formatted(needed));
     }
-    LocalDateTime closes = Zones.at(d.closes(), d.zone()).toLocalDateTime();
+    LocalDateTime closes = Zones.at(deadline, d.zone()).toLocalDateTime();
     if (closes.toLocalTime().equals(LocalTime.MIDNIGHT)) {
       lines.add(
           "Warning: voting ends at midnight, so the last day to vote is %s."
@@ -274,7 +285,7 @@ public final class DefinitionSummary {
                   DateTimeFormatter.ofPattern("EEEE d MMMM", Locale.ENGLISH)
                       .format(closes.minusDays(1))));
     }
-    if (d.closes().isBefore(now)) {
+    if (deadline.isBefore(now)) {
       lines.add("Warning: the closing time has passed.");
     } else if (d.opens().isBefore(now)) {
       lines.add("Warning: the opening time has passed.");

@@ -17,7 +17,13 @@ public final class PagePreview {
   /** Writes one file, which a browser opens from the disk. */
   public static void write(Path electionFile, List<Translation> translations, Path htmlFile)
       throws IOException {
-    Definition definition = ElectionFile.sketch(electionFile);
+    write(electionFile, ElectionFile.sketch(electionFile), translations, htmlFile);
+  }
+
+  /** The same, with this in place of the file's own {@link ElectionFile#sketch}. */
+  public static void write(
+      Path electionFile, Definition definition, List<Translation> translations, Path htmlFile)
+      throws IOException {
     String html =
         Preview.html(definition, translations, ElectionFile.explanations(electionFile, definition));
     PendingFile.replace(htmlFile, html.getBytes(UTF_8));

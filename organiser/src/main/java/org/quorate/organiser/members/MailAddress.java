@@ -1,5 +1,7 @@
 package org.quorate.organiser.members;
 
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,6 +37,23 @@ public final class MailAddress {
       return Optional.empty();
     }
     return Optional.of(parts.group(2) + "@" + parts.group(3)).filter(a -> a.length() <= MAX_CHARS);
+  }
+
+  /**
+   * The same for what someone has typed or pasted into a page. Any space or invisible mark may come
+   * with it, and a phone's keyboard curls an apostrophe.
+   */
+  public static Optional<String> typed(String text) {
+    if (text.indexOf('@') < 0) {
+      return Optional.empty();
+    }
+    StringBuilder seen = new StringBuilder();
+    text.codePoints()
+        .filter(c -> !UCharacter.hasBinaryProperty(c, UProperty.DEFAULT_IGNORABLE_CODE_POINT))
+        .map(c -> UCharacter.isUWhiteSpace(c) || Character.isISOControl(c) ? ' ' : c)
+        .forEach(seen::appendCodePoint);
+    String bare = seen.toString().strip();
+    return in(bare).or(() -> in(Spellings.withPlainApostrophes(bare)));
   }
 
   /** Spares most cells the pattern: runs of ASCII letters and digits, with one mark between two. */

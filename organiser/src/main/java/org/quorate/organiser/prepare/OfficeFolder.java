@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
@@ -110,6 +111,11 @@ public final class OfficeFolder implements AutoCloseable {
         : Optional.empty();
   }
 
+  /** Then voting has closed, though the nodes may be off and cannot say so. */
+  public boolean hasResult() {
+    return Files.exists(site.resolve("result"));
+  }
+
   /** Whether a set-up has ever been started. */
   public boolean hasInvited() {
     return Files.exists(Path.of(coordinators + ".coordinator", "seats.json"));
@@ -182,6 +188,15 @@ public final class OfficeFolder implements AutoCloseable {
     return Files.exists(uncounted) && !codesAreOut()
         ? Optional.of("the member list has not passed its check. Check it on page 1.")
         : fault();
+  }
+
+  /** False while the election file has a fault. */
+  public boolean opensBefore(Instant now) throws IOException {
+    try {
+      return Files.exists(electionFile) && ElectionFile.sketch(electionFile).opens().isBefore(now);
+    } catch (IllegalArgumentException fault) {
+      return false;
+    }
   }
 
   /** Keeps an uploaded picture, and returns its path from the election file. */

@@ -207,8 +207,12 @@ public final class OrganiserSteps implements AutoCloseable {
         });
   }
 
-  /** {@code address} has the headings of the postal address, or none for the usual ones. */
-  public synchronized DeskJob makePreview(List<String> address) throws IOException {
+  /**
+   * @param address the headings of the postal address, or none for the usual ones
+   * @param deadline the one in force, once the codes are out
+   */
+  public synchronized DeskJob makePreview(List<String> address, Optional<Instant> deadline)
+      throws IOException {
     requireSoundFile();
     var preview =
         new PreviewFolder(
@@ -222,17 +226,21 @@ public final class OrganiserSteps implements AutoCloseable {
     return start(
         Step.MAKE_PREVIEW,
         _ -> {
-          previewed = folder.text();
-          preview.writeTo(folder.preview);
+          previewed = folder.text() + deadline;
+          if (deadline.isPresent()) {
+            preview.writeTo(folder.preview, deadline.get());
+          } else {
+            preview.writeTo(folder.preview);
+          }
         });
   }
 
-  /** Whether this run of the desk has made a preview since the last edit. */
-  public boolean hasCurrentPreview() throws IOException {
+  /** Whether this run of the desk has made a preview since the last edit or extension. */
+  public boolean hasCurrentPreview(Optional<Instant> deadline) throws IOException {
     return job(Step.MAKE_PREVIEW)
             .filter(job -> job.view().state() == DeskJob.State.DONE)
             .isPresent()
-        && previewed.equals(folder.text());
+        && previewed.equals(folder.text() + deadline);
   }
 
   private void requireSoundFile() throws IOException {

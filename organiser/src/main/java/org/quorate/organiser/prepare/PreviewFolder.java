@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,34 @@ public record PreviewFolder(
   private static final String MARK = ".quorate-preview";
 
   public void writeTo(Path out) throws IOException {
-    Map<String, String> files = mails();
+    writeTo(out, ElectionFile.sketch(file));
+  }
+
+  /** The same, with the deadline that the authorities have moved the close to. */
+  void writeTo(Path out, Instant deadline) throws IOException {
+    Definition d = ElectionFile.sketch(file);
+    writeTo(
+        out,
+        new Definition(
+            d.title(),
+            d.questions(),
+            d.threshold(),
+            d.answersPerLane(),
+            d.members(),
+            d.opens(),
+            deadline,
+            d.zoneName(),
+            d.grace(),
+            d.salt(),
+            d.officerKey(),
+            d.authorities(),
+            d.replicas(),
+            d.version(),
+            d.terms()));
+  }
+
+  private void writeTo(Path out, Definition definition) throws IOException {
+    Map<String, String> files = mails(definition);
     if (Files.exists(out) && !Files.exists(out.resolve(MARK))) {
       try (Stream<Path> others = Files.list(out)) {
         if (others.findAny().isPresent()) {
@@ -51,7 +79,7 @@ public record PreviewFolder(
       }
     }
     PendingFile.replace(out.resolve(MARK), new byte[0]);
-    PagePreview.write(file, translations, out.resolve("page.html"));
+    PagePreview.write(file, definition, translations, out.resolve("page.html"));
     for (var each : files.entrySet()) {
       // She may have changed a template where it lies.
       Path target = out.resolve(each.getKey());
@@ -61,8 +89,7 @@ public record PreviewFolder(
     }
   }
 
-  private Map<String, String> mails() throws IOException {
-    Definition definition = ElectionFile.sketch(file);
+  private Map<String, String> mails(Definition definition) throws IOException {
     List<Explanations> about = ElectionFile.explanations(file, definition);
     MailPreview mail = new MailPreview(definition, site);
     if (members != null) {

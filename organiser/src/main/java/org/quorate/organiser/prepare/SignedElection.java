@@ -226,7 +226,7 @@ record SignedElection(
   void deleteCodes(DeskJob job) throws IOException {
     try (VotingWatch watch = VotingWatch.start(open().desk.board(), _ -> {})) {
       Optional<String> notSent =
-          watch.get().closed() || !Files.exists(folder.codes)
+          watch.get().closed() || folder.hasResult() || !Files.exists(folder.codes)
               ? Optional.empty()
               : open().deliveries(watch.get()).describeNotSent();
       if (notSent.isPresent()) {

@@ -42,10 +42,7 @@ public final class MemberSearch {
 
   MemberSearch(String query, boolean wholeWords) {
     this.wholeWords = wholeWords;
-    email =
-        MailAddress.in(query.strip())
-            .or(() -> MailAddress.in(Spellings.withPlainApostrophes(query.strip())))
-            .orElse("");
+    email = MailAddress.typed(query).orElse("");
     Set<List<String>> readings = new LinkedHashSet<>(List.of(TypedWords.of(query)));
     if (email.isEmpty()) {
       readings.addAll(Spellings.withEachApostrophe(query));

@@ -8,6 +8,7 @@ import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -168,6 +169,28 @@ class DeskStepsTest {
     at.organiser.post("/staff", "name", "olive", "role", "ORGANISER", "limit", "5");
     assertHolds("organiser<td>Made an organiser<td>olive<td>Done", at.organiser.get("/log"));
     assertHolds("organiser<td>Given another limit of changes<td>olive", at.organiser.page);
+  }
+
+  @Test
+  void thePreviewFollowsAnExtension() throws Exception {
+    at.pressOn("/prepare/preview", "make_preview");
+    assertHolds("preview/index.html", at.organiser.page);
+    at.deadline = Instant.parse("2099-03-04T05:00:00Z");
+    assertTrue(at.organiser.get("/prepare/preview").matches("(?s).*Closes +[^\\n]*2099.*"));
+    assertFalse(at.organiser.page.contains("preview/index.html"));
+    at.pressOn("/prepare/preview", "make_preview");
+    assertHolds("March 2099", at.organiser.get("/prepare/files/preview/index.html"));
+    assertHolds("March 2099", at.organiser.get("/prepare/files/preview/letters.html"));
+  }
+
+  @Test
+  void nothingOffersToCloseOrToMailOnceVotingIsOver() throws Exception {
+    Files.createFile(at.office.resolve("officer.key"));
+    assertHolds("close_early", at.organiser.get("/prepare/result"));
+    at.deadline = at.roll.now;
+    assertHolds("Voting has closed", at.organiser.get("/prepare/result"));
+    assertFalse(at.organiser.page.contains("close_early"));
+    assertFalse(at.organiser.get(CODES).contains("send_reminders"));
   }
 
   /** B2042. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.CookieManager;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -29,6 +30,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.testing.Eventually;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.ScriptedRelay;
@@ -57,6 +59,7 @@ final class OfficeDesk implements AutoCloseable {
   volatile Instant deadline;
   HelpDesk desk;
   LiveDesk live;
+  private Casework work;
   private final Deque<Closeable> opened = new ArrayDeque<>();
   private WebFront front;
 
@@ -91,15 +94,15 @@ final class OfficeDesk implements AutoCloseable {
             allow_fewer_replicas = true
             [[replica]]
             name = "R"
-            address = "127.0.0.1:201"
-            peer_address = "127.0.0.1:301"
+            address = "127.0.0.1:7201"
+            peer_address = "127.0.0.1:7301"
             """
                 .formatted(
                     definition.title(),
                     definition.wordings().getFirst().questions().getFirst(),
                     definition.members()));
     for (int j = 1; j <= 2; j++) {
-      text.append("[[authority]]\nname = \"A%d\"\naddress = \"127.0.0.1:10%1$d\"\n".formatted(j));
+      text.append("[[authority]]\nname = \"A%d\"\naddress = \"127.0.0.1:710%1$d\"\n".formatted(j));
     }
     return text.toString();
   }
@@ -122,9 +125,10 @@ final class OfficeDesk implements AutoCloseable {
           live = new LiveDesk(desk);
           opened.push(live::close);
           var mails = new SingleMails(smtp, messages, OpenRoll.SITE, live.headings());
+          work = new Casework(live, book, mails, () -> deadline);
           pages.members =
               new StaffPages.AboutMembers(
-                  new ClerkPages(new Casework(live, book, mails, () -> deadline), new FormSeal()),
+                  new ClerkPages(work, new FormSeal()),
                   new OfficerPages(live, book, Optional::empty, () -> SentLog.Counts.NONE));
           return desk;
         };
@@ -141,6 +145,17 @@ final class OfficeDesk implements AutoCloseable {
     for (Tab tab : List.of(organiser, olive)) {
       tab.post("/sign-in", "name", tab.name, "password", "password");
     }
+  }
+
+  /** Opens the members' port, and returns where it listens. */
+  URI openToMembers(URI address, @Nullable Portal portal) throws IOException {
+    var pages = new LostCodePages(work, address, portal, () -> roll.now);
+    opened.push(pages::close);
+    WebFront port =
+        new WebFront(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), address, null, pages);
+    opened.push(port::close);
+    return port.address();
   }
 
   private void stop() throws IOException {

@@ -96,6 +96,22 @@ class SectionTablesTest {
     assertEquals(List.of(0, 1, 1, 0, 1), IntStream.of(bands).boxed().toList());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1800, Branch number",
+    "700, The branch that meets in the room above the old corn exchange in the town numbered"
+  })
+  void tooManySectionsAreNamedAsTheCause(int sections, String name) {
+    String text =
+        IntStream.rangeClosed(1, sections)
+            .mapToObj(s -> "[[section]]\nname = '%s %d'\nmembers = 20\n".formatted(name, s))
+            .collect(
+                Collectors.joining("", "questions = ['Merge?']\nsection_column = 'Branch'\n", ""));
+    String said =
+        String.valueOf(assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage());
+    assertTrue(said.contains("its " + sections + " sections take"), said);
+  }
+
   @Test
   void tooManyWeightsAreNamedAsTheCause() {
     String weights =

@@ -163,16 +163,22 @@ public final class Manifest {
     int perAuthority = partBytes(definition) + Sizes.SIGNATURE;
     int fixed = Sizes.HEADER + Integer.BYTES + Sizes.HASH;
     int bytes = fixed + definition.encode().length + definition.authorities().size() * perAuthority;
-    int bands = definition.sections().bands().size();
-    requireFits(
-        bytes,
-        2 * bands * Sections.BAND_BYTES > bytes
-            ? ("its "
-                + bands
-                + " different pairs of a section and a weight take "
-                + bands * Sections.BAND_BYTES
-                + ". Use fewer different weights")
-            : "shorten the questions");
+    requireFits(bytes, adviceFor(definition.sections(), bytes));
+  }
+
+  /** Names the larger cause: the sections or their weights, or all else. */
+  private static String adviceFor(Sections all, int manifestBytes) {
+    int bytes = Term.SECTIONS.encode(all).length;
+    if (2 * bytes <= manifestBytes) {
+      return "shorten the questions";
+    }
+    int sections = all.sections().size();
+    int bands = all.bands().size();
+    return 2 * (bands - sections) * Sections.BAND_BYTES > bytes
+        ? "its %d different pairs of a section and a weight take %d. Use fewer different weights"
+            .formatted(bands, bands * Sections.BAND_BYTES)
+        : "its %d sections take %d. Use fewer sections, or shorter names for them"
+            .formatted(sections, bytes);
   }
 
   private static int partBytes(Definition definition) {
