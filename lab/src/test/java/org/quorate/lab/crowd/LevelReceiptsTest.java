@@ -4,11 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.lab.crowd.Runs.assertAtLeast;
 import static org.quorate.lab.crowd.Runs.assertAtMost;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.testing.KnownBug;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** Receipts near capacity and far past it. All times are virtual. */
+@Tag("simulator")
 final class LevelReceiptsTest {
   @Test
   void aDistantBoardMakesNoLineAtServersWithCpuToSpare() {

@@ -3,9 +3,11 @@ package org.quorate.lab.crowd;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.lab.crowd.Runs.assertAtLeast;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A line that lasts, among members who have read for 6 to 18 s. All times are virtual. */
+@Tag("simulator")
 final class LineOrderTest {
   @Test
   void lettingTheOldestTicketGoFirstWouldHoldQuickReadersFarLonger() {

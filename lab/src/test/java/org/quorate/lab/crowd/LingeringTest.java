@@ -7,10 +7,12 @@ import static org.quorate.lab.crowd.Runs.assertAtMost;
 
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** In version 3 no slow authority holds anyone up, and escrow is rare. All times are virtual. */
+@Tag("simulator")
 final class LingeringTest {
   /** B15's case. Its own members wait in its line, so the median is what the others' masks cost. */
   @Test

@@ -4,11 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.lab.crowd.Runs.assertAtMost;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** Lies that are aimed at how a sealer judges the other authorities. All times are virtual. */
+@Tag("simulator")
 final class OneLiarTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})

@@ -7,6 +7,7 @@ import static org.quorate.lab.crowd.Runs.assertAtMost;
 
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +18,7 @@ import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.protocol.line.CastingLimits;
 
 /** What must hold of the line under load, faults and lies. All times are virtual. */
+@Tag("simulator")
 final class OrElseTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})

@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** Each loop that made version 0.3.0 collapse breaks a bound that the product keeps. */
+@Tag("simulator")
 final class PlantedLoopsTest {
   @Test
   void answeringSlownessWithNewConnections() {

@@ -2,11 +2,13 @@ package org.quorate.lab.crowd;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.testing.KnownBug;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** In version 2, an authority that is slow or paused for a few seconds has not failed. */
+@Tag("simulator")
 final class ShortPauseTest {
   @Test
   void aPauseOfThreeSecondsPutsNoSlotOnStandby() {

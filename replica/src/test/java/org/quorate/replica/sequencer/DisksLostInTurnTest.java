@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Timing;
 
 /** Replica 1 starts and stays behind, while each peer in turn loses its disk and recovers. */
+@Tag("simulator")
 class DisksLostInTurnTest {
   @ParameterizedTest
   @CsvSource({"4,true", "4,false", "7,true", "7,false", "10,false"})

@@ -4,12 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.replica.sequencer.FarBoard.Figures;
 
 /** Ten replicas are 60 ms of round trip apart. The times are simulated. */
+@Tag("simulator")
 class FarTest {
   private static final int DELAY_MS = 30;
 

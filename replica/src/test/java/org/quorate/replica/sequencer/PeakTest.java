@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,6 +21,7 @@ import org.quorate.consensus.Timing;
  * Ten replicas take a batch every 16 ms while three fail. The wait runs from a post to a certified
  * head at that replica, in simulated time, so it measures the protocol and not the machine.
  */
+@Tag("simulator")
 class PeakTest {
   private static final int BEAT_MS = 16;
   private static final List<Integer> FAULTY = List.of(2, 3, 7);

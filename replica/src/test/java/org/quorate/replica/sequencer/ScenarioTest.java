@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +25,7 @@ import org.quorate.consensus.Timing;
 import org.quorate.consensus.Vote;
 
 /** Scripted runs. Their times are simulated, so they measure the protocol and not the machine. */
+@Tag("simulator")
 class ScenarioTest {
   private Simulation world;
   private int nextMember;

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * The quick fixed set of seeds, and the proof that the simulator can fail. A comment on a single
  * seed describes its run when it was pinned: any change to the protocol or the lies gives another.
  */
+@Tag("simulator")
 class SimulatorTest {
   @Test
   void fixedSeedsKeepEveryPromise() {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,6 +15,7 @@ import org.quorate.consensus.Timing;
 import org.quorate.consensus.Vote;
 
 /** Replica 1 reports a commit that it cannot prove, and f are dead, so every quorum needs it. */
+@Tag("simulator")
 class UnprovenCommitTest {
   private Simulation world;
 

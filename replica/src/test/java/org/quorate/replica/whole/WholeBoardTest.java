@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.replica.SourceEdit;
 
 /** The quick fixed set of seeds, and the proof that this simulator can fail. */
+@Tag("simulator")
 class WholeBoardTest {
   private static SimElection election;
   private static SimLoader product;

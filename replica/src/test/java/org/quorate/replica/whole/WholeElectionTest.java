@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.replica.SourceEdit;
 
 /** A few seeds of {@link ElectionRun}, and the proof that it can fail. */
+@Tag("simulator")
 class WholeElectionTest {
   private static SimElection election;
   private static SimLoader product;

@@ -1,0 +1,94 @@
+# Sourced by scripts/test. It cuts the parts into jobs, and knows how to run each.
+# A job is a line: its expected seconds, its part, and its tests (Java classes, or Node's files).
+
+readonly TIMES=scripts/test-times.txt
+# Quick tests share a job until it has this many seconds, since each new JVM must warm up.
+readonly JOB_SECONDS=40
+# What a test that is not in $TIMES yet is taken to need.
+readonly UNKNOWN_SECONDS=30
+
+modules=$(sed -n 's|.*<module>\(.*\)</module>|\1|p' pom.xml | xargs)
+
+is_module() {
+  [[ " $modules " == *" $1 "* ]]
+}
+
+# Arguments: a module, and grep's -l for its simulators or -L for its other classes.
+test_classes() {
+  local strays
+  strays=$(find "$1/src/test/java" -name '*Test.java' ! -path "*/org/quorate/$1/*")
+  [[ -z $strays ]] || die "these tests are outside org.quorate.$1: $strays"
+  { grep -r "$2" --include='*Test.java' '^@Tag("simulator")' "$1/src/test/java" || true; } |
+    sed "s|^$1/src/test/java/||; s|\.java\$||; s|/|.|g"
+}
+
+# Reads a part's tests, and prints its jobs.
+pack_jobs() {
+  awk -v unknown=$UNKNOWN_SECONDS -v part="$1" '
+    NR == FNR { if ($2 == part) seconds[$3] = $1; next }
+    { print ($1 in seconds ? seconds[$1] : unknown), $1 }' "$TIMES" - | LC_ALL=C sort -k1,1nr -k2 |
+    awk -v part="$1" -v full=$JOB_SECONDS '
+      function flush() { if (tests) print sum, part tests; sum = 0; tests = "" }
+      { sum += $1; tests = tests " " $2; if (sum >= full) flush() }
+      END { flush() }'
+}
+
+# The jobs that run real nodes or browsers against the clock, and the checks.
+ordinary_jobs() {
+  case $1 in
+    release | model) echo all | pack_jobs "$1" ;;
+    web/*)
+      echo check | pack_jobs "$1"
+      (cd "$1" && printf '%s\n' test/*.test.ts) | pack_jobs "$1"
+      ;;
+    *) test_classes "$1" -L | pack_jobs "$1" ;;
+  esac
+}
+
+# These have no real clock, so crowded cores cannot fail them.
+simulator_jobs() {
+  if is_module "$1"; then test_classes "$1" -l | pack_jobs "$1"; fi
+}
+
+# Clean, because classes left by a quick build would pass for checked ones. It runs one module's
+# tests so that Maven has fetched the test runner, since the jobs have no network.
+compile_strictly() {
+  lock_builds
+  maven -ntp -T1C --fail-at-end clean verify -Dsurefire.includes='org/quorate/base/**/*Test.java'
+  local status=$?
+  unlock_builds
+  return $status
+}
+
+# Writes no class, so that jobs need not wait for each other. The compile phase does nothing here,
+# but Maven finds a module's classes only after it.
+run_classes() {
+  local IFS=,
+  MAVEN_OPTS="${MAVEN_OPTS:-} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx512m" \
+    maven -o -ntp -pl "$1" -am compile surefire:test -Dmaven.main.skip -Dmaven.resources.skip \
+    -DtempDir="surefire-$2" -Dtest="${*:2}"
+}
+
+# Each file has a process of its own in any case. It prints each one's time as Surefire does.
+run_node_files() {
+  local file started status=0
+  cd "$1"
+  for file in "${@:2}"; do
+    started=$SECONDS
+    npm run -s test-files -- "$file" || status=1
+    echo "Time elapsed: $((SECONDS - started)) s -- in $file"
+  done
+  return $status
+}
+
+# Arguments: a job without its seconds.
+run_tests() {
+  case "$1 $2" in
+    "compile all") compile_strictly ;;
+    "release all") scripts/check-release ;;
+    "model all") scripts/check-model ;;
+    web/*" check") (cd "$1" && npm run -s check) ;;
+    web/*) run_node_files "$@" ;;
+    *) run_classes "$@" ;;
+  esac
+}
