@@ -28,6 +28,7 @@ affected_parts() {
   local path top
   while IFS= read -r path; do
     top=${path%%/*}
+    [[ $path != *.java && $path != *pom.xml ]] || echo lint
     case $path in
       web/booth/static/*) echo "$(users_of client) web/booth release" ;;
       web/booth/test/support/watchdog.ts | web/verifier/*) echo web/booth web/verifier release ;;

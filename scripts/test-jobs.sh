@@ -36,7 +36,7 @@ pack_jobs() {
 # The jobs that run real nodes or browsers against the clock, and the checks.
 ordinary_jobs() {
   case $1 in
-    release | model) echo all | pack_jobs "$1" ;;
+    lint | release | model) echo all | pack_jobs "$1" ;;
     web/*)
       echo check | pack_jobs "$1"
       (cd "$1" && printf '%s\n' test/*.test.ts) | pack_jobs "$1"
@@ -50,15 +50,22 @@ simulator_jobs() {
   if is_module "$1"; then test_classes "$1" -l | pack_jobs "$1"; fi
 }
 
-# Clean, because classes left by a quick build would pass for checked ones. It runs one module's
-# tests so that Maven has fetched the test runner, since the jobs have no network.
-compile_strictly() {
+# It runs one module's tests so that Maven has fetched the test runner, since the jobs have no network.
+compile_tests() {
   lock_builds
-  maven -ntp -T1C --fail-at-end clean verify -Dsurefire.includes='org/quorate/base/**/*Test.java'
+  maven -ntp -T1C -Dquick test -Dsurefire.includes='org/quorate/base/**/*Test.java'
   local status=$?
   unlock_builds
   return $status
 }
+
+# In a copy, so that no test waits for it, and no class left by a quick build passes for checked.
+lint_java() (
+  copy=$(mktemp -d)
+  trap 'rm -rf "$copy"' EXIT
+  cp -R --parents mvnw .mvn pom.xml ./*/pom.xml ./*/src web/*/static "$copy"
+  home=$copy maven -ntp -T1C --fail-at-end verify -DskipTests | sed "s|$copy/||g"
+)
 
 # Writes no class, so that jobs need not wait for each other. The compile phase does nothing here,
 # but Maven finds a module's classes only after it.
@@ -84,7 +91,8 @@ run_node_files() {
 # Arguments: a job without its seconds.
 run_tests() {
   case "$1 $2" in
-    "compile all") compile_strictly ;;
+    "compile all") compile_tests ;;
+    "lint all") lint_java ;;
     "release all") scripts/check-release ;;
     "model all") scripts/check-model ;;
     web/*" check") (cd "$1" && npm run -s check) ;;
