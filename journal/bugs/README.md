@@ -636,3 +636,6 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1791](B1791.md) | A second export keeps a spare that the log has given to another, and a revoked code votes | fixed |
 | [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
+| [B2070](B2070.md) | The sender's full mailbox or spent quota changes an address unannounced, or revokes a code | fixed |
+| [B2071](B2071.md) | A fault in the sender's domain is blamed on every member | fixed |
+| [B2072](B2072.md) | A TLS port given as smtp:// hangs in silence | fixed |

@@ -98,7 +98,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
 
   private void replaceAndMail(Holder seen, boolean cancels) throws IOException {
     DeskRefusal.unless(SingleMails.canReach(seen.email()), Reason.NO_EMAIL);
-    mails.requireRecipient(seen);
+    announce(seen, true);
     mail(live.replace(seen, cancels));
   }
 
@@ -108,9 +108,17 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
    */
   Amender.NewCode replaceToShow(Holder seen) throws IOException {
     if (SingleMails.canReach(seen.email())) {
-      mails.requireServer(seen);
+      announce(seen, false);
     }
     return live.replace(seen);
+  }
+
+  /** Tells her that her code is about to be revoked. It fails unless the mail server takes that. */
+  private void announce(Holder member, boolean needsMailbox) {
+    DeskWords words = DeskWords.of(member, live.definition());
+    String subject = words.get("notice_mail_subject") + ": " + words.title(live.definition());
+    mails.announce(
+        member, words.language(), subject, words.get("notice_mail") + "\n", needsMailbox);
   }
 
   /** Fails while the mail server cannot tell. */
@@ -235,7 +243,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
             told.set(old.hasAddressesOf(proposal.requireAppliedTo(old)) || tellOldAddress(old));
             live.correct(proposal, old);
           } else if (proposal.kind() == DeskProposal.Kind.MOVE) {
-            mails.requireRecipient(member(proposal.member().id()));
+            announce(member(proposal.member().id()), true);
             mail(live.move(proposal));
           } else {
             mails.requireRecipient(proposal.member());

@@ -37,6 +37,7 @@ public final class MailReport {
   private final SortedMap<Long, FailureList.Row> missed = new TreeMap<>();
   private final List<FailureList.Row> untried = new ArrayList<>();
   private final Set<Long> withoutAddress = new HashSet<>();
+  private final Set<Long> notHerAddress = new HashSet<>();
   private final LeftOut leftOut = new LeftOut();
   private long sent;
   private long sentBefore;
@@ -63,7 +64,7 @@ public final class MailReport {
       newRefusals += before == State.FAILED ? 0 : 1;
       oddRefusal |= attempt.isAboutPolicy() || !serverHasWorked;
     }
-    miss(member, attempt.ending() == Ending.UNKNOWN ? UNKNOWN : attempt.reason());
+    miss(member, attempt);
   }
 
   synchronized void skipped(Member member, State before, Use use) {
@@ -86,7 +87,7 @@ public final class MailReport {
   synchronized void leftUnsent(Member member, Optional<Attempt> deferral) {
     toGo++;
     if (deferral.isPresent()) {
-      miss(member, deferral.get().reason());
+      miss(member, deferral.get());
     } else {
       failures.settle(member);
       untried.add(FailureList.Row.of(member, "not tried"));
@@ -104,6 +105,13 @@ public final class MailReport {
 
   synchronized void stopped(String why) {
     whyStopped = why;
+  }
+
+  private void miss(Member member, Attempt attempt) {
+    if (!attempt.cause().mayBeRecipient() && attempt.ending() != Ending.UNKNOWN) {
+      notHerAddress.add(member.line());
+    }
+    miss(member, attempt.ending() == Ending.UNKNOWN ? UNKNOWN : attempt.reason());
   }
 
   private void miss(Member member, String reason) {
@@ -162,6 +170,16 @@ public final class MailReport {
     if (failedInARow || (sent == 0 && (oddRefusal || newRefusals >= REFUSALS_BY_CHANCE))) {
       return "The server is taking no mail, so the cause is probably not in the list. Check --smtp, --user and --from, and your quota. The next run tries these again.";
     }
+    if (notHerAddress.isEmpty()) {
+      return adviceOnAddresses(list);
+    }
+    String server =
+        "For %s of them the server did not blame the address. Check --smtp, --user and --from, and your quota. The next run tries these again."
+            .formatted(DisplayText.count(notHerAddress.size()));
+    return notHerAddress.size() == missed.size() ? server : server + " " + adviceOnAddresses(list);
+  }
+
+  private String adviceOnAddresses(Path list) {
     if (isOfReminders) {
       // The file of codes, which letters need, has usually been deleted by now.
       return "Where an address is wrong, correct it with `quorate roll correct`, make a new list with `quorate roll waiting`, and run this again.";

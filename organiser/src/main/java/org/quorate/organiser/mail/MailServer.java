@@ -3,6 +3,7 @@ package org.quorate.organiser.mail;
 import jakarta.mail.Message;
 import jakarta.mail.MessagingException;
 import jakarta.mail.Session;
+import jakarta.mail.Transport;
 import jakarta.mail.internet.AddressException;
 import jakarta.mail.internet.InternetAddress;
 import jakarta.mail.internet.MimeMessage;
@@ -13,6 +14,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
@@ -28,6 +32,12 @@ import org.quorate.organiser.members.MailAddress;
 public final class MailServer {
   private static final Set<String> LOOPBACK = Set.of("localhost", "127.0.0.1", "[::1]");
   private static final int MAX_HEADER_CHARS = 250;
+
+  /** For each answer until the login. A port that waits for TLS never greets. */
+  private static final Duration GREETING_LIMIT = Duration.ofSeconds(30);
+
+  /** For each later answer. A server may scan a message for minutes before it takes it. */
+  private static final Duration ANSWER_LIMIT = Duration.ofMinutes(5);
 
   /** A token of Microsoft's can be several kilobytes. */
   private static final int MAX_SECRET_BYTES = 16 * 1024;
@@ -55,6 +65,16 @@ public final class MailServer {
    * @param replyTo the same, for members' replies
    */
   public MailServer(URI address, String sender, @Nullable String replyTo, @Nullable Login login)
+      throws IOException {
+    this(address, sender, replyTo, login, GREETING_LIMIT);
+  }
+
+  MailServer(
+      URI address,
+      String sender,
+      @Nullable String replyTo,
+      @Nullable Login login,
+      Duration greetingLimit)
       throws IOException {
     DisplayText.requireUngarbled(sender);
     boolean wrapped = "smtps".equals(address.getScheme());
@@ -85,7 +105,7 @@ public final class MailServer {
     }
     p.put("mail.smtp.localhost", domain);
     p.put("mail.smtp.connectiontimeout", "30000");
-    p.put("mail.smtp.timeout", "300000");
+    p.put("mail.smtp.timeout", Long.toString(greetingLimit.toMillis()));
     p.put("mail.smtp.quitwait", "false");
     p.put("mail.smtp.socketFactory", new PromptSockets());
     p.put("mail.smtp.socketFactory.fallback", "false");
@@ -106,8 +126,25 @@ public final class MailServer {
     }
   }
 
-  @Nullable String user() {
-    return login == null ? null : login.user();
+  /** Connects and logs in, and from then on gives the server longer for each answer. */
+  void connect(Transport transport) throws MessagingException, IOException {
+    String secret = secret();
+    List<Socket> opened = new ArrayList<>();
+    ScopedValue.where(PromptSockets.OPENED, opened)
+        .call(
+            () -> {
+              transport.connect(address.getHost(), login == null ? null : login.user(), secret);
+              return transport;
+            });
+    opened.getLast().setSoTimeout((int) ANSWER_LIMIT.toMillis());
+  }
+
+  boolean startsWithTls() {
+    return "smtps".equals(address.getScheme());
+  }
+
+  String sender() {
+    return from.getAddress();
   }
 
   boolean usesToken() {
@@ -115,7 +152,7 @@ public final class MailServer {
   }
 
   /** The password or the token, as its file has it now. */
-  @Nullable String secret() throws IOException {
+  private @Nullable String secret() throws IOException {
     if (login == null) {
       return null;
     }
@@ -198,10 +235,14 @@ public final class MailServer {
 
   /** Without TCP_NODELAY, the dot that ends each message waits 40 ms for an acknowledgement. */
   private static final class PromptSockets extends SocketFactory {
+    /** The library does not give its socket back. */
+    static final ScopedValue<List<Socket>> OPENED = ScopedValue.newInstance();
+
     private final SocketFactory plain = SocketFactory.getDefault();
 
     private static Socket prompt(Socket socket) throws IOException {
       socket.setTcpNoDelay(true);
+      OPENED.get().add(socket);
       return socket;
     }
 

@@ -314,7 +314,7 @@ public final class Mailing {
     /** One at a time, so that no connection starts another message while the run is stopping. */
     private synchronized void settle(Job job, Attempt attempt) {
       if (attempt.ending() == Ending.DEFERRED) {
-        if (!attempt.isAboutRecipient()) {
+        if (!attempt.cause().isRecipient()) {
           if (job.before == State.FAILED || job.deferral != null) {
             deferralInRound = attempt;
             keepPatience(pace.noteDeferral(), attempt.reason());
@@ -322,7 +322,7 @@ public final class Mailing {
             waitForServer(attempt.reason());
           }
         }
-        if (!attempt.isAboutRecipient() || ++job.attempts < ATTEMPTS) {
+        if (!attempt.cause().isRecipient() || ++job.attempts < ATTEMPTS) {
           job.deferral = attempt;
           later.add(job);
           return;

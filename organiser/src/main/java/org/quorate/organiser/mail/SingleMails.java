@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
-import java.util.regex.Pattern;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.DeskRefusal;
 import org.quorate.organiser.registrar.DeskRefusal.Reason;
@@ -20,10 +19,6 @@ import org.quorate.organiser.registrar.Links;
 public final class SingleMails {
   /** Mail servers turn a sender away who opens many more. */
   private static final int CONNECTIONS = 8;
-
-  /** RFC 3463's codes for a bad destination, and for a mailbox that is disabled or full. */
-  private static final Pattern FULL_OR_GONE =
-      Pattern.compile("\\d{3}[ -](\\d\\.1\\.([1236]|10)|5\\.2\\.1|\\d\\.2\\.2)\\b");
 
   private final MailServer server;
   private final Messages messages;
@@ -55,29 +50,32 @@ public final class SingleMails {
     return MailServer.fault(address).isEmpty();
   }
 
-  /**
-   * Call it before a code is revoked, so that a server that takes no mail for her costs her
-   * nothing.
-   */
+  /** Asks whether the server takes her address, and sends nothing. */
   public void requireRecipient(Holder member) {
-    SmtpConnection.Attempt offer = offer(member);
-    if (offer.ending() != SmtpConnection.Ending.SENT) {
-      throw refusesHerAddress(offer)
-          ? new DeskRefusal(Reason.NO_EMAIL, offer.reason())
-          : mailDown(offer);
+    requireSent(attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer));
+  }
+
+  /**
+   * Call it before her code is revoked, so that a server that takes no mail costs her nothing. It
+   * sends a whole message, since many servers tell of a spent quota only at a message's end.
+   *
+   * @param needsMailbox false if she gets the code another way too, so that her mailbox may be full
+   *     or gone
+   */
+  public void announce(
+      Holder member, Locale language, String subject, String body, boolean needsMailbox) {
+    SmtpConnection.Attempt attempt = attempt(member, new MessageText(language, subject, body));
+    if (needsMailbox || !isFullOrGone(attempt)) {
+      requireSent(attempt);
     }
   }
 
-  /** The same, but trouble with her own mailbox alone is no failure. */
-  public void requireServer(Holder member) {
-    SmtpConnection.Attempt offer = offer(member);
-    if (offer.ending() != SmtpConnection.Ending.SENT && !isFullOrGone(offer)) {
-      throw mailDown(offer);
+  private static void requireSent(SmtpConnection.Attempt attempt) {
+    if (attempt.ending() != SmtpConnection.Ending.SENT) {
+      throw refusesHerAddress(attempt)
+          ? new DeskRefusal(Reason.NO_EMAIL, attempt.reason())
+          : mailDown(attempt);
     }
-  }
-
-  private SmtpConnection.Attempt offer(Holder member) {
-    return attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
   }
 
   private static boolean refusesHerAddress(SmtpConnection.Attempt attempt) {
@@ -86,15 +84,14 @@ public final class SingleMails {
 
   private static DeskRefusal mailDown(SmtpConnection.Attempt attempt) {
     String advice =
-        attempt.ending() == SmtpConnection.Ending.REFUSED
+        attempt.ending() == SmtpConnection.Ending.REFUSED && attempt.cause().mayBeRecipient()
             ? " (If her address is the cause, the registrar can change it with `quorate roll correct`.)"
             : "";
     return new DeskRefusal(Reason.MAIL_DOWN, attempt.reason() + advice);
   }
 
-  /** Only the server's own code tells. A bare 550 can as well be a spent quota. */
   private static boolean isFullOrGone(SmtpConnection.Attempt attempt) {
-    return FULL_OR_GONE.matcher(attempt.reason()).lookingAt();
+    return attempt.cause() == SmtpCause.FULL_OR_GONE;
   }
 
   /**

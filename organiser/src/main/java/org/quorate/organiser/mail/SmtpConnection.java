@@ -1,11 +1,15 @@
 package org.quorate.organiser.mail;
 
+import jakarta.mail.Address;
 import jakarta.mail.AuthenticationFailedException;
 import jakarta.mail.MessagingException;
+import jakarta.mail.internet.InternetAddress;
 import jakarta.mail.internet.MimeMessage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import org.eclipse.angus.mail.smtp.SMTPTransport;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.SafeText;
@@ -25,11 +29,8 @@ final class SmtpConnection implements AutoCloseable {
     UNKNOWN
   }
 
-  record Attempt(Ending ending, String reason) {
-    /** RFC 3463's subjects 1 and 2: the address, and the mailbox. */
-    private static final Pattern RECIPIENT = Pattern.compile("\\d{3}[ -]\\d\\.[12]\\.");
-
-    /** Its subject 7, or the words of a server that wants a login. */
+  record Attempt(Ending ending, SmtpCause cause, String reason) {
+    /** RFC 3463's subject 7, or the words of a server that wants a login. */
     private static final Pattern POLICY = Pattern.compile("(?i)^530|^\\d{3}[ -]\\d\\.7\\.|relay");
 
     /** A server may quote the link that it took for spam, and reasons are shown and saved. */
@@ -39,8 +40,8 @@ final class SmtpConnection implements AutoCloseable {
       reason = CODE.matcher(reason).replaceAll("...");
     }
 
-    boolean isAboutRecipient() {
-      return RECIPIENT.matcher(reason).lookingAt();
+    Attempt(Ending ending, String reason) {
+      this(ending, SmtpCause.SERVER, reason);
     }
 
     boolean isAboutPolicy() {
@@ -76,6 +77,8 @@ final class SmtpConnection implements AutoCloseable {
   private static final class Session extends SMTPTransport {
     Commit beforeDot = () -> {};
     boolean stopsAtRecipient;
+    boolean wasGreeted;
+    boolean awaitsGreeting;
     Stage stage = Stage.SENDER;
     @Nullable String complaint;
 
@@ -116,7 +119,10 @@ final class SmtpConnection implements AutoCloseable {
       if (stage == Stage.DOT) {
         stage = Stage.ANSWER;
       }
+      awaitsGreeting = !wasGreeted;
       int code = super.readServerResponse();
+      wasGreeted |= code > 0;
+      awaitsGreeting = !wasGreeted;
       if (complaint == null && code >= 400 && code < 600) {
         complaint = SafeText.blanked(getLastServerResponse()).strip();
       }
@@ -141,7 +147,7 @@ final class SmtpConnection implements AutoCloseable {
     Session fresh = new Session(server);
     turnedAway = true;
     try {
-      fresh.connect(server.address.getHost(), server.user(), server.secret());
+      server.connect(fresh);
     } catch (MessagingException e) {
       if (e instanceof AuthenticationFailedException && !fresh.wasPutOff()) {
         String advice =
@@ -151,7 +157,8 @@ final class SmtpConnection implements AutoCloseable {
         throw new IllegalStateException(
             server.address + " refused the login: " + reason(e) + advice, e);
       }
-      throw new IOException("cannot use " + server.address + ": " + reason(e), e);
+      throw new IOException(
+          "cannot use " + server.address + ": " + reason(e) + portAdvice(fresh, e), e);
     }
     open = fresh;
     if (fresh.wasPutOff()) {
@@ -162,6 +169,19 @@ final class SmtpConnection implements AutoCloseable {
     }
     turnedAway = false;
     return fresh;
+  }
+
+  /** A port that starts with TLS never greets in the clear, and any other fails a handshake. */
+  private String portAdvice(Session failed, MessagingException e) {
+    String place = server.address.getRawAuthority();
+    if (server.startsWithTls()) {
+      return e.getCause() instanceof SSLException tls && !(tls instanceof SSLHandshakeException)
+          ? ". If that port uses STARTTLS, give it as smtp://" + place
+          : "";
+    }
+    return failed.awaitsGreeting
+        ? ". It sent no greeting. If that port starts with TLS, give it as smtps://" + place
+        : "";
   }
 
   /** Throws IOException if there is no connection, and then nothing was sent. */
@@ -183,8 +203,11 @@ final class SmtpConnection implements AutoCloseable {
     session.beforeDot = beforeDot;
     session.stage = Stage.SENDER;
     session.complaint = null;
+    String recipient = "";
     try {
-      session.sendMessage(message, message.getAllRecipients());
+      Address[] to = message.getAllRecipients();
+      recipient = ((InternetAddress) to[0]).getAddress();
+      session.sendMessage(message, to);
       return new Attempt(Ending.SENT, "");
     } catch (MessagingException e) {
       String complaint = session.complaint;
@@ -199,10 +222,19 @@ final class SmtpConnection implements AutoCloseable {
       if (complaint == null) {
         return new Attempt(stage == Stage.ANSWER ? Ending.UNKNOWN : Ending.DEFERRED, reason(e));
       }
-      if (refused && stage == Stage.SENDER) {
-        throw new IllegalStateException(server.address + " refused the sender: " + complaint, e);
+      SmtpCause cause =
+          switch (stage) {
+            case SENDER -> SmtpCause.SENDER;
+            case RECIPIENT -> SmtpCause.ofRecipientStep(complaint, server.sender(), recipient);
+            case BODY, DOT, ANSWER -> SmtpCause.SERVER;
+          };
+      if (refused && cause == SmtpCause.SENDER) {
+        throw new IllegalStateException(
+            "%s refused the sender: %s. Check --from, and your quota."
+                .formatted(server.address, complaint),
+            e);
       }
-      return new Attempt(refused ? Ending.REFUSED : Ending.DEFERRED, complaint);
+      return new Attempt(refused ? Ending.REFUSED : Ending.DEFERRED, cause, complaint);
     }
   }
 

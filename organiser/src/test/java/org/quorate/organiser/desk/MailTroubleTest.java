@@ -329,6 +329,60 @@ class MailTroubleTest {
     assertFalse(work.tell(her, "link_mail", "", false));
   }
 
+  /** B2070. Whatever its code, an answer at a message's end may be about the sender. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "554 5.2.2 mailbox full; STOREDRV.Submission.Exception:QuotaExceededException",
+        "554 5.2.0 STOREDRV.Submission.Exception:SubmissionQuotaExceededException",
+        "550 5.4.5 Daily user sending limit exceeded",
+        "550 5.1.1 unknown",
+        "452 4.2.2 over quota",
+        "bye"
+      })
+  void aServerThatTakesNoWholeMessageRevokesNoCodeAndChangesNoAddress(String answer)
+      throws Exception {
+    relay.onDot = _ -> answer;
+    relay.onNotice = _ -> answer;
+    Holder her = roll.member("M1");
+    assertRefused("MAIL_DOWN", () -> work.replaceAndMail(her));
+    assertRefused("MAIL_DOWN", () -> work.replaceToShow(her));
+    Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
+    work.book().add(DeskBook.COMMAND, carl.name(), "", carl.role(), carl.limit());
+    Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
+    Details south =
+        new Details(
+            her.details().headings(),
+            her.details().cells().stream().map(cell -> cell.replace("North", "South")).toList());
+    for (Holder wanted :
+        List.of(
+            new Holder(her.index(), "M1", her.name(), CORRECTED.email(), "", her.details()),
+            new Holder(her.index(), "M1", her.name(), HERS, "", south))) {
+      work.askCorrection(carl, her, wanted);
+      var asked = work.live().proposals().getFirst();
+      assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
+      work.decline(olive, asked);
+    }
+    assertEquals(0, roll.board.amendments());
+    assertEquals(her, roll.member("M1"));
+  }
+
+  @Test
+  void sheIsToldBeforeHerCodeIsRevoked() throws Exception {
+    relay.onNotice = _ -> roll.board.amendments() == 0 ? "250 ok" : "554 too late";
+    work.replaceAndMail(roll.member("M1"));
+    assertEquals(List.of(HERS), relay.notices);
+    assertSheGetsTheOneSpare();
+  }
+
+  /** B2070. */
+  @Test
+  void aLinkThatTheSendersFullMailboxStopsIsSentAgain() throws Exception {
+    AtomicInteger offered = new AtomicInteger();
+    relay.onDot = _ -> offered.incrementAndGet() == 1 ? "554 5.2.2 mailbox full" : "250 ok";
+    assertHolds("id=M1", askForLink());
+  }
+
   /** B1604. */
   @Test
   void aFullMailboxDoesNotKeepHerFromThePortal() throws Exception {

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +81,36 @@ class RelayTroubleTest extends MailFixture {
       assertFalse(each.contains("correct it"), each);
     }
     relay.onRecipient = _ -> "250 ok";
+    assertAllArriveOnce();
+  }
+
+  /** B2071. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RCPT 450 4.1.8 Domain not found",
+        "RCPT 450 4.1.7 unverified address",
+        "RCPT 452 4.2.2 <VOTE@example.org>: over quota",
+        "RCPT 553 5.1.8 bad outbound sender",
+        "RCPT 550 5.1.90 you have reached your daily limit",
+        "DOT 452 4.2.2 mailbox full",
+        "DOT 554 5.2.2 mailbox full"
+      })
+  void aFaultOfTheSendersIsHeldAgainstNoMember(String fault) throws IOException {
+    patience = Duration.ofMillis(50);
+    // So few fail that no run of failures points to the server.
+    UnaryOperator<String> answer =
+        to -> to.matches("m2[89]@.*") ? fault.substring(fault.indexOf(' ') + 1) : "250 ok";
+    if (fault.startsWith("RCPT")) {
+      relay.onRecipient = answer;
+    } else {
+      relay.onDot = answer;
+    }
+    String report = send();
+    assertFalse(report.contains("Where an address is wrong"), report);
+    assertHolds("--from", report);
+    relay.onRecipient = _ -> "250 ok";
+    relay.onDot = _ -> "250 ok";
     assertAllArriveOnce();
   }
 

@@ -17,8 +17,16 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 
-/** An SMTP server whose answers a test decides. It resets the connection after a 421 or a "bye". */
+/**
+ * An SMTP server whose answers a test decides. It resets the connection after a 421 or a "bye". The
+ * desk's notices of a new code have their own answer and list, so that a test can fail either
+ * message.
+ */
 public final class ScriptedRelay implements AutoCloseable {
+  private static final String NOTICE = "A new voting code has been asked for";
+
+  public final List<String> notices = new CopyOnWriteArrayList<>();
+  public volatile UnaryOperator<String> onNotice = _ -> "250 ok";
   public final List<String> taken = new CopyOnWriteArrayList<>();
   public final BlockingQueue<String> texts = new LinkedBlockingQueue<>();
   final AtomicInteger recipients = new AtomicInteger();
@@ -71,7 +79,13 @@ public final class ScriptedRelay implements AutoCloseable {
             for (; next != null && !next.equals("."); next = in.readLine()) {
               text.append(next).append("\r\n");
             }
-            if (next != null) {
+            if (next != null && text.indexOf(NOTICE) >= 0) {
+              String answer = onNotice.apply(to);
+              if (answer.startsWith("250")) {
+                notices.add(to);
+              }
+              say(socket, answer);
+            } else if (next != null) {
               String answer = onDot.apply(to);
               if (answer.startsWith("250")) {
                 taken.add(to);
