@@ -639,3 +639,5 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2070](B2070.md) | The sender's full mailbox or spent quota changes an address unannounced, or revokes a code | fixed |
 | [B2071](B2071.md) | A fault in the sender's domain is blamed on every member | fixed |
 | [B2072](B2072.md) | A TLS port given as smtp:// hangs in silence | fixed |
+| [B2073](B2073.md) | The result claims secrecy, and shows a vote | fixed |
+| [B2074](B2074.md) | A printed page of the result does not say whose figures it holds | fixed |

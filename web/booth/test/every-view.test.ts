@@ -117,10 +117,21 @@ function partsOf(election: Election, groups: Group[]) {
   const { voters, questions, paper } = election;
   const among = (channel: string, sections?: string[]) =>
     voters.filter((one) => one.channel === channel && (sections?.includes(one.section) ?? true));
+  const isFew = (some: Member[], q: number) => {
+    const asked = some.filter(({ answers }) => answers[q]);
+    const enough = Math.max(2, election.layout.minimum);
+    return asked.some((one) => asked.filter(({ weight }) => weight === one.weight).length < enough);
+  };
   const totals = questions.map((question, q) => {
     const all = count(election, q, voters);
-    const shown = isWithheld(election, q) ? count(election, q, among("online")) : all;
-    return { question, q, ...shown, decisions: all.decisions };
+    const shown = isWithheld(election, q) ? among("online") : voters;
+    return {
+      question,
+      q,
+      few: isFew(shown, q),
+      ...count(election, q, shown),
+      decisions: all.decisions,
+    };
   });
   const part = (channel: string, sections?: string[]) => ({
     voters: among(channel, sections),
@@ -128,6 +139,7 @@ function partsOf(election: Election, groups: Group[]) {
       .map((question, q) => ({
         question,
         q,
+        few: isFew(among(channel, sections), q),
         ...count(election, q, among(channel, sections)),
         decisions: [] as string[],
       }))
@@ -242,6 +254,10 @@ async function onPage(page: Page, questions: string, rows: string, vote: RegExp)
     })),
   );
 }
+
+/** For each table of figures, whether it warns that they can show how a few members voted. */
+const warningsOn = async (page: Page, questions: string) =>
+  (await page.locator(questions).allTextContents()).map((text) => text.includes("So few ballots"));
 
 const weightOf = (members: Member[]) => sum(members.map(({ weight }) => weight));
 
@@ -399,6 +415,11 @@ for (const election of elections) {
       ),
       all.map(printed),
     );
+    const few = all.map((own) => own.few);
+    assert.deepEqual(await warningsOn(page, ".question"), few);
+    if (process.env.SCREENSHOTS) {
+      await page.pdf({ path: join(process.env.SCREENSHOTS, `result-${seed}.pdf`), format: "A4" });
+    }
     await page.goto(`${host.address}${seed}/site/status.html`);
     await page.getByText("the result is out").waitFor();
     await page.getByText(turnout).waitFor();
@@ -407,5 +428,16 @@ for (const election of elections) {
       await onPage(page, "ol.rows > li", ".pair > span", /: ([\d,]+)/g),
       all.map(printed),
     );
+    // The page has no number of ballots for each weight. It gives no false warning, and misses
+    // none where the whole weight cast is too little.
+    const warned = await warningsOn(page, "ol.rows > li");
+    for (const [i, { cast }] of all.entries()) {
+      assert.ok(!warned[i] || few[i], `table ${i} has a false warning`);
+      assert.ok(
+        warned[i] || cast === 0 || cast >= Math.max(2, election.layout.minimum),
+        `table ${i} has no warning`,
+      );
+    }
+    await page.getByText("A sum can still show how a member voted").waitFor();
   });
 }

@@ -229,7 +229,10 @@ test("the status page decides nothing without signed paper counts, and with them
   assert.match(`${paper}`, /^1. Accounts. Yes: 12 /);
   assert.doesNotMatch(`${paper}`, /Isles/);
   await page.getByText("The quorum of 10 ballots was met").waitFor();
-  assert.match(`${total}`, /Spoilt on paper: 1\. .* Only some sections were asked this/);
+  assert.match(
+    `${total}`,
+    /Spoilt on paper: 1 \(votes, by weight\)\. .* Only some sections were asked this/,
+  );
   await page.getByText("What follows is about the online figures alone").waitFor();
   await scan(page, "paper-result");
 

@@ -20,7 +20,28 @@ export function questionCounts(
   return decide(layout, isQuorate, cast, yes);
 }
 
-/** Several counts as one. */
+/**
+ * Whether so few ballots hold a question that its figures can show how they voted. A count has no
+ * number of ballots for each weight, so with weights this can miss a case that an audit names.
+ */
+export function hasFewBallots(
+  manifest: Manifest,
+  group: Group,
+  q: number,
+  spoilt: number,
+): boolean {
+  const { sections, paperVoting } = manifest;
+  const paper = sections.papers.findIndex((questions) => questions.includes(q));
+  const own = new Set(group.sections);
+  const lightest = sections.bands
+    .filter(({ section }) => own.size === 0 || own.has(section))
+    .filter(({ section }) => at(sections.sections, section).papers.includes(paper))
+    .reduce((least, { weight }) => Math.min(least, weight), Number.POSITIVE_INFINITY);
+  const most = Math.min(group.ballots, (at(group.weights.cast, q) + spoilt) / lightest);
+  return most > 0 && most < Math.max(2, sections.minimum, paperVoting?.minimum ?? 0);
+}
+
+/** Several counts as one, which names no section. */
 export function added({ layout }: Manifest, parts: (Result | Group)[]): Group {
   const sum = (figure: (part: Result | Group) => number) =>
     parts.reduce((all, part) => all + figure(part), 0);

@@ -1,6 +1,6 @@
 // Turnout, and each question's result.
 
-import { added, questionCounts } from "../client/figures.ts";
+import { added, hasFewBallots, questionCounts } from "../client/figures.ts";
 import type { Paper, PaperGroup } from "../client/paper.ts";
 import type { Group, Result } from "../client/result.ts";
 import { at } from "../protocol/bytes.ts";
@@ -67,7 +67,10 @@ export function resultParts(manifest: Manifest, result: Result, paper?: Paper): 
   const signed =
     paper &&
     t("paper.unverified", { time: moment(paper.signedAt, zone) }) +
-      (paper.byDeputy ? ` ${t("paper.deputy")}` : "");
+      (paper.byDeputy ? ` ${t("paper.deputy")}` : "") +
+      (paper.withheld.length > 0
+        ? ` ${t("paper.missing", { numbers: paper.withheld.map((q) => q + 1).join(", ") })}`
+        : "");
   return [
     ...(paperVoting && !paper ? [] : totalParts(manifest, result, paper)),
     ...(paperVoting ? channel("result.online", added(manifest, [result])) : []),
@@ -78,8 +81,19 @@ export function resultParts(manifest: Manifest, result: Result, paper?: Paper): 
       silent.length > 0 &&
       (paper || !paperVoting) &&
       hint(t("result.nobody", { names: listOf(silent) })),
+    hint(t(byWeight(manifest, "result.secrecy"))),
   ];
 }
+
+type Weighable = { [K in Key]: `${K}.weighted` extends Key ? K : never }[Key];
+
+/** Weights must not read as people or papers. */
+const byWeight = ({ sections }: Manifest, key: Weighable): Key =>
+  isWeighted(sections) ? `${key}.weighted` : key;
+
+const fewNote = (manifest: Manifest, part: Part, q: number) =>
+  hasFewBallots(manifest, part, q, part.spoilt?.[q] ?? 0) &&
+  notice("warn", t(byWeight(manifest, "result.few")));
 
 type Part = Group & Partial<PaperGroup>;
 
@@ -96,18 +110,24 @@ function totalParts(manifest: Manifest, online: Result, paper: Paper | undefined
   const all = added(manifest, [online, ...(paper?.groups ?? [])]);
   const { ballotsForQuorum: quorum, sections, paperVoting } = manifest;
   const [{ weightForQuorum }, cast] = [sections, all.weights.total];
-  const byWeight = cast < weightForQuorum ? "result.inquorate.weight" : "result.quorate.weight";
+  const weightMet = cast < weightForQuorum ? "result.inquorate.weight" : "result.quorate.weight";
   const alone = questionCounts(manifest, online);
   const spoilt = paper && allPaper(manifest, paper).spoilt;
   const rows = questionCounts(manifest, all).map((count, q) => {
     const minimum = paper?.withheld.includes(q) ? paperVoting?.minimum : undefined;
     const shown = minimum ? { ...at(alone, q), decisions: count.decisions } : count;
-    const note = minimum !== undefined && notice("warn", t("paper.withheld", { minimum }));
+    const note =
+      minimum !== undefined && notice("warn", t(byWeight(manifest, "paper.withheld"), { minimum }));
     return h(
       "li",
       {},
       ...questionParts(manifest, q, shown, minimum ? 0 : (spoilt?.[q] ?? 0), true),
       note,
+      fewNote(
+        manifest,
+        minimum ? added(manifest, [online]) : { ...all, ...(spoilt && { spoilt }) },
+        q,
+      ),
     );
   });
   return [
@@ -116,7 +136,7 @@ function totalParts(manifest: Manifest, online: Result, paper: Paper | undefined
       hint(t("paper.total", { online: online.ballots, paper: all.ballots - online.ballots })),
     isWeighted(sections) && hint(t("result.weighted", { cast })),
     quorum > 0 && hint(t(all.ballots < quorum ? "result.inquorate" : "result.quorate", { quorum })),
-    weightForQuorum > 0 && hint(t(byWeight, { quorum: weightForQuorum })),
+    weightForQuorum > 0 && hint(t(weightMet, { quorum: weightForQuorum })),
     h("ol", { class: "rows" }, ...rows),
   ];
 }
@@ -127,7 +147,12 @@ function votesOf(manifest: Manifest, part: Part, withheld: number[] = []): HTMLE
     (count, q) =>
       count.voting + count.abstain + (part.spoilt?.[q] ?? 0) > 0 &&
       !withheld.includes(q) &&
-      h("li", {}, ...questionParts(manifest, q, count, part.spoilt?.[q] ?? 0, false)),
+      h(
+        "li",
+        {},
+        ...questionParts(manifest, q, count, part.spoilt?.[q] ?? 0, false),
+        fewNote(manifest, part, q),
+      ),
   );
   return h("ol", { class: "rows" }, ...rows);
 }
@@ -211,9 +236,11 @@ function questionParts(
     decides && options.length > 0 && t("result.places", { choose: rule.choose }),
     decides && ruleText({ ...rule, abstain: false }),
     decides && rule.method === "schulze" && t("result.paths"),
-    decides && !isForAll && t("result.some", { cast: count.voting + count.abstain + spoilt }),
-    rule.abstain && t("result.abstained", { count: count.abstain }),
-    spoilt > 0 && t("result.spoilt", { count: spoilt }),
+    decides &&
+      !isForAll &&
+      t(byWeight(manifest, "result.some"), { cast: count.voting + count.abstain + spoilt }),
+    rule.abstain && t(byWeight(manifest, "result.abstained"), { count: count.abstain }),
+    spoilt > 0 && t(byWeight(manifest, "result.spoilt"), { count: spoilt }),
   ];
   return [
     ...(options.length > 0

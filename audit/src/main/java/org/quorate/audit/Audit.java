@@ -170,7 +170,8 @@ public final class Audit {
     if (manifest != null && record.localFolder().isEmpty() && record.sources().size() == 1) {
       var _ = ElectionFiles.manifest(record, Optional.empty());
     }
-    return new AuditReport(problem, manifest, head, Outcome.open(0), null, List.of(), null);
+    return new AuditReport(
+        problem, manifest, head, Outcome.open(0), null, List.of(), Map.of(), null);
   }
 
   private CertifiedLog certifiedLog(Manifest manifest) throws IOException {

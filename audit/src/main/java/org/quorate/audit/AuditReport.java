@@ -27,6 +27,7 @@ import org.quorate.tlog.SignedHead;
  * @param head the head that was audited; null if the audit failed before it had one
  * @param sealing null if there is a problem
  * @param sections empty if there is a problem, or the definition lists none
+ * @param byBand the number of online ballots in each band that has any
  * @param paper null if there is a problem, or members cannot vote on paper
  */
 public record AuditReport(
@@ -36,9 +37,10 @@ public record AuditReport(
     Outcome outcome,
     @Nullable Sealing sealing,
     List<SectionTurnout> sections,
+    Map<Integer, Long> byBand,
     @Nullable PaperAudit paper) {
   AuditReport with(PaperAudit checked, List<SectionTurnout> turnout) {
-    return new AuditReport(problem, manifest, head, outcome, sealing, turnout, checked);
+    return new AuditReport(problem, manifest, head, outcome, sealing, turnout, byBand, checked);
   }
 
   /** Null until {@link PaperAudit} has added right paper counts. */
@@ -96,6 +98,12 @@ public record AuditReport(
                 sections,
                 groups,
                 Optional.ofNullable(paperResult()).map(PaperResult::groups).orElse(List.of())));
+  }
+
+  public FewBallots fewBallots() {
+    return manifest == null
+        ? FewBallots.NONE
+        : FewBallots.of(manifest.definition(), byBand, breakdown().orElse(null), paperResult());
   }
 
   public List<Integer> excludedAuthorities() {
@@ -185,7 +193,7 @@ public record AuditReport(
               ballots() + (posted == null ? 0 : posted.ballots()), definition.ballotsForQuorum()));
       lines.addAll(
           BreakdownText.lines(
-              definition.questions(), questions(), breakdown().orElse(null), posted));
+              definition.questions(), questions(), breakdown().orElse(null), posted, fewBallots()));
       return lines;
     }
     List<QuestionCount> online = outcome.questions(definition);

@@ -1,5 +1,6 @@
 package org.quorate.audit;
 
+import static java.util.stream.Collectors.joining;
 import static org.quorate.audit.CountTable.number;
 
 import java.util.ArrayList;
@@ -17,19 +18,30 @@ public final class BreakdownText {
       List<String> questions,
       List<QuestionCount> totals,
       @Nullable Breakdown all,
-      @Nullable PaperResult paper) {
+      @Nullable PaperResult paper,
+      FewBallots few) {
     List<String> lines =
         new ArrayList<>(
             CountTable.lines(paper == null ? questions : paper.marked(questions), totals));
+    lines.addAll(warning(few.total()));
     if (paper != null) {
       lines.addFirst("In total, online and on paper");
-      lines.addAll(paper.lines(questions));
+      lines.addAll(paper.lines(questions, few));
     }
     if (all != null) {
       lines.addAll(0, weights(all));
-      lines.addAll(sections(all, questions, totals));
+      lines.addAll(sections(all, questions, totals, few));
     }
     return lines;
+  }
+
+  /** For a table in which these questions have few ballots. */
+  static List<String> warning(List<Integer> few) {
+    return few.isEmpty()
+        ? List.of()
+        : List.of(
+            "Questions with so few ballots, in all or of one weight, that the figures above can show how those members voted: "
+                + few.stream().map(Object::toString).collect(joining(", ")));
   }
 
   /** A line on the quorum in ballots, if there is one. */
@@ -60,7 +72,7 @@ public final class BreakdownText {
 
   /** Each section's turnout and each group's votes, if there are several sections. */
   private static List<String> sections(
-      Breakdown all, List<String> questions, List<QuestionCount> totals) {
+      Breakdown all, List<String> questions, List<QuestionCount> totals, FewBallots few) {
     if (all.sections().size() == 1) {
       return List.of();
     }
@@ -76,7 +88,8 @@ public final class BreakdownText {
               number(s.membersWeight()),
               SafeText.blanked(s.name())));
     }
-    for (Breakdown.Opened group : all.groups()) {
+    for (int g = 0; g < all.groups().size(); g++) {
+      Breakdown.Opened group = all.groups().get(g);
       lines.add("");
       lines.add(
           "%s: %s of %s members"
@@ -86,10 +99,11 @@ public final class BreakdownText {
                   number(group.members())));
       if (group.sections().size() > 1) {
         lines.add(
-            "To keep ballots secret, these sections were counted together: one had fewer than %s ballots, in all or of one weight."
+            "These sections were counted together, since one had fewer than %s ballots, in all or of one weight. That hides no answer to a question that only one of them was asked."
                 .formatted(number(all.minimumGroup())));
       }
       lines.addAll(CountTable.ofGroup(questions, totals, group.questions()));
+      lines.addAll(warning(few.inGroup(g)));
     }
     return lines;
   }

@@ -107,6 +107,7 @@ final class LogWalk {
         count(hint).with(period.proceedings()),
         sealing,
         period.sections(),
+        period.byBand(),
         period.paper(files));
   }
 

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.quorate.client.reading.Outcome;
@@ -27,6 +28,7 @@ import org.quorate.protocol.tally.GroupCount;
  * @param paper each question's figures from paper alone, but for those withheld
  * @param groups the groups in which the paper was counted
  * @param totals each question's decisions. A withheld one's figures are those of the log alone
+ * @param byBand the number of paper ballots in each band that has any
  */
 public record PaperResult(
     boolean verified,
@@ -39,7 +41,8 @@ public record PaperResult(
     List<Breakdown.Figures> online,
     List<Breakdown.Figures> paper,
     @JsonIgnore List<Breakdown.Opened> groups,
-    @JsonIgnore List<QuestionCount> totals) {
+    @JsonIgnore List<QuestionCount> totals,
+    @JsonIgnore Map<Integer, Long> byBand) {
 
   static PaperResult of(
       Definition definition, Outcome log, PaperCounts counts, List<SectionTurnout> sections) {
@@ -83,7 +86,8 @@ public record PaperResult(
         IntStream.range(0, counts.groups().size())
             .mapToObj(g -> opened(rules, groups, g, counts.groups().get(g), sections))
             .toList(),
-        totals);
+        totals,
+        counts.ballots());
   }
 
   /** Each question's votes in the log, in the form to which paper is added. */
@@ -143,15 +147,16 @@ public record PaperResult(
   }
 
   /** For a terminal, below the totals. */
-  List<String> lines(List<String> questions) {
+  List<String> lines(List<String> questions, FewBallots few) {
     List<String> lines = new ArrayList<>();
     for (int number : withheld) {
       lines.add(
-          "Question %d: its decision includes the paper ballots, and its figures do not. Fewer than %s came, in all or of one weight, so figures could show how they voted."
+          "Question %d: its decision includes the paper ballots, and its figures do not. Fewer than %s of the paper ballots hold it, or share one of its weights, so their figures could show how those members voted."
               .formatted(number, CountTable.number(minimumGroup)));
     }
     lines.addAll(List.of("", "Online, verified"));
     lines.addAll(CountTable.ofGroup(questions, totals, online));
+    lines.addAll(BreakdownText.warning(few.online()));
     lines.add("");
     lines.add(
         "On paper, NOT verified. Ballots: %s. %s signed these counts at %s."
@@ -166,6 +171,7 @@ public record PaperResult(
     }
     if (!paper.isEmpty()) {
       lines.addAll(CountTable.ofGroup(questions, totals, paper));
+      lines.addAll(BreakdownText.warning(few.paper()));
     }
     return lines;
   }

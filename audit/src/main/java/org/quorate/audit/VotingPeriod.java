@@ -1,5 +1,8 @@
 package org.quorate.audit;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -109,6 +112,11 @@ final class VotingPeriod {
     return definition.terms().get(Term.SECTIONS).isEmpty()
         ? List.of()
         : SectionTurnout.all(parameters, active, voted);
+  }
+
+  /** The number of ballots in each band that has any. */
+  Map<Integer, Long> byBand() {
+    return voted.stream().boxed().collect(groupingBy(parameters::band, counting()));
   }
 
   /** Null unless members may vote on paper. */

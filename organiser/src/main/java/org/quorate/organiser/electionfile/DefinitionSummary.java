@@ -9,6 +9,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -257,9 +258,34 @@ public final class DefinitionSummary {
     return standIns.made(card) ? "to come" : card.fingerprint();
   }
 
+  /** Names each question that would have too few ballots at a turnout of a fifth. */
+  private void warnOfFewMembers(Definition d) {
+    Sections all = d.sections();
+    Map<Integer, Long> members = new HashMap<>();
+    all.bands().forEach(band -> members.put(members.size(), (long) band.members()));
+    long enough = 5L * d.fewestHidden();
+    for (int q = 0; q < d.questions().size(); q++) {
+      String few =
+          all.byWeight(q, members).entrySet().stream()
+              .filter(alike -> alike.getValue() < enough)
+              .map(
+                  alike ->
+                      DisplayText.count(alike.getValue())
+                          + (alike.getValue() == 1 ? " member" : " members")
+                          + (all.isWeighted() ? " of weight " + alike.getKey() : ""))
+              .collect(joining(", "));
+      if (!few.isEmpty()) {
+        lines.add(
+            "Warning: question %d is put to only %s. If few of them vote, the result can show how they voted."
+                .formatted(q + 1, few));
+      }
+    }
+  }
+
   private void warnings(Definition d, Instant now) {
     SectionNames.twins(d.sections()).ifPresent(twins -> lines.add("Warning: " + twins));
     lines.add("");
+    warnOfFewMembers(d);
     int needed = ElectionFile.replicasNeeded(d.threshold());
     if (d.replicas().size() < needed) {
       lines.add(

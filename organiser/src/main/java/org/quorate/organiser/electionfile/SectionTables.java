@@ -115,16 +115,18 @@ final class SectionTables {
     List<Set<Integer>> askedOf = new ArrayList<>();
     List<Integer> sizes = new ArrayList<>();
     int minimum = minimumGroup(top);
+    List<TooFew> tooFew = new ArrayList<>();
     for (int q = 0; q < questions.size(); q++) {
       Set<Integer> asked = askedOf(questions.get(q));
+      tooFew(q, asked, minimum).ifPresent(tooFew::add);
       if (q > 0 && asked.equals(askedOf.getLast())) {
         sizes.add(sizes.removeLast() + 1);
       } else {
-        requireHidden(q, asked, minimum);
         askedOf.add(asked);
         sizes.add(1);
       }
     }
+    requireNone(tooFew, minimum);
     List<Sections.Section> sections = new ArrayList<>();
     for (TomlTable table : tables) {
       int number = sections.size();
@@ -206,29 +208,55 @@ final class SectionTables {
     return asked;
   }
 
+  /** The members of one weight who are asked a question, which counts from 1. */
+  private record TooFew(int question, String section, int weight, int members) {}
+
   /** Merging cannot hide members who are too few even if all of them vote. */
-  private void requireHidden(int question, Set<Integer> asked, int minimum) {
-    Map<Integer, List<Band>> byWeight =
-        bands.stream()
-            .filter(band -> !band.isPublic() && asked.contains(band.section()))
-            .collect(Collectors.groupingBy(Band::weight, TreeMap::new, Collectors.toList()));
-    byWeight.forEach(
-        (weight, alike) -> {
-          int members = alike.stream().mapToInt(Band::members).sum();
-          if (members < minimum) {
-            boolean weighted = !columns.weight().isEmpty();
-            throw new IllegalArgumentException(
-                "section %s is too small: question %d is put to only %d %s%s, and minimum_group is %d. The result could show how they voted. Give more members that question%s, lower minimum_group, or accept it with %s in that [[section]]."
-                    .formatted(
-                        DisplayText.quoted(tables.get(alike.getFirst().section()).text("name")),
-                        question + 1,
-                        members,
-                        members == 1 ? "member" : "members",
-                        weighted ? " of weight " + weight : "",
-                        minimum,
-                        weighted ? " and weight" : "",
-                        weighted ? "public_weights = [" + weight + "]" : "public = true"));
-          }
-        });
+  private Optional<TooFew> tooFew(int question, Set<Integer> asked, int minimum) {
+    return bands.stream()
+        .filter(band -> !band.isPublic() && asked.contains(band.section()))
+        .collect(Collectors.groupingBy(Band::weight, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(
+            alike ->
+                new TooFew(
+                    question + 1,
+                    DisplayText.quoted(tables.get(alike.getFirst().section()).text("name")),
+                    alike.getFirst().weight(),
+                    alike.stream().mapToInt(Band::members).sum()))
+        .filter(alike -> alike.members < minimum)
+        .findFirst();
+  }
+
+  private void requireNone(List<TooFew> all, int minimum) {
+    if (all.isEmpty()) {
+      return;
+    }
+    TooFew first = all.getFirst();
+    boolean weighted = !columns.weight().isEmpty();
+    String others =
+        all.stream()
+            .skip(1)
+            .map(
+                one ->
+                    "question %d (%s, as in %s)".formatted(one.question, members(one), one.section))
+            .collect(Collectors.joining(", "));
+    throw new IllegalArgumentException(
+        "section %s is too small: question %d is put to only %s, and minimum_group is %d. The result could show how they voted. Give more members that question%s, lower minimum_group, or accept it with %s in that [[section]].%s"
+            .formatted(
+                first.section,
+                first.question,
+                members(first),
+                minimum,
+                weighted ? " and weight" : "",
+                weighted ? "public_weights = [" + first.weight + "]" : "public = true",
+                others.isEmpty() ? "" : " The same holds for " + others + "."));
+  }
+
+  private String members(TooFew few) {
+    return few.members
+        + (few.members == 1 ? " member" : " members")
+        + (columns.weight().isEmpty() ? "" : " of weight " + few.weight);
   }
 }

@@ -12,11 +12,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
-import org.quorate.election.SafeText;
 import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.PostalColumns;
@@ -156,7 +154,8 @@ public final class Letters {
   private void flush() throws IOException {
     if (!waiting.isEmpty()) {
       String html =
-          head(merge.messages) + waiting.parallelStream().map(this::page).collect(joining());
+          LetterPage.head(merge.messages)
+              + waiting.parallelStream().map(this::page).collect(joining());
       SecretDraft.create(
           draft.resolve(
               String.format(Locale.ROOT, "letters-%04d.html", written / LETTERS_IN_A_FILE + 1)),
@@ -168,7 +167,7 @@ public final class Letters {
 
   private String page(Member member) {
     String name = MailMerge.name(member);
-    return page(
+    return LetterPage.of(
             merge.words(member),
             name.isEmpty() ? member.id() : name,
             postal.of(member),
@@ -186,48 +185,5 @@ public final class Letters {
         merge.words(member).language(),
         parameters.band(hers.member()),
         EnvelopeCode.of(merge.manifest, hers, EnvelopeCode.Rule.LASTING));
-  }
-
-  /** What a file of letters begins with. */
-  static String head(Messages messages) throws IOException {
-    return Template.resource("letters.html")
-        .replace("</style>", messages.about(messages.usual().language()).printStyle() + "</style>");
-  }
-
-  static String page(MessageText words, String name, List<String> lines, String link) {
-    String address = Stream.concat(Stream.of(name), lines.stream()).collect(joining("\n"));
-    if (ReadingOrder.hasRightToLeft(address)) {
-      address = ReadingOrder.kept(address);
-    }
-    // The square follows her code, so that a long description cannot push it onto another sheet.
-    String body = words.body();
-    String code = link.substring(link.indexOf('#') + 1);
-    int end = body.indexOf("\n\n", body.lastIndexOf(code));
-    int cut = end < 0 ? body.length() : end;
-    return """
-        <section lang="%s">
-        <div class="logo"></div><address dir="auto">%s</address>
-        <h1 dir="auto">%s</h1>
-        %s%s
-        %s
-        </section>
-        """
-        .formatted(
-            words.language().toLanguageTag(),
-            SafeText.html(MessageText.printable(address)),
-            SafeText.html(words.subject()),
-            paragraphs(body.substring(0, cut), code),
-            QrCode.svg(link),
-            paragraphs(body.substring(cut), code));
-  }
-
-  /** Among right-to-left words a code stays on one line, since its halves would lie far apart. */
-  private static String paragraphs(String text, String code) {
-    String marked = ReadingOrder.MARK + SafeText.html(code);
-    return Stream.of(text.split("\n\n"))
-        .filter(paragraph -> !paragraph.isBlank())
-        .map(paragraph -> "<p dir=\"auto\">" + SafeText.html(paragraph.stripTrailing()) + "</p>\n")
-        .map(html -> html.replace(marked, "<span>" + marked + "</span>"))
-        .collect(joining());
   }
 }

@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
-import org.quorate.election.SafeText;
+import org.quorate.organiser.HtmlFile;
 import org.quorate.organiser.mail.Messages.Kind;
 import org.quorate.organiser.mail.Messages.Version;
 import org.quorate.organiser.members.Banding;
@@ -70,8 +70,8 @@ public final class MailPreview {
    */
   public Map<String, String> files(List<Messages> all) throws IOException {
     Map<String, String> files = new LinkedHashMap<>();
-    StringBuilder mails = new StringBuilder(Template.resource("preview.html"));
-    StringBuilder letters = new StringBuilder(Letters.head(all.getFirst()));
+    List<Map<String, String>> mails = new ArrayList<>();
+    StringBuilder letters = new StringBuilder(LetterPage.head(all.getFirst()));
     for (Messages messages : all) {
       if (keys != null) {
         messages.requireOnly(keys);
@@ -86,18 +86,20 @@ public final class MailPreview {
         String template = "templates/%s.%s.txt".formatted(kind, tag);
         files.put(template, version.template().text());
         if (messages.kind == Kind.LETTER) {
-          letters.append(Letters.page(words, member.apply("name"), address, link));
+          letters.append(LetterPage.of(words, member.apply("name"), address, link));
           if (definition.paperVoting().isPresent()) {
             letters.append(
                 new PaperSheets(messages)
                     .of(version.language(), band(), EnvelopeCode.specimen(definition)));
           }
         } else {
-          mails.append(mail(messages.kind, words, template));
+          mails.add(mail(messages.kind, words, template));
         }
       }
     }
-    files.put("index.html", mails.toString());
+    files.put(
+        "index.html",
+        HtmlFile.template(MailPreview.class, "preview").execute(Map.of("mails", mails)));
     files.put("letters.html", letters.toString());
     return files;
   }
@@ -121,20 +123,13 @@ public final class MailPreview {
     };
   }
 
-  private static String mail(Kind kind, MessageText words, String template) {
-    return """
-        <h2>%s, in %s (<a href="%s">template</a>)</h2>
-        <article lang="%s">
-        <h3 dir="auto">%s</h3>
-        <p dir="auto">%s</p>
-        </article>
-        """
-        .formatted(
-            kind == Kind.CODE ? "The mail with her code" : "The reminder",
-            SafeText.html(words.language().getDisplayName(Locale.ENGLISH)),
-            template,
-            words.language().toLanguageTag(),
-            SafeText.html(MailServer.headerText(words.subject())),
-            SafeText.html(words.body().strip()));
+  private static Map<String, String> mail(Kind kind, MessageText words, String template) {
+    return Map.of(
+        "kind", kind == Kind.CODE ? "The mail with her code" : "The reminder",
+        "languageName", words.language().getDisplayName(Locale.ENGLISH),
+        "template", template,
+        "language", words.language().toLanguageTag(),
+        "subject", MailServer.headerText(words.subject()),
+        "body", words.body().strip());
   }
 }

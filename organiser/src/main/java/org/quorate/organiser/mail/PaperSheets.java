@@ -1,8 +1,6 @@
 package org.quorate.organiser.mail;
 
-import static java.util.stream.Collectors.joining;
-import static org.quorate.election.SafeText.html;
-
+import com.samskivert.mustache.Template;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.quorate.client.site.Translation;
+import org.quorate.organiser.HtmlFile;
 import org.quorate.organiser.result.ResultWords;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.QuestionRule;
@@ -28,6 +27,11 @@ import org.quorate.protocol.roll.EnvelopeCode;
  * is counted in public.
  */
 final class PaperSheets {
+  private static final Template ENVELOPE = HtmlFile.template(PaperSheets.class, "envelope");
+  private static final Template BALLOT_PAPER = HtmlFile.template(PaperSheets.class, "ballot-paper");
+
+  record Question(int number, String text, String instruction, List<String> boxes) {}
+
   private record Edition(String language, Sections.Band band) {}
 
   private final Messages messages;
@@ -42,21 +46,15 @@ final class PaperSheets {
   String of(Locale language, int band, EnvelopeCode code) {
     BuiltIn words = messages.builtInOrEnglish(language);
     String tag = language.toLanguageTag();
-    return """
-        <section lang="%s">
-        <h1>%s</h1>
-        <p>%s</p>
-        <div class="label">%s<p>%s</p><p><strong>%s</strong></p><p dir="auto">%s</p></div>
-        </section>
-        """
-            .formatted(
-                words.language().toLanguageTag(),
-                html(words.text("paper_title")),
-                html(words.text("paper_steps")),
-                QrCode.svg(code.toString()),
-                html(words.text("paper_label")),
-                code,
-                html(messages.about(language).contact()))
+    return ENVELOPE.execute(
+            Map.of(
+                "language", words.language().toLanguageTag(),
+                "title", words.text("paper_title"),
+                "steps", words.text("paper_steps"),
+                "square", QrCode.drawing(code.toString()),
+                "label", words.text("paper_label"),
+                "code", code.toString(),
+                "contact", messages.about(language).contact()))
         + ballotPapers.computeIfAbsent(
             new Edition(tag, definition.sections().bands().get(band)),
             edition -> ballotPaper(edition, words));
@@ -75,28 +73,23 @@ final class PaperSheets {
     }
     List<QuestionRule> rules = definition.rules();
     Sections sections = definition.sections();
-    return """
-        <section lang="%s">
-        <div class="logo"></div><h1 dir="auto">%s</h1>
-        <p>%s</p>
-        %s%s</section>
-        """
-        .formatted(
-            edition.language,
-            html(wording.title()),
-            html(words.text("paper_ballot")),
-            edition.band.isPublic()
-                ? "<p><b>"
-                    + html(Objects.requireNonNull(texts.get("questions.public")))
-                    + "</b></p>\n"
-                : "",
-            IntStream.range(0, rules.size())
-                .filter(q -> sections.asks(edition.band.section(), q))
-                .mapToObj(q -> question(wording, q, rules.get(q), texts, needs))
-                .collect(joining()));
+    return BALLOT_PAPER.execute(
+        Map.of(
+            "language", edition.language,
+            "title", wording.title(),
+            "steps", words.text("paper_ballot"),
+            "warning",
+                edition.band.isPublic()
+                    ? Objects.requireNonNull(texts.get("questions.public"))
+                    : "",
+            "questions",
+                IntStream.range(0, rules.size())
+                    .filter(q -> sections.asks(edition.band.section(), q))
+                    .mapToObj(q -> question(wording, q, rules.get(q), texts, needs))
+                    .toList()));
   }
 
-  private static String question(
+  private static Question question(
       Wording wording, int q, QuestionRule rule, Map<String, String> texts, ResultWords needs) {
     UnaryOperator<String> text =
         key ->
@@ -112,12 +105,11 @@ final class PaperSheets {
     if (rule.abstain()) {
       boxes.add(text.apply("abstain"));
     }
-    return "<div class=\"question\" dir=\"auto\"><h2>%d. %s</h2><p>%s</p><ul>%s</ul></div>\n"
-        .formatted(
-            q + 1,
-            html(wording.questions().get(q)),
-            html((text.apply(instruction(rule)) + " " + needs.rule(rule)).strip()),
-            boxes.stream().map(box -> "<li>" + html(box) + "</li>").collect(joining()));
+    return new Question(
+        q + 1,
+        wording.questions().get(q),
+        (text.apply(instruction(rule)) + " " + needs.rule(rule)).strip(),
+        boxes);
   }
 
   private static String instruction(QuestionRule rule) {

@@ -14,8 +14,11 @@ public final class QrCode {
 
   private QrCode() {}
 
+  /** What {@code square.html} draws. */
+  record Drawing(String viewBox, String path) {}
+
   /** Each run of dark squares in a row is one stroke. */
-  static String svg(String link) {
+  static Drawing drawing(String link) {
     ByteMatrix squares = squares(link);
     int size = squares.getWidth();
     StringBuilder path = new StringBuilder();
@@ -30,12 +33,9 @@ public final class QrCode {
         }
       }
     }
-    return String.format(
-        Locale.ROOT,
-        "<svg aria-hidden=\"true\" viewBox=\"-%1$d -%1$d %2$d %2$d\" shape-rendering=\"crispEdges\"><path stroke=\"#000\" d=\"%3$s\"/></svg>",
-        QUIET_ZONE,
-        size + 2 * QUIET_ZONE,
-        path);
+    return new Drawing(
+        String.format(Locale.ROOT, "-%1$d -%1$d %2$d %2$d", QUIET_ZONE, size + 2 * QUIET_ZONE),
+        path.toString());
   }
 
   /** Black on white whatever the terminal's colours, with two rows in a line. */

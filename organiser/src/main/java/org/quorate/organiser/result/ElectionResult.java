@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.AuditReport;
 import org.quorate.audit.Breakdown;
+import org.quorate.audit.FewBallots;
 import org.quorate.audit.PaperAudit;
 import org.quorate.audit.PaperResult;
 import org.quorate.client.reading.CountRoom;
@@ -44,6 +45,8 @@ import org.quorate.protocol.scheme.TallyScheme;
  * @param quorum the ballots without which nothing is decided; 0 if there is no such rule
  * @param breakdown null unless the election has sections or weights
  * @param paper null unless members could vote on paper. The ballots and questions include it
+ * @param fewBallots where the figures can show how a few members voted; null in an earlier
+ *     release's file
  * @param closeSize the log's size just after the close entry, at which its root is {@code
  *     closeRoot}
  */
@@ -68,6 +71,7 @@ public record ElectionResult(
     List<QuestionResult> questions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Breakdown breakdown,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable PaperResult paper,
+    @Nullable FewBallots fewBallots,
     int threshold,
     List<Authority> authorities,
     long closeSize,
@@ -89,6 +93,10 @@ public record ElectionResult(
       boolean used,
       boolean excluded,
       List<Long> evidence) {}
+
+  FewBallots few() {
+    return Objects.requireNonNullElse(fewBallots, FewBallots.NONE);
+  }
 
   /** Audits the whole record. It throws unless the record is valid and its result is final. */
   public static ElectionResult audit(PublicRecord record, Optional<String> id, Progress progress)
@@ -117,6 +125,7 @@ public record ElectionResult(
         report.outcome(),
         report.breakdown().orElse(null),
         report.paperResult(),
+        report.fewBallots(),
         openings.stream()
             .map(entry -> TallyScheme.of(manifest).opening(entry).authority())
             .toList());
@@ -127,6 +136,7 @@ public record ElectionResult(
       Outcome outcome,
       @Nullable Breakdown breakdown,
       @Nullable PaperResult paper,
+      FewBallots few,
       List<Integer> opened) {
     Definition d = manifest.definition();
     List<Long> yes = outcome.yes();
@@ -168,6 +178,7 @@ public record ElectionResult(
             .toList(),
         breakdown,
         paper,
+        few,
         d.threshold(),
         IntStream.rangeClosed(1, d.authorities().size())
             .mapToObj(j -> authority(d, outcome, j, opened.contains(j)))

@@ -97,7 +97,8 @@ public final class ResultFiles {
             result.questions().stream().map(QuestionResult::text).toList(),
             result.questions().stream().map(QuestionResult::count).toList(),
             result.breakdown(),
-            result.paper()));
+            result.paper(),
+            result.few()));
     result.authorities().stream()
         .filter(ElectionResult.Authority::excluded)
         .forEach(

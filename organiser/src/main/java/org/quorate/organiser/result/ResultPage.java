@@ -1,11 +1,9 @@
 package org.quorate.organiser.result;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
-import static org.quorate.election.SafeText.html;
 
+import com.samskivert.mustache.Template;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URI;
 import java.time.Instant;
 import java.time.ZoneId;
@@ -14,79 +12,98 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Breakdown;
 import org.quorate.audit.PaperResult;
-import org.quorate.audit.SectionTurnout;
 import org.quorate.client.reading.Proceedings;
-import org.quorate.client.site.HtmlTemplate;
-import org.quorate.organiser.DisplayText;
+import org.quorate.organiser.HtmlFile;
 import org.quorate.organiser.result.ElectionResult.Authority;
-import org.quorate.protocol.definition.CountingMethod;
-import org.quorate.protocol.definition.QuestionCount;
-import org.quorate.protocol.definition.QuestionCount.Decision;
 import org.quorate.protocol.entries.Amendment;
 
 /** The result for members, in one language: one HTML file, with no script and nothing to fetch. */
 final class ResultPage {
-  /** A question with more candidates than this may run over a page's end. */
-  private static final int ROWS_KEPT_TOGETHER = 12;
+  private static final Template PAGE = HtmlFile.template(ResultPage.class, "result");
+
+  /** A table's head names so many sections of its group. The group's heading has them all. */
+  private static final int NAMES_IN_A_HEAD = 3;
+
+  private static final int TITLE_CHARS_IN_THE_MARGIN = 80;
+
+  /** Some of the ballots, whose figures decide nothing. */
+  record Part(String heading, String about, List<QuestionTables.Table> tables) {}
+
+  record Line(String name, String says) {}
 
   private final ElectionResult result;
   private final String language;
   private final ResultWords words;
+  private final QuestionTables tables;
 
   /** The language is one of the election's. It is empty if the election names none. */
   ResultPage(ElectionResult result, String language) throws IOException {
     this.result = result;
     this.language = language;
-    this.words = new ResultWords(language, ZoneId.of(result.timeZone()));
+    words = new ResultWords(language, ZoneId.of(result.timeZone()));
+    tables = new QuestionTables(result, language, words);
   }
 
   /** With no {@code site}, the page cannot say where the record is. */
-  String text(String style, @Nullable URI site) throws IOException {
-    String title = inLanguage(result.title(), result.translations());
-    Map<String, String> slots = new HashMap<>();
-    words.all().forEach((key, text) -> slots.put(key, html(text)));
-    slots.put("title", html(title));
-    slots.put("style", style);
-    slots.put("heading", signed(title));
-    slots.put("account", html(account()));
-    slots.put("turnout", html(turnout() + weights() + paperNote()));
-    slots.put("sections", channels() + sections());
-    slots.put(
-        "questions",
-        result.questions().stream().map(q -> question(q, q.count(), true)).collect(joining()));
-    slots.put("authorities", result.authorities().stream().map(this::authority).collect(joining()));
-    slots.put(
-        "declaration", html(words.text("report.declare", Map.of("ballots", result.ballots()))));
+  String text(String style, @Nullable URI site) {
+    String title = tables.inLanguage(result.title(), result.translations());
+    Map<String, Object> model = new HashMap<>(words.all());
+    model.put("title", title);
+    model.put("marginTitle", inCss(title));
+    model.put("language", language);
+    model.put("style", style);
+    model.put("account", account());
+    model.put("turnout", turnout() + weights() + paperNote());
+    model.put("totals", result.questions().stream().map(tables::total).toList());
+    model.put("declaration", words.text("report.declare", Map.of("ballots", result.ballots())));
+    model.put("channels", channels());
+    Breakdown all = result.breakdown();
+    boolean hasSections = all != null && all.sections().size() > 1;
+    model.put("hasSections", hasSections);
+    if (all != null && hasSections) {
+      model.put(
+          "sections",
+          all.sections().stream()
+              .map(s -> new Line(s.name(), turnoutOf(s.ballots(), s.members(), 0)))
+              .toList());
+      model.put("groups", groups(all));
+    }
+    model.put(
+        "secrecy",
+        words.text(all != null && all.weighted() ? "result.secrecy.weighted" : "result.secrecy"));
+    model.put("authorities", result.authorities().stream().map(this::authority).toList());
     Map<String, ?> needed =
         Map.of("threshold", result.threshold(), "authorities", result.authorities().size());
-    slots.put("counting", html(words.text("report.counting", needed)));
-    slots.put(
+    model.put("counting", words.text("report.counting", needed));
+    model.put(
         "registrars",
-        html(words.text(result.registrars() == 2 ? "report.registrars" : "report.registrar")));
-    slots.put("election", result.election());
-    slots.put("record", site == null ? "RECORD" : html(within(site, "record/")));
-    slots.put(
+        words.text(result.registrars() == 2 ? "report.registrars" : "report.registrar"));
+    model.put("election", result.election());
+    model.put("record", site == null ? "RECORD" : within(site, "record/"));
+    model.put(
         "links",
         site == null
-            ? ""
-            : link(site, "record/checkpoint", "audit.head")
-                + link(site, "receipt.html", "check.title"));
-    slots.put("closeSize", words.number(result.closeSize()));
-    slots.put("closeRoot", html(result.closeRoot()));
-    try (InputStream in = ResultPage.class.getResourceAsStream("result.html")) {
-      return HtmlTemplate.fill(new String(Objects.requireNonNull(in).readAllBytes(), UTF_8), slots);
-    }
+            ? List.of()
+            : List.of(
+                new Line(words.text("audit.head"), within(site, "record/checkpoint")),
+                new Line(words.text("check.title"), within(site, "receipt.html"))));
+    model.put("closeSize", words.number(result.closeSize()));
+    model.put("closeRoot", result.closeRoot());
+    return PAGE.execute(model);
   }
 
-  /** The address is shown too, since the page may be printed. */
-  private String link(URI site, String file, String label) {
-    String address = html(within(site, file));
-    return "<dt>%s</dt><dd><a href=\"%s\">%s</a></dd>\n"
-        .formatted(html(words.text(label)), address, address);
+  /** Every character by its number, so that none can end a style sheet's string. */
+  private static String inCss(String title) {
+    boolean isLong = title.codePointCount(0, title.length()) > TITLE_CHARS_IN_THE_MARGIN;
+    return title
+            .codePoints()
+            .limit(TITLE_CHARS_IN_THE_MARGIN)
+            .mapToObj(c -> "\\" + Integer.toHexString(c))
+            .collect(joining())
+        + (isLong ? "…" : "");
   }
 
   /** The site may be given as its folder, with or without a slash, or as one of its pages. */
@@ -155,66 +172,64 @@ final class ResultPage {
   }
 
   /** The online ballots' figures, and then the paper ballots'. */
-  private String channels() {
+  private List<Part> channels() {
     PaperResult paper = result.paper();
     if (paper == null) {
-      return "";
+      return List.of();
     }
-    String signed =
-        words.text("paper.unverified", Map.of("time", words.opening(paper.signedAt())))
-            + (paper.deputyAppointedBy().isEmpty() ? "" : " " + words.text("paper.deputy"));
-    return part(
-            words.text("result.online"),
+    List<String> about = new ArrayList<>(List.of(ballots(paper.ballots())));
+    about.add(words.text("paper.unverified", Map.of("time", words.opening(paper.signedAt()))));
+    if (!paper.deputyAppointedBy().isEmpty()) {
+      about.add(words.text("paper.deputy"));
+    }
+    if (!paper.withheld().isEmpty()) {
+      String numbers = paper.withheld().stream().map(Object::toString).collect(joining(", "));
+      about.add(words.text("paper.missing", Map.of("numbers", numbers)));
+    }
+    String online = channel(Breakdown.ONLINE);
+    String onPaper = channel(Breakdown.ON_PAPER);
+    return List.of(
+        new Part(
+            online,
             ballots(result.ballots() - paper.ballots()),
-            paper.online())
-        + part(words.text("result.paper"), ballots(paper.ballots()) + " " + signed, paper.paper());
+            tables.part(online, paper.online(), result.few().online())),
+        new Part(
+            onPaper,
+            String.join(" ", about),
+            tables.part(onPaper, paper.paper(), result.few().paper())));
+  }
+
+  private String channel(String name) {
+    return words.text(name.equals(Breakdown.ON_PAPER) ? "report.paper" : "result.online");
   }
 
   private String ballots(long count) {
     return words.text("result.ballots", Map.of("ballots", count));
   }
 
-  /** Some of the ballots' figures, which decide nothing. */
-  private String part(String heading, String about, List<Breakdown.Figures> figures) {
-    StringBuilder part =
-        new StringBuilder(
-            "<h2><bdi>%s</bdi></h2>\n<p>%s</p>\n".formatted(html(heading), html(about)));
-    for (Breakdown.Figures own : figures) {
-      QuestionResult total = result.questions().get(own.number() - 1);
-      part.append(question(total, own.count(total.count().rule()), false));
-    }
-    return part.toString();
-  }
-
-  /** Each section's turnout, and then each group's votes. */
-  private String sections() {
-    Breakdown all = result.breakdown();
-    if (all == null || all.sections().size() == 1) {
-      return "";
-    }
-    StringBuilder page =
-        new StringBuilder(
-            "<h2>%s</h2>\n<table>\n<tbody>\n".formatted(html(words.text("result.sections"))));
-    for (SectionTurnout s : all.sections()) {
-      page.append(
-          "<tr><th scope=\"row\"><bdi>%s</bdi></th><td>%s</td></tr>\n"
-              .formatted(html(s.name()), html(turnoutOf(s.ballots(), s.members(), 0))));
-    }
-    page.append("</tbody>\n</table>\n");
+  private List<Part> groups(Breakdown all) {
+    List<Part> parts = new ArrayList<>();
     for (Breakdown.Opened group : all.groups()) {
+      List<String> names = group.sections();
       String about =
           turnoutOf(group.ballots(), group.members(), 0)
               + (all.weighted()
                   ? " " + words.text("result.weighted", Map.of("cast", group.weight()))
                   : "")
-              + (group.sections().size() > 1
+              + (names.size() > 1
                   ? " " + words.text("result.merged", Map.of("minimum", all.minimumGroup()))
                   : "");
-      String channel =
-          group.channel() == null ? "" : " – " + words.text("result." + group.channel());
-      page.append(part(String.join(" + ", group.sections()) + channel, about, group.questions()));
+      String channel = group.channel() == null ? "" : " – " + channel(group.channel());
+      String whose =
+          names.stream().limit(NAMES_IN_A_HEAD).collect(joining(" + "))
+              + (names.size() > NAMES_IN_A_HEAD ? " + …" : "");
+      parts.add(
+          new Part(
+              String.join(" + ", names) + channel,
+              about,
+              tables.part(whose + channel, group.questions(), result.few().inGroup(parts.size()))));
     }
-    return page.toString();
+    return parts;
   }
 
   private String turnoutOf(long ballots, long members, long quorum) {
@@ -224,121 +239,7 @@ final class ResultPage {
             words.turnout(ballots, members, quorum));
   }
 
-  /**
-   * A table, whose head a browser repeats on each page. A name and its votes share a row. Only the
-   * whole election's count {@code decides}.
-   */
-  private String question(QuestionResult q, QuestionCount count, boolean decides) {
-    List<QuestionResult.Option> options = q.options();
-    StringBuilder rows = new StringBuilder();
-    List<String> notes = new ArrayList<>();
-    if (options == null) {
-      rows.append(row(count, 0, html(words.text("questions.yes")), ""));
-      rows.append(row(count, 1, html(words.text("questions.no")), ""));
-    } else {
-      for (int o : count.byVotes()) {
-        String name = signed(inLanguage(options.get(o).text(), options.get(o).translations()));
-        rows.append(row(count, o, name, decides ? decision(count, o) : ""));
-      }
-    }
-    if (decides) {
-      notes.add(words.rule(count.rule()));
-      if (count.rule().method() == CountingMethod.SCHULZE) {
-        notes.add(words.text("result.paths"));
-      }
-      if (q.sections() != null) {
-        notes.add(words.text("result.some", Map.of("cast", count.cast())));
-      }
-      PaperResult paper = result.paper();
-      if (paper != null && paper.withheld().contains(q.number())) {
-        notes.addFirst(words.text("paper.withheld", Map.of("minimum", paper.minimumGroup())));
-      }
-    }
-    if (q.mayAbstain()) {
-      notes.add(words.text("result.abstained", Map.of("count", count.abstain())));
-    }
-    if (count.spoilt() > 0) {
-      notes.add(words.text("result.spoilt", Map.of("count", count.spoilt())));
-    }
-    return """
-        <section class="%s">
-        <table class="votes">
-        <thead><tr><td colspan="3"><div><h3>%d. %s</h3>%s</div></td></tr></thead>
-        <tbody>
-        %s</tbody>
-        </table>
-        <p class="note">%s</p>%s
-        </section>
-        """
-        .formatted(
-            count.votes().size() > ROWS_KEPT_TOGETHER ? "question" : "question whole",
-            q.number(),
-            signed(inLanguage(q.text(), q.translations())),
-            decides && options == null ? decision(count, 0) : "",
-            rows,
-            html(String.join(" ", notes)),
-            options == null || count.table().isEmpty() ? "" : table(options, count));
-  }
-
-  /** The pairwise table, or how often each score was given. */
-  private String table(List<QuestionResult.Option> options, QuestionCount count) {
-    boolean ranked = count.rule().method().isRanked();
-    StringBuilder table =
-        new StringBuilder(
-            "\n<table class=\"grid whole\">\n<caption>%s</caption>\n<tr><td></td>"
-                .formatted(html(words.text(ranked ? "result.pairwise" : "result.scores"))));
-    IntFunction<String> label = c -> ranked ? "(" + (c + 1) + ")" : words.number(c);
-    int columns = count.table().getFirst().size();
-    for (int c = 0; c < columns; c++) {
-      table.append("<th scope=\"col\">%s</th>".formatted(label.apply(c)));
-    }
-    for (int o = 0; o < options.size(); o++) {
-      String name = signed(inLanguage(options.get(o).text(), options.get(o).translations()));
-      table.append(
-          "</tr>\n<tr><th scope=\"row\">%s%s</th>"
-              .formatted(ranked ? "(" + (o + 1) + ") " : "", name));
-      for (int c = 0; c < columns; c++) {
-        table.append(
-            "<td data-column=\"%s\">%s</td>"
-                .formatted(
-                    label.apply(c),
-                    ranked && c == o ? "–" : words.number(count.table().get(o).get(c))));
-      }
-    }
-    return table + "</tr>\n</table>";
-  }
-
-  /** The bar is in SVG, which browsers print even with backgrounds off. */
-  private String row(QuestionCount count, int index, String name, String decision) {
-    long votes = count.votes().get(index);
-    String share =
-        switch (count.rule().method()) {
-          case VOTES ->
-              count.voting() == 0
-                  ? ""
-                  : words.share(votes, count.voting(), count.rule().majority());
-          case SCORE, BORDA, SCHULZE -> "";
-        };
-    String figure =
-        switch (count.rule().method()) {
-          case VOTES -> words.number(votes);
-          case SCORE, BORDA -> html(words.text("result.points", Map.of("count", votes)));
-          case SCHULZE -> html(words.text("result.beats", Map.of("count", votes)));
-        };
-    return """
-        <tr><th scope="row">%s<svg aria-hidden="true"><rect width="100%%" height="100%%"/><rect class="votes" width="%s%%" height="100%%"/></svg></th>\
-        <td class="figure"><span>%s</span> <span class="note">%s</span></td><td class="decision">%s</td></tr>
-        """
-        .formatted(name, DisplayText.percent(votes, count.mostPossible()), figure, share, decision);
-  }
-
-  private String decision(QuestionCount count, int index) {
-    boolean won = count.decisions().get(index) == Decision.CARRIED;
-    return "<strong class=\"%s\">%s</strong>"
-        .formatted(won ? "won" : "other", html(words.text("result." + count.decisionWord(index))));
-  }
-
-  private String authority(Authority a) {
+  private Line authority(Authority a) {
     String part =
         words.text(a.used() ? "report.used" : a.opened() ? "report.unused" : "report.unopened");
     if (a.excluded()) {
@@ -347,17 +248,6 @@ final class ResultPage {
           words.text("report.excluded", Map.of("positions", positions))
               + (a.used() ? " " + words.text("report.usedAfterAll") : "");
     }
-    return "<tr><th scope=\"row\">%d. <bdi>%s</bdi></th><td>%s</td></tr>\n"
-        .formatted(a.number(), html(a.name()), html(part));
-  }
-
-  private String inLanguage(String first, @Nullable Map<String, String> translations) {
-    return translations == null ? first : translations.getOrDefault(language, first);
-  }
-
-  /** A text of the definition, marked with its language and kept to its own direction. */
-  private String signed(String text) {
-    String lang = language.isEmpty() ? "" : " lang=\"" + html(language) + "\"";
-    return "<bdi" + lang + ">" + html(text) + "</bdi>";
+    return new Line(a.name(), part);
   }
 }

@@ -157,6 +157,33 @@ class SectionTablesTest {
     assertTrue(message.contains(complaint), message);
   }
 
+  /** B2073. */
+  @Test
+  void eachQuestionThatFewCanAnswerIsNamedBeforeTheSetUp() throws IOException {
+    String text =
+        SECTIONS
+                .replace("minimum_group = 2", "")
+                .replace("members = 2", "members = 500")
+                .replace("weights = { 5 = 3 }", "")
+            + "[[question]]\ntext = 'Again?'\nsections = ['South']\n";
+    String refusal = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
+    assertTrue(
+        refusal.matches(".*question 2 is put to only 3 .*question 3 \\(3 members.*"), refusal);
+
+    for (String south : List.of("members = 12", "members = 3\npublic = true")) {
+      String summary =
+          DefinitionSummary.of(read(text.replace("members = 3", south)), Instant.EPOCH);
+      assertEquals(
+          List.of("2", "3"),
+          summary
+              .lines()
+              .filter(line -> line.startsWith("Warning: question"))
+              .map(line -> line.split(" ", -1)[2])
+              .toList(),
+          summary);
+    }
+  }
+
   @Test
   void aSectionsOwnQuestionCanBeScored() throws IOException {
     Definition definition =

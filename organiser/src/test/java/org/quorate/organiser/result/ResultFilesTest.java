@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.audit.FewBallots;
 import org.quorate.base.Json;
 import org.quorate.client.reading.Outcome;
 import org.quorate.client.reading.Proceedings;
@@ -55,7 +56,7 @@ class ResultFilesTest {
   }
 
   private static ElectionResult resultOf(Manifest manifest, Outcome outcome) {
-    return ElectionResult.of(manifest, outcome, null, null, List.of(1, 2, 3));
+    return ElectionResult.of(manifest, outcome, null, null, FewBallots.NONE, List.of(1, 2, 3));
   }
 
   @Test
@@ -74,7 +75,9 @@ class ResultFilesTest {
     String all = new ResultPage(resultOf(manifest, outcome), "en").text("", null);
     assertTrue(all.contains("Opened, and not needed") && !all.contains("No opening"), all);
     String two =
-        new ResultPage(ElectionResult.of(manifest, outcome, null, null, List.of(1, 3)), "en")
+        new ResultPage(
+                ElectionResult.of(manifest, outcome, null, null, FewBallots.NONE, List.of(1, 3)),
+                "en")
             .text("", null);
     assertTrue(two.contains("No opening in this record") && !two.contains("not needed"), two);
   }
@@ -128,7 +131,9 @@ class ResultFilesTest {
             manifest.idHex())) {
       assertTrue(page.contains(part), part);
     }
-    assertTrue(shown(page).contains("1. Merge? Carried Yes 6 75.0% No 2 25.0%"), shown(page));
+    assertTrue(
+        shown(page).contains("1. Merge? Carried Whole election · Votes Yes 6 75.0% No 2 25.0%"),
+        shown(page));
     assertFalse(page.matches("(?s).*(<script|src=|href=|url\\().*"));
   }
 
@@ -203,7 +208,9 @@ class ResultFilesTest {
             + ",officer,2030-05-02T10:00:00Z",
         Files.readAllLines(other.resolve("result.csv")).get(3).replace("\"", ""));
     String page = Files.readString(other.resolve("result.html"));
-    assertTrue(shown(page).contains("Merge? Lost Yes 5,999 59.99% No 4,001"), shown(page));
+    assertTrue(
+        shown(page).contains("Merge? Lost Whole election · Votes Yes 5,999 59.99% No 4,001"),
+        shown(page));
     assertFalse(page.contains("<script"));
     assertTrue(
         ResultFiles.text(result).matches("(?s).*5,999 +4,001 +10  lost +1. Merge.*at least 3/5.*"));
@@ -242,10 +249,11 @@ class ResultFilesTest {
     assertTrue(english.matches(".*I declare .* Name Office Signature Date.*"), english);
     String french = shown(Files.readString(other.resolve("result.fr.html")));
     assertTrue(
-        french.matches(".*Title fr .*14 mai 2090.*Board fr Cy 5 62,5 % Élu.*modèle d’IA.*"),
+        french.matches(
+            ".*Title fr .*14 mai 2090.*Board fr Ensemble du scrutin · Voix Cy 5 62,5 % Élu.*modèle d’IA.*"),
         french);
     String italian = shown(Files.readString(other.resolve("result.it.html")));
-    assertTrue(italian.contains("Board it Cy 5 62.5% Elected"), italian);
+    assertTrue(italian.contains("Board it Whole election · Votes Cy 5 62.5% Elected"), italian);
     assertTrue(ResultFiles.text(result).matches("(?s).*5 +elected +Cy.*2 +not elected +Ada.*"));
   }
 

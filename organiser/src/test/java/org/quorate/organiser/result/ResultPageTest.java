@@ -1,6 +1,7 @@
 package org.quorate.organiser.result;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -11,7 +12,11 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.quorate.audit.Audit;
+import org.quorate.audit.AuditReport;
 import org.quorate.audit.Breakdown;
+import org.quorate.audit.FewBallots;
+import org.quorate.audit.PaperAudit;
 import org.quorate.audit.PaperResult;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.Progress;
@@ -44,6 +49,62 @@ class ResultPageTest {
     assertTrue(3 * Double.parseDouble(shown) <= 200, shown);
     assertEquals("83.4", DisplayText.percent(5, 6, new Majority(5, 6, true)));
     assertEquals("996 of 10,000 members (9.96%)", DisplayText.turnout(996, 10_000, 1000));
+  }
+
+  /** B2074. */
+  @Test
+  void everyTableSaysWhoseFiguresItHoldsAndInWhichUnit() throws IOException {
+    ElectionResult result = resultIn(FROZEN);
+    String page = new ResultPage(result, "en").text("", null);
+    int declaration = page.indexOf("I declare");
+    List<String> totals = heads(page.substring(0, declaration));
+    List<String> parts = heads(page.substring(declaration));
+
+    assertEquals(
+        result.questions().size(), totals.stream().filter(head -> head.contains("<h3>")).count());
+    totals.forEach(head -> assertMatches(".*>(Whole election|Online ballots only)<.*", head));
+    assertFalse(parts.isEmpty());
+    parts.forEach(
+        head -> assertMatches(".*>Only a part: .*(Online|On paper, not verified)<.*", head));
+    Stream.concat(totals.stream(), parts.stream())
+        .forEach(head -> assertMatches(".*(by weight, not numbers of|others beaten).*", head));
+    assertFalse(Pattern.compile("(Abstained|Spoilt on paper): \\d+[,.]").matcher(page).find());
+  }
+
+  /** What a browser prints above each table of figures, on every page that holds a row of it. */
+  private static List<String> heads(String html) {
+    return Pattern.compile("(?s)<table class=\"(?:votes|grid)[^>]*>(.*?)</(?:thead|caption)>")
+        .matcher(html)
+        .results()
+        .map(found -> found.group(1))
+        .toList();
+  }
+
+  private static void assertMatches(String pattern, String text) {
+    assertTrue(text.matches("(?s)" + pattern), text);
+  }
+
+  /** B2073. The frozen election has enough ballots everywhere, so this marks three tables. */
+  @Test
+  void theReportClaimsNoSecrecyAndMarksEachTableWithFewBallots() throws IOException {
+    AuditReport report;
+    try (PublicRecord record = PublicRecord.folder(FROZEN)) {
+      report = PaperAudit.addTo(new Audit(record).run(), record);
+    }
+    ElectionResult result =
+        ElectionResult.of(
+            Objects.requireNonNull(report.manifest()),
+            report.outcome(),
+            report.breakdown().orElseThrow(),
+            report.paperResult(),
+            new FewBallots(List.of(2), List.of(1), List.of(), List.of(List.of(1))),
+            List.of());
+    String page = new ResultPage(result, "en").text("", null);
+    assertEquals(3, heads(page).stream().filter(head -> head.contains("So few ballots")).count());
+    for (String text : List.of(page, ResultFiles.text(result))) {
+      assertFalse(text.contains("secret"), text);
+      assertTrue(text.contains("can show how those members voted"), text);
+    }
   }
 
   /** B930. */

@@ -230,6 +230,12 @@ public record Definition(
     return sections(questions, members, terms);
   }
 
+  /** Figures from fewer ballots of one weight can show how those members voted. */
+  public int fewestHidden() {
+    int onPaper = paperVoting().map(PaperVoting::minimum).orElse(0);
+    return Math.max(2, Math.max(sections().minimum(), onPaper));
+  }
+
   private static Sections sections(List<String> questions, int members, Terms terms) {
     Parameters.within(members, 1, Integer.MAX_VALUE, "the number of members");
     int spares = terms.get(Term.SPARES).orElse(0);

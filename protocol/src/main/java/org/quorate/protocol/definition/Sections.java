@@ -3,7 +3,10 @@ package org.quorate.protocol.definition;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
@@ -125,6 +128,23 @@ public record Sections(
   /** Whether a section's members answer a question. */
   public boolean asks(int section, int question) {
     return sections.get(section).papers.contains(paperOf(question));
+  }
+
+  /**
+   * From a number for some bands, its sum for each weight over the bands that are asked a question.
+   * Only ballots of one weight hide each other in a total.
+   */
+  public SortedMap<Integer, Long> byWeight(int question, Map<Integer, Long> byBand) {
+    int paper = paperOf(question);
+    SortedMap<Integer, Long> sums = new TreeMap<>();
+    byBand.forEach(
+        (number, count) -> {
+          Band band = bands.get(number);
+          if (count > 0 && sections.get(band.section).papers.contains(paper)) {
+            sums.merge(band.weight, count, Long::sum);
+          }
+        });
+    return sums;
   }
 
   /** Refuses sections that do not cover exactly this election's questions and credentials. */
