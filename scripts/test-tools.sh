@@ -34,6 +34,15 @@ ensure_faketime() {
 or set FAKETIME_LIBRARY to the path of libfaketime.so.1."
 }
 
+# PostfixTest starts a mail server of its own, which only root can do.
+ensure_postfix() {
+  local packages=(postfix sasl2-bin libsasl2-modules openssl)
+  [[ -x /usr/sbin/postfix && -x /usr/sbin/saslpasswd2 ]] &&
+    compgen -G '/usr/lib*/*/sasl2/libplain.so*' >/dev/null && return
+  install_packages --no-install-recommends "${packages[@]}" ||
+    die "the tests of mail need Postfix. On Debian: sudo apt-get install ${packages[*]}"
+}
+
 install_npm_packages() {
   command -v npm >/dev/null || die "these tests need Node.js 20 or later, with npm (https://nodejs.org)."
   (cd "$1" && npm ci --silent --no-audit --no-fund) || die "\`npm ci\` failed in $1."
@@ -51,6 +60,7 @@ fetch_portal() {
 ensure_tools() {
   case $1 in
     cli) fetch_portal && ensure_deployment_tools && ensure_faketime ;;
+    organiser) ensure_postfix ;;
     model) ensure_program SPIN spin && ensure_program CC gcc ;;
     web/booth)
       ensure_program CHROMIUM chromium chromium-browser google-chrome

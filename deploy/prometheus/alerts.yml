@@ -1,4 +1,5 @@
 # Alerts for Quorate's nodes. docs/monitoring.md says what to do about each state.
+# The rules hold at any scrape interval up to 60 s, so no window is under three minutes.
 groups:
   - name: quorate
     rules:
@@ -37,9 +38,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: Its disk is slow. Its /health says more."
 
+      # The last two samples, however far apart. A window with one sample would show no change.
       - alert: QuorateBoardStalled
-        expr: quorate_receipts_awaited > 0 and changes(quorate_log_size[30s]) == 0
-        for: 30s
+        expr: quorate_receipts_awaited > 0 and idelta(quorate_log_size[5m]) == 0
+        for: 50s
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }}: Ballots wait, and the log does not grow. Run quorate status."
@@ -52,7 +54,7 @@ groups:
           summary: "{{ $labels.instance }}: The grace period is over, and it has seen no close. Run quorate status."
 
       - alert: QuorateReceiptsSlow
-        expr: histogram_quantile(0.99, rate(quorate_receipt_wait_seconds_bucket[2m])) > 1
+        expr: histogram_quantile(0.99, rate(quorate_receipt_wait_seconds_bucket[3m])) > 1
         for: 3m
         labels: { severity: warn }
         annotations:
@@ -66,14 +68,14 @@ groups:
           summary: "{{ $labels.instance }}: It lacks ballots that no peer sends."
 
       - alert: QuorateInvalidBallots
-        expr: rate(quorate_entries_invalid_total[2m]) > 10
+        expr: rate(quorate_entries_invalid_total[3m]) > 10
         for: 2m
         labels: { severity: warn }
         annotations:
           summary: "{{ $labels.instance }}: It is getting a flood of bad ballots."
 
       - alert: QuorateCounterBehind
-        expr: quorate_counter_lag > 50000
+        expr: quorate_tally_lag > 50000
         for: 10m
         labels: { severity: warn }
         annotations:
@@ -101,7 +103,7 @@ groups:
           summary: "{{ $labels.instance }}: It is short of sockets. Raise its limit on open files, or add a process."
 
       - alert: QuorateSheddingConnections
-        expr: rate(quorate_connections_shed_total[1m]) > 1
+        expr: rate(quorate_connections_shed_total[3m]) > 1
         for: 1m
         labels: { severity: warn }
         annotations:

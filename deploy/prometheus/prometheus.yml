@@ -1,6 +1,5 @@
 # Scrapes nodes that run with --metrics HOST:PORT. The rules and the dashboard expect this job's name.
 global:
-  scrape_interval: 10s
   evaluation_interval: 10s
 
 rule_files:
@@ -8,5 +7,6 @@ rule_files:
 
 scrape_configs:
   - job_name: quorate
+    scrape_interval: 10s
     static_configs:
       - targets: ["127.0.0.1:9464", "127.0.0.1:9465"]

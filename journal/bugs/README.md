@@ -641,3 +641,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2072](B2072.md) | A TLS port given as smtp:// hangs in silence | fixed |
 | [B2073](B2073.md) | The result claims secrecy, and shows a vote | fixed |
 | [B2074](B2074.md) | A printed page of the result does not say whose figures it holds | fixed |
+| [B2075](B2075.md) | A healthy board pages its operator at usual scrape intervals | fixed |
+| [B2076](B2076.md) | The monitor trips a host's rate limit, and reports a changed page | fixed |
+| [B2077](B2077.md) | `election new --like` fails for a run-off in one region | fixed |
+| [B2078](B2078.md) | The count sheet refuses a title row and `sep=` | fixed |

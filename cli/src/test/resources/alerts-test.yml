@@ -80,3 +80,37 @@ tests:
         exp_samples:
           - { labels: '{alertname="QuorateDiskNearlyFull", instance="full"}', value: 1 }
           - { labels: '{alertname="QuorateDiskSlow", instance="slow"}', value: 1 }
+
+  - name: a scrape every 30 s
+    interval: 30s
+    input_series:
+      - { series: 'quorate_receipts_awaited{instance="well"}', values: 3x30 }
+      - { series: 'quorate_log_size{instance="well"}', values: 0+3000x30 }
+      - { series: 'quorate_receipts_awaited{instance="stuck"}', values: 3x30 }
+      - { series: 'quorate_log_size{instance="stuck"}', values: 7x30 }
+      - { series: 'quorate_connections_shed_total{instance="shedding"}', values: 0+600x30 }
+      - { series: 'quorate_entries_invalid_total{instance="flooded"}', values: 0+6000x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="QuorateBoardStalled", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="QuorateSheddingConnections", instance="shedding"}', value: 1 }
+          - { labels: '{alertname="QuorateInvalidBallots", instance="flooded"}', value: 1 }
+
+  - name: a scrape every 60 s
+    interval: 60s
+    input_series:
+      - { series: 'quorate_receipts_awaited{instance="well"}', values: 3x30 }
+      - { series: 'quorate_log_size{instance="well"}', values: 0+3000x30 }
+      - { series: 'quorate_receipts_awaited{instance="stuck"}', values: 3x30 }
+      - { series: 'quorate_log_size{instance="stuck"}', values: 7x30 }
+      - { series: 'quorate_connections_shed_total{instance="shedding"}', values: 0+600x30 }
+      - { series: 'quorate_entries_invalid_total{instance="flooded"}', values: 0+6000x30 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="QuorateBoardStalled", instance="stuck"}', value: 1 }
+          - { labels: '{alertname="QuorateSheddingConnections", instance="shedding"}', value: 1 }
+          - { labels: '{alertname="QuorateInvalidBallots", instance="flooded"}', value: 1 }

@@ -12,15 +12,19 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import org.brotli.dec.BrotliInputStream;
+import org.quorate.client.reading.RetryAfter;
 
 /** Fetches a file of a site with a browser's headers, and decodes it as a browser would. */
 final class BrowserFetch implements AutoCloseable {
@@ -48,6 +52,31 @@ final class BrowserFetch implements AutoCloseable {
     }
   }
 
+  interface Pause {
+    void last(Duration time) throws InterruptedException;
+  }
+
+  private static final Duration FIRST_GAP = Duration.ofMillis(50);
+
+  /**
+   * A browser runs an error page too, so a host must not hide one behind endless refusals. After
+   * seven that a wait has ended, the gap is this long, and a refusal is the host's answer.
+   */
+  private static final Duration LONGEST_GAP = FIRST_GAP.multipliedBy(64);
+
+  private final Pause pause;
+  private Duration gap = Duration.ZERO;
+
+  /** No wait has helped since the host last answered. */
+  private boolean isDown;
+
+  /** Takes each refusal that a wait has ended, with its file's name. */
+  BiConsumer<String, Fetched> onSlowing = (_, _) -> {};
+
+  BrowserFetch(Pause pause) {
+    this.pause = pause;
+  }
+
   private final HttpClient http =
       HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build();
 
@@ -55,8 +84,39 @@ final class BrowserFetch implements AutoCloseable {
     return name.endsWith(".html");
   }
 
-  /** The file of this name, asked for with one of the {@link #ENCODINGS}. */
+  /**
+   * The file of this name, asked for with one of the {@link #ENCODINGS}. If the host limits the
+   * rate, this waits, and from then on leaves twice as long between requests.
+   */
   Fetched get(String name, URI address, String encodings) throws IOException, InterruptedException {
+    pause.last(gap);
+    Fetched first = ask(name, address, encodings);
+    Fetched got = first;
+    RetryAfter waits = new RetryAfter();
+    while (isRefusal(got) && !isDown && gap.compareTo(LONGEST_GAP) < 0) {
+      Optional<Duration> wait =
+          waits.next(got.headers().firstValue("retry-after").orElse(null), Instant.now());
+      if (wait.isEmpty()) {
+        break;
+      }
+      pause.last(wait.get());
+      got = ask(name, address, encodings);
+    }
+    isDown = isRefusal(got);
+    if (isRefusal(first) && !isDown) {
+      gap = gap.isZero() ? FIRST_GAP : gap.multipliedBy(2);
+      onSlowing.accept(name, first);
+    }
+    return got;
+  }
+
+  /** Unless told otherwise, nginx answers with a bare 503 when it limits the rate. */
+  private static boolean isRefusal(Fetched got) {
+    return got.status() == RetryAfter.TOO_MANY_REQUESTS || got.status() == RetryAfter.UNAVAILABLE;
+  }
+
+  private Fetched ask(String name, URI address, String encodings)
+      throws IOException, InterruptedException {
     boolean page = isPage(name);
     String use =
         page

@@ -55,7 +55,7 @@ public final class PageWatch implements AutoCloseable {
   private static final Pattern EDITION = Pattern.compile("data-edition=\"(\\w+)\"");
   private static final Pattern LANGUAGES = Pattern.compile("data-languages=\"([^\"]*)\"");
 
-  private final BrowserFetch browser = new BrowserFetch();
+  private final BrowserFetch browser;
   private final URI site;
   private final Expectation expectation;
 
@@ -85,6 +85,13 @@ public final class PageWatch implements AutoCloseable {
   /** The same, for a site of which the caller does not have every part. */
   public PageWatch(URI site, Expectation expectation, Path folder, Consumer<String> log)
       throws IOException {
+    this(site, expectation, folder, log, new BrowserFetch(Thread::sleep));
+  }
+
+  PageWatch(
+      URI site, Expectation expectation, Path folder, Consumer<String> log, BrowserFetch browser)
+      throws IOException {
+    this.browser = browser;
     if (!String.valueOf(site.getScheme()).matches("https?") || site.getHost() == null) {
       throw new IllegalArgumentException(
           site + " is not a page's address; give one like https://vote.example.org/");
@@ -102,6 +109,16 @@ public final class PageWatch implements AutoCloseable {
         .forEach(language -> queries.add("?lang=" + language));
     this.folder = folder;
     this.log = log;
+    browser.onSlowing =
+        (name, refusal) ->
+            log.accept(
+                "page: "
+                    + SafeText.spelled(
+                        "%s answered with HTTP %d until the monitor had waited, so the monitor will slow down.%s"
+                            .formatted(
+                                refusal.from(),
+                                refusal.status(),
+                                keep(name.replace('/', '-'), refusal))));
   }
 
   /** Fetches every file once, and logs what it found unless that is the same as last time. */

@@ -13,11 +13,15 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
@@ -117,6 +121,76 @@ class FinishedSiteTest {
       }
     }
     assertEquals(List.of(), unnoticed);
+  }
+
+  /** The monitor's pauses are the only time that passes for this host. */
+  private volatile Duration now = Duration.ZERO;
+
+  private synchronized void pass(Duration pause) {
+    now = now.plus(pause);
+  }
+
+  private Verdict roundOnOurClock() throws Exception {
+    var browser = new BrowserFetch(this::pass);
+    try (var paced =
+        new PageWatch(
+            host.address(), _ -> pages.files(), dir.resolve("kept"), said::add, browser)) {
+      return paced.round();
+    }
+  }
+
+  /** B2076. The host takes five requests a second, after a burst of 15. */
+  @ParameterizedTest
+  @ValueSource(strings = {"429 1", "429", "503", "503 Sun, 06 Nov 1994 08:49:37 GMT"})
+  void aLimitOnTheRateSlowsTheMonitorAndRaisesNoAlarm(String refusal) throws Exception {
+    AtomicLong busyUntil = new AtomicLong();
+    host.quirk =
+        (asked, file) -> {
+          if (file.startsWith(site.resolve("record"))) {
+            return false;
+          }
+          busyUntil.accumulateAndGet(now.toMillis(), Math::max);
+          if (busyUntil.get() - now.toMillis() < 15 * 200) {
+            busyUntil.addAndGet(200);
+            return false;
+          }
+          if (refusal.length() > 3) {
+            asked.getResponseHeaders().set("retry-after", refusal.substring(4));
+          }
+          return Host.send(asked, Integer.parseInt(refusal.substring(0, 3)), new byte[1]);
+        };
+    assertEquals(Verdict.SAME, roundOnOurClock(), said::toString);
+    assertTrue(said.toString().contains("slow down"), said::toString);
+  }
+
+  /** A browser runs an error page, so a host must not hide a page of its own behind one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void refusalsThatNoPaceEndsStillDiffer(int every) throws Exception {
+    AtomicLong asks = new AtomicLong();
+    host.quirk =
+        (asked, file) ->
+            file.toString().endsWith(".html")
+                && asks.incrementAndGet() % every == 0
+                && Host.send(asked, 429, new byte[1]);
+    assertEquals(Verdict.DIFFERENT, roundOnOurClock(), said::toString);
+  }
+
+  /** B2076. */
+  @Test
+  void anAuditWaitsForAHostThatAsksItTo() throws Exception {
+    Set<Path> refused = ConcurrentHashMap.newKeySet();
+    host.quirk =
+        (asked, file) -> {
+          if (refused.size() >= 3 || !refused.add(file)) {
+            return false;
+          }
+          asked.getResponseHeaders().set("retry-after", "1");
+          return Host.send(asked, refused.size() == 2 ? 503 : 429, new byte[1]);
+        };
+    try (PublicRecord record = PublicRecord.at(host.address() + "record/")) {
+      assertTrue(new Audit(record).run().ok());
+    }
   }
 
   @Test

@@ -490,7 +490,7 @@ public final class AuthorityNode implements AutoCloseable {
     HeadTracker heads = newTracker();
     LocalCounting local = newCounting();
     metrics.gauge(
-        "quorate.counter.vouched", "Ballots that its own replica had verified", local::skipped);
+        "quorate.tally.vouched", "Ballots that its own replica had verified", local::skipped);
     if (casting == null) {
       // A counter that is behind has not reached the close entry, and needs the servers most.
       repeat(CHORES_EVERY, new CloseWatch(self, network, hours)::poll);

@@ -386,7 +386,7 @@ class CounterTest extends CounterHarness {
     return get(authority, "/metrics")
         .text()
         .lines()
-        .filter(line -> line.startsWith("quorate_counter_vouched "))
+        .filter(line -> line.startsWith("quorate_tally_vouched "))
         .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
         .sum();
   }

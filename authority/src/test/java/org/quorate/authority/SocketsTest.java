@@ -78,7 +78,7 @@ class SocketsTest extends OnSockets {
     eventually("the result", () -> result(counter).state() == Outcome.State.FINAL);
     assertEquals(Fixture.yesOfFirst(14), result(counter).yes());
     assertEquals(200, send(counter, Request.get("/health")).status());
-    assertTrue(send(counter, Request.get("/metrics")).text().contains("counter_ballots 14"));
+    assertTrue(send(counter, Request.get("/metrics")).text().contains("tally_ballots 14"));
 
     Endpoint server = new AddressBook(fixture.definition).server(7, 15);
     eventually(

@@ -75,7 +75,7 @@ final class AuthorityCommand {
 
     // Shards verify the log on other machines, each core some thousands of ballots a second. Off,
     // since they need machines, and the servers count what is left after the close. Give it when
-    // quorate_counter_lag keeps growing. See journal/counting-at-scale.md.
+    // quorate_tally_lag keeps growing. See journal/counting-at-scale.md.
     @Option(
         names = "--shards",
         split = ",",

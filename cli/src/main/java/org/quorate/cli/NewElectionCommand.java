@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.PendingFile;
@@ -79,18 +81,26 @@ final class NewElectionCommand implements Callable<Integer> {
     if (title != null) {
       draft.set("title", title);
     }
+    Definition before = ElectionFile.read(file, draft.text(), new StandIns(), new byte[32]);
+    Require.that(before.closes().isAfter(Instant.now()), "--closes has passed already.");
     if (members != null) {
       MemberList list = format.of(members);
       Progress progress = Progress.to(System.err);
       RollCommand.report(list.check(progress).warning(Census.unreadWeights(list, draft.columns())));
-      draft
-          .count(Census.tables(list, draft.columns(), progress))
-          .forEach(note -> System.err.println("note: " + note));
+      List<String> notes =
+          new ArrayList<>(draft.count(Census.tables(list, draft.columns(), progress)));
+      notes.addAll(draft.fitQuestionsToSections());
+      notes.forEach(note -> System.err.println("note: " + note));
     }
-    Definition definition = ElectionFile.read(file, draft.text(), new StandIns(), new byte[32]);
-    Require.that(definition.closes().isAfter(Instant.now()), "--closes has passed already.");
     PendingFile.create(file, draft.text().getBytes(UTF_8));
-    System.out.println(DefinitionSummary.of(file, Instant.now()));
+    try {
+      System.out.println(DefinitionSummary.of(file, Instant.now()));
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(
+          "%s is written, but the earlier settings do not fit this list. Mend it, and check it with `quorate election summary`.%n%s"
+              .formatted(file, e.getMessage()),
+          e);
+    }
     System.out.printf(
         "Wrote %s, with the earlier questions. Edit them, and then run `quorate election coordinate`.%n",
         file);

@@ -1,6 +1,7 @@
 package org.quorate.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     ElectionFolder.requireOutside(node.election, node.data);
+    Require.that(
+        line != null || Files.exists(node.election.resolve(ElectionFolder.MANIFEST)),
+        "this node has not joined an election in %s. For its first start, give the invitation that the organiser sent you, as in `quorate node quorate://...`. If it has joined, check --election."
+            .formatted(node.election));
     boolean joinedNow = line != null && join(Invitation.parse(line));
     if (backup != null && !joinedNow) {
       backUpAtRestart(backup);

@@ -136,6 +136,10 @@ class DeploymentTest {
       assertHolds("quorate_log_size", r1.get("/metrics?address=" + worker.address()));
       List<String> served =
           (a1.get("/metrics") + a2.get("/metrics") + r1.get("/metrics")).lines().toList();
+      for (Node node : List.of(a1, a2, r1)) {
+        Path scrape = Files.writeString(dir.resolve("scrape"), node.get("/metrics"));
+        programs.run(0, List.of("sh", "-c", "promtool check metrics < \"$0\"", scrape.toString()));
+      }
       assertServed(served, Files.readString(DEPLOY.resolve("prometheus/alerts.yml")));
       assertServed(served, String.join("\n", panels()));
       assertServed(served, Files.readString(Path.of("../docs/monitoring.md")));

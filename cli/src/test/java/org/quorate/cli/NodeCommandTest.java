@@ -1,5 +1,6 @@
 package org.quorate.cli;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -213,5 +214,63 @@ class NodeCommandTest {
     assertEquals("South", definition.sections().name(1));
     assertHolds("name = 'North'\nmembers = 2\npublic = true", Files.readString(next));
     assertFalse(Files.readString(next).contains("card"));
+  }
+
+  /** B2077. */
+  @Test
+  void aRunOffInOneRegionKeepsThatRegionsQuestions() throws Exception {
+    String earlier =
+        ELECTION
+                .formatted("a:443", "b:443", "r:443", "r:7300")
+                .replace("questions = [\"A shed?\"]\n", "")
+                .replace("members = 2", "members = 6")
+            + """
+            section_column = "Region"
+            minimum_group = 2
+            section = [{ name = "North", members = 3 }, { name = "Isles", members = 3 }]
+            question = [
+              { text = "A shed?" },
+              { text = "A ferry?", sections = ["Isles"] },
+              { text = "A fair?", sections = ["Isles", "north"] }]
+            """;
+    Files.writeString(dir.resolve("e.toml"), earlier);
+
+    String notes = Cli.notesOf(() -> runOff(0, "north.toml", "1,North\n2,North\n"));
+    assertHolds("question 2 is left out", notes);
+    assertEquals(
+        List.of("A shed?", "A fair?"), ElectionFile.sketch(dir.resolve("north.toml")).questions());
+
+    // What only she can mend is said of a file that she can open.
+    assertHolds("is too small", runOff(1, "one.toml", "1,North\n"));
+    assertHolds("A fair?", Files.readString(dir.resolve("one.toml")));
+  }
+
+  private String runOff(int status, String name, String rows) {
+    Path list = dir.resolve("m.csv");
+    assertDoesNotThrow(() -> Files.writeString(list, "id,Region\n" + rows));
+    return Cli.run(
+        status,
+        "election",
+        "new",
+        dir.resolve(name),
+        "--like=" + dir.resolve("e.toml"),
+        "--opens=2091-05-01 09:00",
+        "--closes=2091-05-02 09:00",
+        "--members=" + list);
+  }
+
+  @Test
+  void aFirstStartWithNoInvitationAsksForIt() {
+    for (String more : List.of("--yes", "--backup=" + dir.resolve("copy.key"))) {
+      assertHolds(
+          "give the invitation",
+          Cli.run(
+              1,
+              "node",
+              "--election=" + dir.resolve("election"),
+              "--keys=" + dir.resolve("my.key"),
+              "--data=" + dir.resolve("data"),
+              more));
+    }
   }
 }

@@ -26,7 +26,7 @@ import org.quorate.protocol.roll.StandbyProofs;
  * returns has been checked against the manifest's roots. Thread-safe, with nothing to close.
  */
 public final class ElectionFolder implements PublicFiles {
-  static final String MANIFEST = "manifest";
+  public static final String MANIFEST = "manifest";
   static final String POLICY = "policy";
   static final String ROLL = "roll";
   private static final String CACHE = ".index";

@@ -199,10 +199,10 @@ public final class Counter implements AutoCloseable {
     routes.get(ClosingState.PATH, _ -> Response.json(closingState()).now());
     routes.post(ClosingState.CONFIRM, opener.consent()::give);
     routes.get("/evidence", _ -> savedEvidence().now());
-    metrics.gauge("quorate.counter.entries", "Log entries verified", () -> status.size());
-    metrics.gauge("quorate.counter.ballots", "Ballots verified", () -> status.ballots());
+    metrics.gauge("quorate.tally.entries", "Log entries verified", () -> status.size());
+    metrics.gauge("quorate.tally.ballots", "Ballots verified", () -> status.ballots());
     metrics.gauge(
-        "quorate.counter.lag",
+        "quorate.tally.lag",
         "Certified entries not verified yet",
         () -> heads.latest().map(CertifiedLog::size).orElse(0L) - status.size());
     metrics.gauge(
@@ -210,11 +210,9 @@ public final class Counter implements AutoCloseable {
         "How long the grace period has been over with no close in the log",
         this::secondsOverdue);
     metrics.gauge(
-        "quorate.counter.opened", "1 once the opening is logged", () -> status.opened() ? 1 : 0);
+        "quorate.tally.opened", "1 once the opening is logged", () -> status.opened() ? 1 : 0);
     metrics.gauge(
-        "quorate.counter.halted",
-        "1 after a fork or an invalid log",
-        () -> haltedBy != null ? 1 : 0);
+        "quorate.tally.halted", "1 after a fork or an invalid log", () -> haltedBy != null ? 1 : 0);
   }
 
   /** By its saved count, until the board has answered. */

@@ -10,11 +10,14 @@ import java.net.URISyntaxException;
 import java.net.UnknownHostException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
 
 /** A record on any static web server, with the usual certificate authorities for HTTPS. */
 final class WebSource implements RecordSource {
@@ -61,13 +64,13 @@ final class WebSource implements RecordSource {
   /** {@code unwanted} is set to the offset if the server ignores that. */
   private InputStream fetch(URI first, long offset, AtomicLong unwanted) throws IOException {
     URI url = first;
-    HttpURLConnection connection = connect(url, offset);
+    HttpURLConnection connection = ask(url, offset);
     int status = status(connection, url);
     for (int hops = 1; REDIRECTS.contains(status); hops++) {
       String location = connection.getHeaderField("Location");
       connection.disconnect();
       url = target(url, location, hops);
-      connection = connect(url, offset);
+      connection = ask(url, offset);
       status = status(connection, url);
     }
     if (status / 100 == 2
@@ -103,6 +106,29 @@ final class WebSource implements RecordSource {
       throw new HiddenOrMissing(url, "the host sends a web page in place of this file");
     }
     return new SequenceInputStream(new ByteArrayInputStream(start), body);
+  }
+
+  /** Waits for a host that says that it limits the rate. A bare 503 is the caller's to retry. */
+  private static HttpURLConnection ask(URI url, long offset) throws IOException {
+    RetryAfter waits = new RetryAfter();
+    while (true) {
+      HttpURLConnection connection = connect(url, offset);
+      int status = status(connection, url);
+      String after = connection.getHeaderField("Retry-After");
+      boolean limits =
+          status == RetryAfter.TOO_MANY_REQUESTS
+              || (status == RetryAfter.UNAVAILABLE && after != null);
+      Optional<Duration> wait = limits ? waits.next(after, Instant.now()) : Optional.empty();
+      if (wait.isEmpty()) {
+        return connection;
+      }
+      connection.disconnect();
+      try {
+        Thread.sleep(wait.get());
+      } catch (InterruptedException e) {
+        throw Futures.interrupted();
+      }
+    }
   }
 
   private static HttpURLConnection connect(URI url, long offset) throws IOException {

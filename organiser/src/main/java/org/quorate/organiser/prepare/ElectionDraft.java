@@ -3,9 +3,11 @@ package org.quorate.organiser.prepare;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.organiser.electionfile.StandIns;
@@ -107,6 +109,30 @@ public final class ElectionDraft {
         top.remove(setting);
       }
     }
+  }
+
+  /**
+   * Takes the sections that are gone out of each question, and leaves out a question that only they
+   * were asked. Returns a note for each such question.
+   */
+  public List<String> fitQuestionsToSections() {
+    Set<String> present = new HashSet<>();
+    top.path("section").forEach(section -> present.add(SectionNames.key(nameOf(section))));
+    List<String> notes = new ArrayList<>();
+    if (top.get("question") instanceof ArrayNode questions) {
+      ArrayNode kept = top.putArray("question");
+      for (int q = 0; q < questions.size(); q++) {
+        if (questions.get(q).get("sections") instanceof ArrayNode asked
+            && asked
+                .removeIf(name -> !present.contains(SectionNames.key(name.asString(""))))
+                .isEmpty()) {
+          notes.add("question %d is left out, since all its sections are gone.".formatted(q + 1));
+        } else {
+          kept.add(questions.get(q));
+        }
+      }
+    }
+    return notes;
   }
 
   public boolean invitesOfficer() {

@@ -166,6 +166,23 @@ class PaperCountTest {
             .toList());
   }
 
+  /** B2078. */
+  @Test
+  void aSheetMayHaveTitlesOrExcelsSeparatorLine() throws IOException {
+    List<QuestionCount> plain = sign(usual(), SHEET).questions();
+    String rows = SHEET.substring(1);
+    for (String sheet :
+        List.of(
+            "The count of 14 May;;;\n\nCounted by;Ann\n" + rows,
+            "The \"big\" count\n" + rows,
+            "sep=,\n" + rows.replace(';', ','),
+            "\uFEFFsep=;\r\nTitle\r\n" + rows,
+            "sep=\t\n" + rows.replace(';', '\t'))) {
+      assertEquals(plain, sign(usual(), sheet).questions(), sheet);
+    }
+    assertRefused("line 1 is above the headings", () -> sign(usual(), "1;1;yes;2\n" + rows));
+  }
+
   @Test
   void aRankingIsCopiedAsItsBoxesStand() throws IOException {
     // Online, A, B and C have 13, 14 and 12 points. All paper, of weight 13, ranks B, C, A.
