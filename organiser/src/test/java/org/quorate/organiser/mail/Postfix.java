@@ -25,8 +25,8 @@ final class Postfix {
   private static final String POSTFIX = "/usr/sbin/postfix";
   private static final String SASLPASSWD = "/usr/sbin/saslpasswd2";
 
-  private static final String SETTINGS =
-      """
+  private static String settings(Path dir) {
+    return """
       compatibility_level = 3.6
       queue_directory = %1$s/queue
       data_directory = %1$s/data
@@ -49,10 +49,12 @@ final class Postfix {
       smtpd_sasl_local_domain = mail.test
       cyrus_sasl_config_path = %1$s/etc/sasl
       smtpd_relay_restrictions = permit_sasl_authenticated, reject
-      """;
-
-  private static final String SERVICES =
       """
+        .formatted(dir);
+  }
+
+  private static String services(int port, int tlsPort) {
+    return """
       127.0.0.1:%d inet n - n - - smtpd
       127.0.0.1:%d inet n - n - - smtpd -o smtpd_tls_wrappermode=yes
       cleanup unix n - n - 0 cleanup
@@ -66,7 +68,9 @@ final class Postfix {
       discard unix - - n - - discard
       anvil unix - - n - 1 anvil
       postlog unix-dgram n - n - 1 postlogd
-      """;
+      """
+        .formatted(port, tlsPort);
+  }
 
   /** It offers STARTTLS. */
   final int port;
@@ -91,8 +95,8 @@ final class Postfix {
     for (String folder : List.of("etc/sasl", "queue", "data")) {
       Files.createDirectories(dir.resolve(folder));
     }
-    Files.writeString(dir.resolve("etc/main.cf"), SETTINGS.formatted(dir) + rules);
-    Files.writeString(dir.resolve("etc/master.cf"), SERVICES.formatted(port, tlsPort));
+    Files.writeString(dir.resolve("etc/main.cf"), settings(dir) + rules);
+    Files.writeString(dir.resolve("etc/master.cf"), services(port, tlsPort));
     Files.writeString(
         dir.resolve("etc/sasl/smtpd.conf"),
         "pwcheck_method: auxprop\nauxprop_plugin: sasldb\nmech_list: PLAIN LOGIN\nsasldb_path: %s/users\n"
