@@ -20,6 +20,7 @@ import org.quorate.authority.counting.Arrears;
 import org.quorate.authority.counting.Counter;
 import org.quorate.authority.counting.CounterFiles;
 import org.quorate.authority.counting.Dispatcher;
+import org.quorate.authority.counting.JournalRoutes;
 import org.quorate.authority.counting.LocalCounting;
 import org.quorate.authority.counting.Shard;
 import org.quorate.authority.counting.ShardWatch;
@@ -62,6 +63,7 @@ import org.quorate.net.Sockets;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.escrow.sums.CountSize;
+import org.quorate.protocol.journal.JournalRequest;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.tlog.Hash;
@@ -378,6 +380,7 @@ public final class AuthorityNode implements AutoCloseable {
       Counter counter = own(newCounter(counterFiles, metrics, casting));
       counter.addTo(routes, metrics, around);
       new RestoredRounds(self.manifest(), data).addTo(routes);
+      own(new JournalRoutes(self, data.path())).addTo(routes);
       hours.counterFound(counter.countedDeadline().deadline());
       counter.start();
       counting = () -> counter.status().health();
@@ -399,6 +402,7 @@ public final class AuthorityNode implements AutoCloseable {
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(nodeKeys())
+            .takingBodiesAt(JournalRequest.PATH, elsewhere == null ? JournalRequest.MAX_BYTES : 0)
             .withHandshakes(
                 HandshakeLimit.HALF.byTurns(() -> casting == null || casting.takeHandshake()));
     own(

@@ -1,5 +1,7 @@
 package org.quorate.net;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * interfaces, since a published name is often not a local one.
  *
  * @param peers the only TLS keys that may connect, or null to accept anyone
+ * @param longerBodies the paths that take more than {@code maxBodyBytes}, and how much
  */
 public record ListenOptions(
     String address,
@@ -17,7 +20,8 @@ public record ListenOptions(
     @Nullable PublicCertificate publicCertificate,
     Set<Pin> knownPeers,
     HandshakeLimit handshakes,
-    @Nullable String local) {
+    @Nullable String local,
+    Map<String, Integer> longerBodies) {
   /** The largest body that a known peer may send to a public port. */
   public static final int PEER_BODY_BYTES = 4 << 20;
 
@@ -35,7 +39,8 @@ public record ListenOptions(
         publicCertificate,
         Set.of(),
         HandshakeLimit.HALF,
-        null);
+        null,
+        Map.of());
   }
 
   /** HTTPS for anyone, pages of any origin included. */
@@ -62,28 +67,77 @@ public record ListenOptions(
         publicCertificate,
         Set.copyOf(pins),
         handshakes,
-        local);
+        local,
+        longerBodies);
   }
 
   public ListenOptions withHandshakes(HandshakeLimit limit) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, limit, local);
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        limit,
+        local,
+        longerBodies);
   }
 
   public ListenOptions takingBodiesOf(int bytes) {
     int most = Math.max(maxBodyBytes, bytes);
     return new ListenOptions(
-        address, identity, most, peers, publicCertificate, knownPeers, handshakes, local);
+        address,
+        identity,
+        most,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        longerBodies);
+  }
+
+  /** Lets requests to this one path have bodies of so many bytes. */
+  public ListenOptions takingBodiesAt(String path, int bytes) {
+    Map<String, Integer> more = new HashMap<>(longerBodies);
+    more.put(path, bytes);
+    return new ListenOptions(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        Map.copyOf(more));
   }
 
   public ListenOptions publishedAt(String other) {
     return new ListenOptions(
-        other, identity, maxBodyBytes, peers, publicCertificate, knownPeers, handshakes, local);
+        other,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        longerBodies);
   }
 
   /** Binds exactly this {@code host:port} in place of the published address. */
   public ListenOptions boundTo(String other) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, handshakes, other);
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        other,
+        longerBodies);
   }
 }

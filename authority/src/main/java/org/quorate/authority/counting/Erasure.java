@@ -29,8 +29,8 @@ public final class Erasure {
   private Erasure() {}
 
   /**
-   * Erases the mask seed and Diffie-Hellman keys from the key file, and deletes the saved sums. The
-   * node must be stopped. Safe to repeat.
+   * Erases the mask seed and Diffie-Hellman keys from the key file, and deletes the saved sums and
+   * the registrars' journals. The node must be stopped. Safe to repeat.
    *
    * @param force erase even if the data folder does not show a final result
    * @param over names each other election that has used these keys, which the operator knows to be
@@ -57,6 +57,7 @@ public final class Erasure {
         AuthorityKeyring.erase(keyFile);
       }
       counterFiles.deleteCheckpoint();
+      new JournalRoutes(self, folder.path()).delete();
     }
   }
 

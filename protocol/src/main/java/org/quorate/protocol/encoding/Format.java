@@ -43,7 +43,11 @@ public enum Format {
   PRIVATE_SUMS(0x32, "private sums", 192),
   ESCROW_PUBLIC_SUMS(0x33, "public sums", 8192),
   ESCROW_PRIVATE_SUMS(0x34, "private sums", 512),
-  NOTICE(0x40, "notice", 256);
+  NOTICE(0x40, "notice", 256),
+  JOURNAL_TERM(0x50, "claim to a term", 80),
+  JOURNAL_TRANSACTION(0x51, "journal transaction", 1280),
+  JOURNAL_REQUEST(0x52, "journal request", 1536),
+  JOURNAL_REPLY(0x53, "journal reply", 256);
 
   /** The first version of every format, and the only one of most. */
   static final int VERSION = 1;

@@ -38,6 +38,7 @@ public enum Label {
   ENVELOPE,
   LASTING_ENVELOPE,
   DISCLOSURE,
+  JOURNAL_KEY,
   // Signatures.
   TABLE,
   ESCROW_KEY_PROOF,
@@ -61,6 +62,9 @@ public enum Label {
   PAPER_COUNTS,
   SIGNED_ENVELOPE,
   APPOINTMENT,
+  JOURNAL_TERM,
+  JOURNAL_TRANSACTION,
+  JOURNAL_REQUEST,
   OPENING;
 
   private final String text = "quorate/1/" + name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -25,6 +25,7 @@ import org.quorate.client.health.BoardWatch;
 import org.quorate.client.health.DiskSpace;
 import org.quorate.client.health.HealthChecks;
 import org.quorate.client.health.KeyFileWatch;
+import org.quorate.client.orders.AmendmentGroup;
 import org.quorate.client.reading.ElectionRepair;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
@@ -231,6 +232,7 @@ public final class ReplicaNode implements AutoCloseable {
                   // Members come to a replica only when sealers fail them, and must not slow the
                   // board.
                   .withHandshakes(HandshakeLimit.SIXTH)
+                  .takingBodiesAt(AmendmentGroup.PATH, AmendmentGroup.MAX_BYTES)
                   .withKnownPeers(sealers),
               publicRoutes));
       LOG.info(

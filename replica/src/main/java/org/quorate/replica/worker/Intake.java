@@ -12,6 +12,8 @@ import java.util.function.ToIntFunction;
 import org.quorate.base.Batcher;
 import org.quorate.base.Malformed;
 import org.quorate.base.Overloaded;
+import org.quorate.base.Require;
+import org.quorate.client.orders.AmendmentGroup;
 import org.quorate.client.posting.BallotPoster;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.Proven;
@@ -52,6 +54,7 @@ final class Intake implements AutoCloseable {
   private final ConnectionAllowance standing = new ConnectionAllowance();
 
   private final Batcher<Candidate, Verdict> slow;
+  private final Batcher<List<Candidate>, Verdict> groups;
   private final Counter invalid;
 
   Intake(
@@ -94,6 +97,14 @@ final class Intake implements AutoCloseable {
             Math.min(SLOW_QUEUE, perBatch - 1),
             SLOW_PERIOD,
             admission::judge);
+    groups =
+        new Batcher<>(
+            "verify-groups",
+            1,
+            1,
+            SLOW_QUEUE,
+            Duration.ZERO,
+            some -> some.stream().map(group -> judgeGroup(admission, group)).toList());
     invalid = replica.metrics().counter("quorate.entries.invalid", "Entries refused as invalid");
   }
 
@@ -126,6 +137,52 @@ final class Intake implements AutoCloseable {
               }
               return response;
             });
+  }
+
+  /** Takes an {@link AmendmentGroup}: all of it, or none. */
+  CompletableFuture<Response> postGroup(Request request) {
+    List<Candidate> group;
+    try {
+      group = AmendmentGroup.decode(request.body()).stream().map(Candidate::of).toList();
+      Require.that(
+          group.stream().allMatch(one -> one.item().kind() == Item.Kind.AMENDMENT)
+              && group.stream().map(Candidate::item).distinct().count() == group.size(),
+          "a group holds only amendments, and each of them once");
+    } catch (Malformed e) {
+      return refuse(Item.Kind.AMENDMENT, Verdict.invalid(String.valueOf(e.getMessage())));
+    }
+    return groups
+        .submit(group)
+        .thenCompose(
+            verdict -> {
+              if (!verdict.admitted()) {
+                return refuse(Item.Kind.AMENDMENT, verdict);
+              }
+              return sender.hasRoom(Item.Kind.AMENDMENT, 0) && sender.sendInOrder(group)
+                  ? outcomes(group)
+                  : Response.busy(RETRY, "earlier entries are still on their way").now();
+            });
+  }
+
+  /** It stops at the first that fails, so a stranger's group costs one signature check. */
+  private Verdict judgeGroup(Admission admission, List<Candidate> group) {
+    for (Candidate one : group) {
+      if (!log.decided(one.item()) && !sender.carries(one.item())) {
+        Verdict verdict = admission.screen(one);
+        if (!verdict.admitted()) {
+          return verdict;
+        }
+      }
+    }
+    return Verdict.ADMITTED;
+  }
+
+  private CompletableFuture<Response> outcomes(List<Candidate> group) {
+    List<CompletableFuture<Response>> each =
+        group.stream().map(one -> outcome(one.item())).toList();
+    return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> AmendmentGroup.answer(each.stream().map(CompletableFuture::resultNow).toList()));
   }
 
   private CompletableFuture<Response> takeAfter(
@@ -317,5 +374,6 @@ final class Intake implements AutoCloseable {
   public void close() {
     current.close();
     slow.close();
+    groups.close();
   }
 }

@@ -1,0 +1,83 @@
+package org.quorate.authority.counting;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.quorate.authority.identity.Authority;
+import org.quorate.base.Overloaded;
+import org.quorate.base.Require;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.protocol.journal.JournalAuthor;
+import org.quorate.protocol.journal.JournalRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A counter's service to the registrars. A store that is full or fails never stops the counter. */
+public final class JournalRoutes implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalRoutes.class);
+  private static final Duration RETRY = Duration.ofSeconds(5);
+
+  private final Authority self;
+  private final Set<Pin> replicas;
+  private final List<JournalStore> stores;
+
+  /** It opens no file until it is asked. */
+  public JournalRoutes(Authority self, Path data) {
+    this.self = self;
+    replicas =
+        self.definition().replicas().stream()
+            .map(replica -> Pin.of(replica.pin()))
+            .collect(Collectors.toSet());
+    stores =
+        IntStream.rangeClosed(1, self.definition().registrars())
+            .mapToObj(k -> new JournalStore(self.manifest(), data, k))
+            .toList();
+  }
+
+  public void addTo(Routes routes) {
+    routes.post(
+        JournalRequest.PATH,
+        request ->
+            CompletableFuture.supplyAsync(() -> answer(request), Thread::startVirtualThread));
+  }
+
+  private Response answer(Request request) {
+    try {
+      int registrar = JournalRequest.registrarIn(request.body());
+      Require.that(registrar >= 1 && registrar <= stores.size(), "there is no such registrar");
+      JournalRequest asked =
+          JournalRequest.decode(
+              JournalAuthor.of(self.manifest(), self.election(), registrar),
+              self.number(),
+              replicas.contains(request.caller().pin()),
+              request.body());
+      return Response.ok(stores.get(registrar - 1).answer(asked).encode());
+    } catch (IllegalArgumentException e) {
+      return Response.text(422, String.valueOf(e.getMessage()));
+    } catch (Overloaded | UncheckedIOException e) {
+      LOG.warn("it cannot keep the register's journal: {}", e.getMessage());
+      return Response.busy(RETRY, "this authority cannot keep the register's journal just now");
+    }
+  }
+
+  /** Deletes every store. The counter must be stopped. */
+  void delete() throws IOException {
+    for (JournalStore store : stores) {
+      store.delete();
+    }
+  }
+
+  @Override
+  public void close() {
+    stores.forEach(JournalStore::close);
+  }
+}

@@ -1,0 +1,142 @@
+package org.quorate.authority.counting;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.FolderDisk;
+import org.quorate.base.PendingFile;
+import org.quorate.base.RecordLog;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.journal.JournalKeeper;
+import org.quorate.protocol.journal.JournalReply;
+import org.quorate.protocol.journal.JournalRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One registrar's journal, in a counter's data folder. A file that is damaged is emptied, since an
+ * empty store is no witness and her next claim refills it. After a failure the file is read anew.
+ * Thread-safe.
+ */
+final class JournalStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(JournalStore.class);
+
+  private record Opened(JournalKeeper keeper, RecordLog log) implements JournalKeeper.Records {
+    @Override
+    public long[] append(List<byte[]> records) {
+      long[] places = log.append(records);
+      log.sync();
+      return places;
+    }
+
+    @Override
+    public byte[] read(long place) {
+      byte[] record = log.read(place);
+      if (record == null) {
+        throw new UncheckedIOException(new IOException("a transaction is damaged"));
+      }
+      return record;
+    }
+  }
+
+  private final Manifest manifest;
+  private final Path folder;
+  private final String name;
+  private final ReentrantLock lock = new ReentrantLock();
+  private @Nullable Opened opened;
+  private boolean closed;
+
+  JournalStore(Manifest manifest, Path data, int registrar) {
+    this.manifest = manifest;
+    this.folder = data.resolve("journals");
+    this.name = "registrar-" + registrar;
+  }
+
+  /** Throws UncheckedIOException if the disk fails. */
+  JournalReply answer(JournalRequest request) {
+    return locked(
+        () -> {
+          Opened store = open();
+          return store.keeper().answer(request, store);
+        });
+  }
+
+  /** As {@link JournalKeeper#hasAmendments}. Throws UncheckedIOException if the disk fails. */
+  boolean hasAmendments() {
+    return locked(() -> open().keeper().hasAmendments());
+  }
+
+  /** Deletes the file of a store that is not in use. */
+  void delete() throws IOException {
+    if (Files.deleteIfExists(folder.resolve(name))) {
+      PendingFile.syncFolder(folder);
+    }
+  }
+
+  private <T> T locked(Supplier<T> task) {
+    lock.lock();
+    try {
+      return task.get();
+    } catch (UncheckedIOException e) {
+      forget();
+      throw e;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private Opened open() {
+    if (closed) {
+      throw new UncheckedIOException(new IOException("the counter is stopping"));
+    }
+    if (opened == null) {
+      try {
+        opened = read(new FolderDisk(folder));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return opened;
+  }
+
+  private Opened read(FolderDisk disk) {
+    String title = "quorate/journal/1 " + manifest.idHex() + " " + name;
+    long room = JournalKeeper.room(manifest.definition());
+    JournalKeeper keeper = new JournalKeeper(room);
+    try {
+      RecordLog log = RecordLog.open(disk, name, title, keeper::replay);
+      if (!log.isDamaged()) {
+        return new Opened(keeper, log);
+      }
+      log.close();
+    } catch (IllegalArgumentException brokenChain) {
+      // The same damage, met sooner.
+    }
+    LOG.warn("{} is damaged, and is emptied. The registrar refills it.", folder.resolve(name));
+    return new Opened(new JournalKeeper(room), RecordLog.rewrite(disk, name, title, List.of()));
+  }
+
+  private void forget() {
+    Opened was = opened;
+    opened = null;
+    if (was != null) {
+      was.log().close();
+    }
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      forget();
+    } finally {
+      lock.unlock();
+    }
+  }
+}
