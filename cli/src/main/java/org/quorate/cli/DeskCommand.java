@@ -3,11 +3,16 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Locale;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
-import org.quorate.organiser.desk.BookBackup;
+import org.quorate.client.addresses.Directory;
+import org.quorate.election.ElectionFolder;
+import org.quorate.net.Network;
+import org.quorate.organiser.desk.BookJournal;
 import org.quorate.organiser.desk.DeskBook;
 import org.quorate.organiser.desk.DeskService;
 import org.quorate.organiser.desk.Staff;
@@ -33,21 +38,53 @@ final class DeskCommand {
         description = "The registrar's private file. The staff are kept beside it.")
     private Path secret;
 
+    @Option(
+        names = "--election",
+        paramLabel = "DIR",
+        description =
+            "The election's folder, to reach the authorities that store the staff. Default: the one that the desk or a `roll` command last used.")
+    private @Nullable Path election;
+
     interface Use {
       void of(DeskBook book) throws IOException;
     }
 
-    void use(Use use) throws IOException {
+    /** Returns why the authorities lack the latest staff, or nothing. */
+    String use(Use use) throws IOException {
       // `desk prepare` has staff before it has a secret.
       boolean isEarly = !Files.exists(secret) && Files.exists(DeskBook.beside(secret));
       Path real = isEarly ? secret : secret.toRealPath();
-      BookBackup backup =
-          new BookBackup(real, InstantSource.system(), text -> System.err.println("note: " + text));
-      backup.level();
-      try (DeskBook book = new DeskBook(real, InstantSource.system())) {
+      Consumer<String> note = text -> System.err.println("note: " + text);
+      BookJournal journal = new BookJournal(real, InstantSource.system(), note);
+      Path folder = election == null ? journal.election().orElse(null) : election;
+      if (!BookJournal.hasRegister(real) || folder == null) {
+        useBook(real, use);
+        return BookJournal.hasRegister(real) ? "give the election's folder with --election." : "";
+      }
+      try (Network network = Directory.open(ElectionFolder.readManifest(folder), folder)) {
+        HelpDesk desk = HelpDesk.of(folder, real, network, Duration.ofSeconds(30), note);
+        try (var _ = desk.turns()) {
+          journal.use(desk);
+          String trouble = journal.tryToLevel();
+          useBook(real, use);
+          return trouble.isEmpty() ? journal.tryToLevel() : trouble;
+        }
+      }
+    }
+
+    private static void useBook(Path secret, Use use) throws IOException {
+      try (DeskBook book = new DeskBook(secret, InstantSource.system())) {
         use.of(book);
       }
-      backup.level();
+    }
+
+    void useAndNote(Use use) throws IOException {
+      String trouble = use(use);
+      if (!trouble.isEmpty()) {
+        System.err.println(
+            "note: the staff on this machine were not compared with the authorities'. A running desk does that once it can: "
+                + trouble);
+      }
     }
   }
 
@@ -83,7 +120,7 @@ final class DeskCommand {
         organiser
             ? Staff.Role.ORGANISER
             : officer ? Staff.Role.OFFICER : clerk ? Staff.Role.CLERK : null;
-    options.use(book -> addTo(book, name, role, limit));
+    options.useAndNote(book -> addTo(book, name, role, limit));
   }
 
   static void addTo(DeskBook book, String name, Staff.@Nullable Role role, @Nullable Integer limit)
@@ -98,13 +135,17 @@ final class DeskCommand {
 
   @Command(
       name = "remove",
-      description = "Take someone's sign-in away, at once.",
+      description =
+          "Take someone's sign-in away, at once. It exits with 1 if the authorities have not stored that.",
       footer = {"%nExample:", "  quorate desk remove ann --secret roll.secret"})
   void remove(
       @Parameters(paramLabel = "NAME", description = "Her name.") String name,
       @Mixin BookOptions options)
       throws IOException {
-    options.use(book -> book.remove(DeskBook.COMMAND, name));
+    String trouble = options.use(book -> book.remove(DeskBook.COMMAND, name));
+    if (!trouble.isEmpty()) {
+      throw new IOException(BookJournal.unstoredRemoval(trouble));
+    }
   }
 
   @Command(
@@ -112,7 +153,7 @@ final class DeskCommand {
       description = "List who can sign in.",
       footer = {"%nExample:", "  quorate desk staff --secret roll.secret"})
   void staff(@Mixin BookOptions options) throws IOException {
-    options.use(
+    options.useAndNote(
         book -> {
           for (Staff one : book.staff()) {
             System.out.printf(

@@ -57,13 +57,12 @@ final class HelpDeskCommands {
     public Integer call() throws IOException {
       try (Network network = Directory.open(ElectionFolder.readManifest(folder.dir), folder.dir)) {
         Duration patience = Duration.ofSeconds(seconds);
-        return run(
+        HelpDesk desk =
             HelpDesk.of(
-                folder.dir,
-                secret,
-                network,
-                patience,
-                text -> System.err.println("note: " + text)));
+                folder.dir, secret, network, patience, text -> System.err.println("note: " + text));
+        try (var _ = desk.turns()) {
+          return run(desk);
+        }
       }
     }
   }
@@ -290,7 +289,7 @@ final class HelpDeskCommands {
     @Option(
         names = "--another-person",
         description =
-            "Add her although a member has her name and address or a like id, as 7 is like 007, or the secret is an old copy.")
+            "Add her although a member has her name and address or a like id, as 7 is like 007, or the journal has lost changes.")
     private boolean anotherPerson;
 
     @Override

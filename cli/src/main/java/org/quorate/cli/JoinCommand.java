@@ -64,11 +64,9 @@ final class JoinCommand implements Callable<Integer> {
       RollCommand.report(list.check(operator.progress()));
       manifest = Participant.joinAsRegistrar(invitation, folder.dir, list, secret, operator);
       next =
-          ("Back up %s and %1$s.ids%s. `quorate keys passphrase %1$s` encrypts the secret.%n"
+          ("Every code follows from %s. Copy it only with `quorate roll backup`, which encrypts the copy.%n"
                   + "Once the voting page is up, run `quorate roll issue`.")
-              .formatted(
-                  secret,
-                  manifest.definition().registrars() == 2 ? ", and " + secret + ".other" : "");
+              .formatted(secret);
     } else {
       if (keys == null || members != null || secret != null) {
         throw new IllegalArgumentException(

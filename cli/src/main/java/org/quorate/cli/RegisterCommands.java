@@ -1,23 +1,20 @@
 package org.quorate.cli;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.organiser.desk.BookBackup;
+import org.quorate.election.Passphrase;
 import org.quorate.organiser.desk.CommandLog;
 import org.quorate.organiser.registrar.Corrector;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Holder;
 import org.quorate.organiser.registrar.ListConverter;
 import org.quorate.organiser.registrar.RegisterBackup;
+import org.quorate.organiser.registrar.RegisterFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,13 +50,6 @@ final class RegisterCommands {
             "A file of codes in which to correct her row too, for `quorate mail`. With no member, it brings the file up to earlier corrections, or adds the checks that an older one lacks.")
     private @Nullable Path codes;
 
-    @Option(
-        names = "--spare",
-        paramLabel = "N",
-        description =
-            "If this file is an old copy, which lacks this late member: the spare that she holds. The other registrar's `roll lookup` shows it. This needs the board.")
-    private @Nullable Integer spare;
-
     @Mixin private RollCommand.ListFormat format;
     @Mixin private HelpDeskCommands.Particulars given;
 
@@ -79,12 +69,6 @@ final class RegisterCommands {
     }
 
     private List<Holder> correct(Corrector corrector) throws IOException {
-      if (spare != null) {
-        if (id == null || list != null) {
-          throw new IllegalArgumentException("--spare is for one member. Give her id.");
-        }
-        return corrector.run(given.of(id), spare);
-      }
       if (id == null && list == null && codes != null) {
         given.requireNone();
         return corrector.run();
@@ -134,8 +118,10 @@ final class RegisterCommands {
   @Command(
       name = "backup",
       description =
-          "Registrar: copy your file safely, even while the help desk runs. Later changes reach that copy too.",
+          "Registrar: make an encrypted copy of your file, even while the help desk runs.",
       footer = {
+        "%nIt asks for a new passphrase, unless the file has one. One copy after `roll issue` is",
+        "enough: it gets all later changes from the authorities.",
         "%nExample:",
         "  quorate roll backup --secret roll.secret --out /media/safe/roll.secret"
       })
@@ -156,26 +142,14 @@ final class RegisterCommands {
 
     @Override
     public Integer call() throws IOException {
-      Consumer<String> note = text -> System.err.println("note: " + text);
-      BookBackup book =
-          new BookBackup(
-              Files.exists(secret) ? secret.toRealPath() : secret, InstantSource.system(), note);
-      // After a snapshot, only the earlier backup has the desk's later staff.
-      String uncompared = book.tryToLevel();
-      Optional<String> onlyACopy = RegisterBackup.make(secret, out, note);
-      if (!uncompared.isEmpty()) {
-        note.accept(
-            "the earlier backup was not compared: %s If this disk was put back from a snapshot, later corrections and removals of staff are undone. Keep that backup, and check `quorate desk staff`."
-                .formatted(uncompared));
-      }
-      book.level();
-      System.out.println(
-          "Copied to "
-              + out
-              + onlyACopy
-                  .map(why -> ". No later change reaches it, since " + why)
-                  .orElse(
-                      ". Later changes reach it too, and are refused while it is out of reach."));
+      RegisterBackup.make(
+          secret, out, Passphrase::choose, text -> System.err.println("note: " + text));
+      System.out.printf(
+          "Copied to %s, under a passphrase. Keep the two apart. %s%n",
+          out,
+          RegisterFiles.isRegister(secret)
+              ? "If you ever use the copy, it gets all later changes from the authorities."
+              : "Once the codes are issued, delete this copy and make another.");
       return 0;
     }
   }

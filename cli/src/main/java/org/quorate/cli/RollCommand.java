@@ -28,8 +28,7 @@ import picocli.CommandLine.Parameters;
       HelpDeskCommands.Waiting.class,
       HelpDeskCommands.LookUp.class,
       PaperCommand.Cancelled.class,
-      RecoveryCommands.Export.class,
-      RecoveryCommands.Repost.class
+      RepostCommand.class
     },
     footer = {"%nExample:", "  quorate roll check members.csv"})
 final class RollCommand {
@@ -141,7 +140,7 @@ final class RollCommand {
       return;
     }
     System.out.printf(
-        "Keep %s private: `quorate keys passphrase` can encrypt it.%nSend %s to every authority, for `quorate election escrow-key`.%n",
+        "Keep %s private, since every code follows from it. Copy it only with `quorate roll backup`, which encrypts the copy.%nSend %s to every authority, for `quorate election escrow-key`.%n",
         options.secret, options.folder.dir);
   }
 
@@ -174,7 +173,7 @@ final class RollCommand {
         out);
     System.out.printf(
         Files.exists(options.secret)
-            ? "%s now holds only the spare codes, the list, and who is where in the roll. Keep it private, for `quorate roll replace`, and overwrite its older backups.%n"
+            ? "%s now holds only the spare codes, the list, and who is where in the roll. Keep it private, for `quorate roll replace`. Make one copy with `quorate roll backup`, and delete any earlier copy, since every code follows from that.%n"
             : "%s is erased.%n",
         options.secret);
   }

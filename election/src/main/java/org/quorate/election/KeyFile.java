@@ -8,12 +8,14 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.crypto.Cipher;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Ownership;
+import org.quorate.base.Require;
 import org.quorate.base.SecretDraft;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +78,18 @@ public final class KeyFile {
       var _ = Keyring.read(file);
     }
     rewrite(file, locked(plain, passphrase.get()));
+  }
+
+  /**
+   * Writes a new, locked copy of a registrar's seed.
+   *
+   * @param passphrase is asked for the copy's, unless the seed has one of its own
+   */
+  public static void copySeedLocked(Path seed, Path copy, Supplier<String> passphrase)
+      throws IOException {
+    HexFields plain = read(seed, fields -> fields);
+    Require.that(plain.kind().equals(CredentialSeed.KIND), seed + " is no registrar's secret.");
+    locked(plain, Objects.requireNonNullElseGet(passphraseOf(seed), passphrase)).writeSecret(copy);
   }
 
   /** Puts other keys in the file, which stays as locked as it was. */

@@ -30,7 +30,7 @@ record ClerkPages(Casework work, FormSeal seal) {
   void fillFrame(PageCall call) {
     Instant since = work.live().desk.clock().instant().minus(STALE);
     call.model.put("isOldCopy", work.live().isOldCopy());
-    call.model.put("lacksBackup", work.live().desk.turns().lacksBackup());
+    call.model.put("lacksAuthorities", work.live().desk.turns().lacksAuthorities());
     call.model.put("waiting", work.live().proposals().size());
     call.model.put(
         "isStale", work.live().heard().filter(last -> last.at().isAfter(since)).isEmpty());

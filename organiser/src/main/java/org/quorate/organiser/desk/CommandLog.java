@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Ending;
 import org.quorate.organiser.registrar.Amender;
@@ -21,7 +20,7 @@ public final class CommandLog implements AutoCloseable {
   }
 
   private final HelpDesk desk;
-  private @Nullable BookBackup backup;
+
   private long line;
   private Ending ending = Ending.FAILED;
   private List<Holder> members = List.of();
@@ -63,14 +62,12 @@ public final class CommandLog implements AutoCloseable {
   private void write(Writing writing) {
     try {
       Path secret = desk.turns().path();
-      if (Files.exists(secret) && Files.exists(DeskBook.beside(secret.toRealPath()))) {
-        if (backup == null) {
-          backup = new BookBackup(secret.toRealPath(), desk.clock(), desk.warn());
-        }
+      if (desk.turns().keepsJournal()
+          && Files.exists(secret)
+          && Files.exists(DeskBook.beside(secret.toRealPath()))) {
         try (DeskBook book = new DeskBook(secret.toRealPath(), desk.clock())) {
           writing.to(book);
         }
-        backup.level();
       }
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       desk.warn().accept("the help desk's log lacks this change: " + e.getMessage());
@@ -80,7 +77,15 @@ public final class CommandLog implements AutoCloseable {
   @Override
   public void close() {
     if (line > 0) {
-      write(book -> book.endForEach(line, ending, members.stream().map(Holder::id).toList()));
+      write(
+          book -> {
+            book.endForEach(line, ending, members.stream().map(Holder::id).toList());
+            if (!desk.turns().lacksAuthorities()) {
+              BookJournal journal = new BookJournal(book.secret, desk.clock(), desk.warn());
+              journal.use(desk);
+              journal.level();
+            }
+          });
     }
   }
 }

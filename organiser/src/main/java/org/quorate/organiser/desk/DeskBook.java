@@ -28,7 +28,7 @@ public final class DeskBook implements AutoCloseable {
   /** In the log, whoever ran a command. No staff member can have this name. */
   public static final String COMMAND = "(command)";
 
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private static final List<String> SCHEMA =
       List.of(
@@ -41,7 +41,7 @@ public final class DeskBook implements AutoCloseable {
 
   /** Format 2 also has more acts and endings. */
   private static final List<String> FROM_FORMAT_1 =
-      List.of("CREATE INDEX acts ON log (act, member)", "PRAGMA user_version = " + VERSION);
+      List.of("CREATE INDEX acts ON log (act, member)");
 
   /** What is logged. Each is the key of its words. */
   enum Act {
@@ -104,9 +104,13 @@ public final class DeskBook implements AutoCloseable {
 
   /** {@code secret} must be no link, so that all find the same book. It need not exist yet. */
   public DeskBook(Path secret, InstantSource clock) throws IOException {
+    this(secret, beside(secret), clock);
+  }
+
+  DeskBook(Path secret, Path file, InstantSource clock) throws IOException {
     this.secret = secret;
     this.clock = clock;
-    Path file = beside(secret);
+
     if (!Files.exists(file)) {
       Ownership.PRIVATE.open(file, secret).close();
     }
@@ -127,6 +131,12 @@ public final class DeskBook implements AutoCloseable {
           }
           for (String statement : version <= 1 ? FROM_FORMAT_1 : List.<String>of()) {
             database.run(statement);
+          }
+          if (version < VERSION) {
+            for (String statement : BookLines.SCHEMA) {
+              database.run(statement);
+            }
+            database.run("PRAGMA user_version = " + VERSION);
           }
         });
   }
@@ -150,6 +160,7 @@ public final class DeskBook implements AutoCloseable {
               staff.role().name(),
               staff.limit(),
               staff.passwordHash());
+          lines().changed(staff.name(), clock.millis());
           insert(by, Act.ADD_STAFF, staff.name(), Ending.DONE, "");
         });
     return find(name).orElseThrow();
@@ -160,6 +171,7 @@ public final class DeskBook implements AutoCloseable {
     database.transaction(
         () -> {
           database.run("DELETE FROM staff WHERE name = ?", Staff.plain(name));
+          lines().changed(Staff.plain(name), clock.millis());
           insert(by, Act.REMOVE_STAFF, Staff.plain(name), Ending.DONE, "");
         });
   }
@@ -235,14 +247,16 @@ public final class DeskBook implements AutoCloseable {
     database.transaction(
         () -> {
           end(number, ending);
-          for (String member : members) {
+          for (String member : members.stream().skip(1).toList()) {
             database.run(
                 "INSERT INTO log SELECT NULL, ?, who, act, ?, outcome, allowance FROM log WHERE number = ?",
                 clock.millis(),
                 member,
                 number);
           }
-          database.run("DELETE FROM log WHERE number = ? AND ?", number, !members.isEmpty());
+          if (!members.isEmpty()) {
+            database.run("UPDATE log SET member = ? WHERE number = ?", members.getFirst(), number);
+          }
         });
   }
 
@@ -315,9 +329,9 @@ public final class DeskBook implements AutoCloseable {
         election);
   }
 
-  /** Nothing else may be using either book's connection. */
-  BookPair with(DeskBook copy) {
-    return new BookPair(database, copy.database);
+  /** Nothing else may be using this book's connection. */
+  BookLines lines() {
+    return new BookLines(database);
   }
 
   @Override

@@ -50,7 +50,7 @@ public final class DeskService implements AutoCloseable {
   public record ForMembers(InetSocketAddress listen, URI address, @Nullable Portal portal) {}
 
   private final DeskBook book;
-  private final BookBackup backup;
+  private final BookJournal journal;
   private final Settings settings;
   private final InstantSource clock;
   private final StaffPages pages;
@@ -64,10 +64,8 @@ public final class DeskService implements AutoCloseable {
     this.book = book;
     this.settings = settings;
     this.clock = clock;
-    backup = new BookBackup(book.secret, clock, LoggerFactory.getLogger(DeskService.class)::warn);
-    backup.level();
-    opened.push(backup::level);
-    pages = new StaffPages(book, backup, clock);
+    journal = new BookJournal(book.secret, clock, LoggerFactory.getLogger(DeskService.class)::warn);
+    pages = new StaffPages(book, journal, clock);
     staff = new WebFront(settings.staff, settings.certificate, pages);
   }
 
@@ -103,6 +101,9 @@ public final class DeskService implements AutoCloseable {
   public void open(HelpDesk desk, MailServer smtp, Messages messages, URI site) throws IOException {
     LiveDesk live = new LiveDesk(desk);
     opened.push(live::close);
+    journal.use(desk);
+    journal.level();
+    opened.push(journal::level);
     Manifest manifest = desk.board().manifest();
     Network nodes = Directory.open(HttpNetwork.knocking(), manifest, desk.election());
     opened.push(nodes::close);
@@ -121,7 +122,7 @@ public final class DeskService implements AutoCloseable {
       opened.push(new WebFront(settings.members.listen, settings.certificate, once)::close);
     }
     DeskWatch watch =
-        new DeskWatch(live, book, backup, new StatusProbe(manifest, nodes), settings.sentLog);
+        new DeskWatch(live, book, journal, new StatusProbe(manifest, nodes), settings.sentLog);
     opened.push(watch::close);
     pages.members =
         new StaffPages.AboutMembers(new ClerkPages(work, new FormSeal()), watch.pages());

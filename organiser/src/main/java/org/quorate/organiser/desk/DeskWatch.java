@@ -25,11 +25,11 @@ final class DeskWatch implements AutoCloseable {
   private volatile SentLog.Counts mailing = SentLog.Counts.NONE;
   private volatile long sentLogBytes;
 
-  DeskWatch(LiveDesk live, DeskBook book, BookBackup backup, StatusProbe probe, Path sentLog) {
+  DeskWatch(LiveDesk live, DeskBook book, BookJournal journal, StatusProbe probe, Path sentLog) {
     this.live = live;
     this.book = book;
-    repeat(this::followBoard);
-    repeat(backup::level);
+    repeat(() -> followBoard(journal));
+    repeat(journal::level);
     repeat(() -> followMailing(sentLog));
     repeat(() -> status = probe.ask(live.desk.clock().instant()));
   }
@@ -60,12 +60,15 @@ final class DeskWatch implements AutoCloseable {
     }
   }
 
-  private void followBoard() throws IOException {
+  private void followBoard(BookJournal journal) throws IOException {
     boolean wasClosed = live.hasClosed();
     live.refresh();
     int ballots = live.heard().orElseThrow().states().voted().cardinality();
     if (ballots > 0 && !wasClosed) {
       book.noteTurnout(live.desk.board().manifest().idHex(), ballots);
+    }
+    if (live.hasClosed() && !wasClosed) {
+      journal.noteTheClose(live.desk.board().manifest().idHex());
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 import org.quorate.base.Require;
 
 /** The organiser's page of who may sign in. It does what {@code desk add} and {@code remove} do. */
-record StaffListPage(DeskBook book, BookBackup backup, RecentValues<Map<String, String>> given) {
+record StaffListPage(DeskBook book, BookJournal journal, RecentValues<Map<String, String>> given) {
   void show(PageCall call, Staff self, int status) throws IOException {
     call.model.put(
         "people",
@@ -64,7 +64,7 @@ record StaffListPage(DeskBook book, BookBackup backup, RecentValues<Map<String, 
             password,
             role.isEmpty() ? null : Staff.Role.valueOf(role),
             limit.isEmpty() ? null : Integer.valueOf(limit));
-    backup.level();
+    journal.level();
     // By way of an address, so that a reload makes no other password.
     String key = PageCall.randomName();
     given.put(self.name() + " " + key, Map.of("name", added.name(), "password", password), 0);
@@ -73,7 +73,8 @@ record StaffListPage(DeskBook book, BookBackup backup, RecentValues<Map<String, 
 
   void remove(PageCall call, Staff self) throws IOException {
     book.remove(self.name(), otherName(call, self));
-    backup.level();
+    String trouble = journal.tryToLevel();
+    Require.that(trouble.isEmpty(), BookJournal.unstoredRemoval(trouble));
     call.redirect("/staff");
   }
 

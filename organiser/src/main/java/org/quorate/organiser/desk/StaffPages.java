@@ -28,7 +28,7 @@ final class StaffPages implements WebFront.Pages {
   /** The pages that need the register. */
   record AboutMembers(ClerkPages clerk, OfficerPages officer) {}
 
-  private final BookBackup backup;
+  private final BookJournal journal;
   private final SignIns signIns;
   private final FormSeal seal = new FormSeal();
   private final StaffListPage staffList;
@@ -42,10 +42,10 @@ final class StaffPages implements WebFront.Pages {
   /** Null unless this desk prepares the election too. */
   volatile @Nullable PreparationPages preparation;
 
-  StaffPages(DeskBook book, BookBackup backup, InstantSource clock) {
-    this.backup = backup;
+  StaffPages(DeskBook book, BookJournal journal, InstantSource clock) {
+    this.journal = journal;
     signIns = new SignIns(book, clock);
-    staffList = new StaffListPage(book, backup, new RecentValues<>(Duration.ofMinutes(10), clock));
+    staffList = new StaffListPage(book, journal, new RecentValues<>(Duration.ofMinutes(10), clock));
     posts = new RepeatedPosts(clock);
     typing = new KeptTyping(clock);
   }
@@ -184,7 +184,7 @@ final class StaffPages implements WebFront.Pages {
   }
 
   private void signIn(PageCall call) throws IOException {
-    if (!backup.isCompared()) {
+    if (!journal.vouchesFor(call.field("name"))) {
       refuseSignIn(call, 503, "not_compared");
       return;
     }

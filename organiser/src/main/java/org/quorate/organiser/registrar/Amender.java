@@ -31,12 +31,16 @@ import org.quorate.protocol.roll.Credential;
  * <ol>
  *   <li>Check every member against the register and the board. Nothing has changed.
  *   <li>Journal each change with its spare. The next run posts the very same entry.
- *   <li>Post the entries, and journal what became of each. The log applies one whole or not at all.
+ *   <li>Journal the signed entries, post them, and journal what became of each. The log applies one
+ *       whole or not at all.
  *   <li>Journal that the new codes are leaving, and hand them out. The next run only erases them if
  *       it finds them in its file. Otherwise it adds a member with the same code, but replaces a
  *       code with yet another: someone may know that one, and a replacement must revoke it.
  *   <li>Erase them.
  * </ol>
+ *
+ * <p>The authorities store each line before the next step, so any copy of the register can finish.
+ * A run that another copy overtakes begins again, as after a crash.
  */
 public final class Amender {
   /** The three commands. */
@@ -147,33 +151,32 @@ public final class Amender {
 
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
-    try (Register register = desk.openToAmend()) {
-      return run(register, desk.catchUp(register), members, delivery, null);
-    }
+    return desk.amending(
+        register -> run(register, desk.catchUp(register), members, delivery, null));
   }
 
   /** Replaces the code of the member who has had this id, and gives her the id and details here. */
   public Report rename(String former, Holder member, Delivery delivery) throws IOException {
     Holder before = Holder.named(former, "", "");
-    try (Register register = desk.openToAmend()) {
-      IdChange change = new IdChange(before.id(), member.id());
-      return run(register, desk.catchUp(register), List.of(member), delivery, change);
-    }
+    IdChange change = new IdChange(before.id(), member.id());
+    return desk.amending(
+        register -> run(register, desk.catchUp(register), List.of(member), delivery, change));
   }
 
   /** The same for a {@link LaterList}. */
   public Report run(MemberList list, Delivery delivery) throws IOException {
-    try (Register register = desk.openToAmend()) {
-      LaterList later = new LaterList(list, desk.warn());
-      if (action != Action.ADD) {
-        later.requireSameMembers(register::nameOf);
-      }
-      List<Holder> members =
-          action == Action.REVOKE
-              ? later.ids().stream().map(register::newcomer).toList()
-              : later.members(register);
-      return run(register, desk.catchUp(register), members, delivery, null);
-    }
+    return desk.amending(
+        register -> {
+          LaterList later = new LaterList(list, desk.warn());
+          if (action != Action.ADD) {
+            later.requireSameMembers(register::nameOf);
+          }
+          List<Holder> members =
+              action == Action.REVOKE
+                  ? later.ids().stream().map(register::newcomer).toList()
+                  : later.members(register);
+          return run(register, desk.catchUp(register), members, delivery, null);
+        });
   }
 
   Report run(
@@ -199,7 +202,7 @@ public final class Amender {
         toMake == null ? members : List.of(members.getFirst().withId(toMake.former()));
     boolean proposes = requestFile != null && register.signer.number() == 1;
     Requests requests = requestsFor(register);
-    long missed = HelpDesk.missedChanges(register, states);
+
     List<String> refusals = new ArrayList<>();
     List<Change> superseded =
         new SupersededRequests(register, action, permit.move(), toMake, requests)
@@ -234,18 +237,19 @@ public final class Amender {
                   + requestFile
                   + ".");
     }
-    int barred = refusals.size();
-    new ChangePoster(desk).post(register, changes, plan, refusals);
-    if (refusals.size() > barred) {
+    List<String> unmade = new ChangePoster(desk, register, plan).post(changes);
+    if (refusals.addAll(unmade)) {
       states = register.file.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
     }
-    // Two copies at work both take the same free spare, so one of them at least sees the other.
-    if (action == Action.ADD
-        && HelpDesk.missedChanges(register, states) > missed
-        && !plan.withNewCodes(members).isEmpty()) {
-      throw new IllegalStateException(
-          "no code was handed out, since "
-              + ChangePlan.oldCopy(HelpDesk.missedChanges(register, states)));
+    List<Holder> withNewCodes =
+        plan.withNewCodes(toMake == null || toMake.isDoneIn(register) ? members : List.of());
+    if (!withNewCodes.isEmpty() && (states.closed() || plan.time.hasEnded())) {
+      withNewCodes.forEach(
+          member ->
+              refusals.add(DisplayText.quoted(member.id()) + HelpDesk.tooLate(register, member)));
+      withNewCodes = List.of();
+    } else if (!withNewCodes.isEmpty() && plan.time.isPastDeadline()) {
+      desk.warn().accept(plan.time.mustHurry());
     }
     List<Holder> done =
         action == Action.REVOKE
@@ -253,11 +257,7 @@ public final class Amender {
                 .map(Change::holder)
                 .filter(holder -> !HelpDesk.require(register, holder.id()).hasCode())
                 .toList()
-            : handOut(
-                register,
-                plan.withNewCodes(
-                    toMake == null || toMake.isDoneIn(register) ? members : List.of()),
-                delivery);
+            : handOut(register, withNewCodes, delivery);
     return new Report(done, List.of(), refusals, sparesLeft(register, states));
   }
 
@@ -282,7 +282,7 @@ public final class Amender {
       return planning.get();
     }
     List<ChangePlan> made = new ArrayList<>();
-    register.file.onBothDisks(
+    register.file.atOnce(
         () -> {
           register.withdraw(superseded);
           made.add(planning.get());
@@ -347,8 +347,14 @@ public final class Amender {
           }
         });
     if (delivery.isFinal()) {
-      register.file.resume();
-      register.erase(members.stream().map(Holder::index).toList());
+      try {
+        register.file.regardless(
+            () -> register.erase(members.stream().map(Holder::index).toList()));
+      } catch (IOException e) {
+        desk.warn()
+            .accept(
+                "the new codes are good, but your file could not erase them: " + e.getMessage());
+      }
     }
     return members;
   }

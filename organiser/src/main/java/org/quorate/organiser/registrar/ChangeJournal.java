@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,7 +21,14 @@ import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.tlog.Sha256;
 
-/** Where each amendment stands, by the lines of a {@link Register}'s journal. It does no I/O. */
+/**
+ * Where each amendment stands, by the lines of a {@link Register}'s journal. It does no I/O.
+ *
+ * <p>A change of code is "promised", gets its {@link #ENTRY}, and is then posted. It ends as
+ * "refused", or as "held" by the log. Its code then goes through "handing" to {@link #SENT}. A
+ * member has at most one pending change, and a spare is promised to at most one. Only earlier
+ * releases wrote "followed", "recalled" and "copied".
+ */
 final class ChangeJournal {
   /** Its fields are the new id, and then those of a change. */
   static final String RENAMED = "renamed";
@@ -38,6 +47,12 @@ final class ChangeJournal {
 
   /** A {@link KeptEntry}. */
   static final String ENTRY = "entry";
+
+  /** The index of a spare that is erased. */
+  static final String SENT = "sent";
+
+  /** A line of {@link DeskLines}, which says nothing of the roll. */
+  static final String DESK = "desk";
 
   static final String DOUBTED = "doubted";
   static final String SETTLED = "settled";
@@ -121,7 +136,7 @@ final class ChangeJournal {
 
   private int followed;
 
-  private final Map<Amendment, KeptEntry> entries = new HashMap<>();
+  private final Map<Amendment, KeptEntry> entries = new LinkedHashMap<>();
 
   /** The spares of replacements that a lost file had made, and that an export made again. */
   private final Set<Integer> recalled = new HashSet<>();
@@ -144,8 +159,10 @@ final class ChangeJournal {
       case RENAMING -> renaming.put(fields.get(0), fields.get(1));
       case ENTRY -> {
         KeptEntry kept = KeptEntry.read(fields);
-        entries.put(kept.amendment(), kept);
+        entries.merge(
+            kept.amendment(), kept, (old, _) -> old.isLogged() && !kept.isLogged() ? old : kept);
       }
+      case SENT, DESK -> {}
       case CARRIED -> carried.add(fields.getFirst());
       case SETTLED -> {
         doubted.remove(fields.getFirst());
@@ -254,6 +271,7 @@ final class ChangeJournal {
         leadToFirstCode(id);
         renaming.remove(id);
         setPromised(change, false);
+        entries.computeIfPresent(change.amendment(), (_, kept) -> kept.isLogged() ? kept : null);
         copied.remove(change.activate());
         recalled.remove(spare);
         cancelling.remove(spare);
@@ -402,14 +420,30 @@ final class ChangeJournal {
     return activatedElsewhere.contains(spare);
   }
 
-  boolean hasRecalledPending() {
-    return pending.values().stream().anyMatch(change -> isRecalled(change.activate()));
-  }
-
   boolean isRecalled(int spare) {
     return recalled.contains(spare);
   }
 
+  /**
+   * The amendments that the log has taken, in its order. One whose place is not known is an earlier
+   * release's, and so is older than the rest.
+   */
+  List<Amendment> loggedInOrder() {
+    Set<Amendment> all = new LinkedHashSet<>();
+    logged.forEach(change -> all.add(change.amendment()));
+    entries.forEach(
+        (amendment, kept) -> {
+          if (kept.isLogged()) {
+            all.add(amendment);
+          }
+        });
+    KeptEntry none = new KeptEntry(new byte[0], 0, 0);
+    return all.stream()
+        .sorted(Comparator.comparing(one -> entries.getOrDefault(one, none), KeptEntry.AS_LOGGED))
+        .toList();
+  }
+
+  /** Each entry that has been signed whole, unless its change was given up. */
   Map<Amendment, KeptEntry> entries() {
     return Collections.unmodifiableMap(entries);
   }
@@ -442,10 +476,6 @@ final class ChangeJournal {
   /** In their order. */
   List<Change> logged() {
     return Collections.unmodifiableList(logged);
-  }
-
-  boolean hasChangeUnderWay() {
-    return !pending.isEmpty() || !held.isEmpty();
   }
 
   /** The id that this code last went to. */
@@ -493,7 +523,7 @@ final class ChangeJournal {
     return (BitSet) everPromised.clone();
   }
 
-  static byte[] markOf(List<String> fields) {
+  private static byte[] markOf(List<String> fields) {
     return Sha256.of(CheckedLines.body("promised", fields));
   }
 

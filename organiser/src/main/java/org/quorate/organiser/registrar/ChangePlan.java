@@ -2,10 +2,14 @@ package org.quorate.organiser.registrar;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -54,7 +58,9 @@ final class ChangePlan {
   /** By the register and the board. The second registrar takes the ones that she is asked for. */
   private final BitSet sparesLeft;
 
-  private final FreeSpares free;
+  /** The same by band, the lowest first. */
+  private final Map<Integer, Deque<Integer>> free = new HashMap<>();
+
   private final List<Holder> corrected = new ArrayList<>();
   private final List<Holder> addressed = new ArrayList<>();
   private final List<String> notes = new ArrayList<>();
@@ -91,7 +97,11 @@ final class ChangePlan {
     pending = register.journal().pending();
     pendingSpares = pending.values().stream().map(Change::activate).collect(Collectors.toSet());
     sparesLeft = HelpDesk.sparesLeft(register, states);
-    free = new FreeSpares(sparesLeft, banding::bandAt, states.restoredRound());
+    sparesLeft.stream().forEach(spare -> freeIn(banding.bandAt(spare)).add(spare));
+  }
+
+  private Deque<Integer> freeIn(int band) {
+    return free.computeIfAbsent(band, _ -> new ArrayDeque<>());
   }
 
   /** Journals the changes, and returns a sentence for each member whom the log cannot amend. */
@@ -105,7 +115,7 @@ final class ChangePlan {
                     : List.of());
     long missed = HelpDesk.missedChanges(register, states);
     if (action == Action.ADD && missed > 0) {
-      members.forEach(asked -> doubts.add(asked.id(), oldCopy(missed)));
+      members.forEach(asked -> doubts.add(asked.id(), lostChanges(missed)));
     }
     Problems mistakes = new Problems();
     List<String> refusals = new ArrayList<>();
@@ -164,25 +174,21 @@ final class ChangePlan {
     }
     boolean resumes = members.stream().anyMatch(asked -> pending.containsKey(asked.id()));
     if (action != Action.REVOKE && (resumes || !changes.isEmpty())) {
-      time.require();
+      time.require(!changes.isEmpty());
     }
 
     for (Change change : action == Action.REVOKE ? List.<Change>of() : changes) {
       // If her spare is damaged, that must show before her code is revoked.
       var _ = register.spare(change.activate());
     }
-    if (resumes
-        || !corrected.isEmpty()
+    if (!corrected.isEmpty()
         || !changes.isEmpty()
         || !addressed.isEmpty()
         || (idChange != null && refusals.isEmpty())) {
-      register.file.onBothDisks(
+      register.file.atOnce(
           () -> {
             register.voidLetters(cancels && !logCancels ? changes : List.of());
             register.begin(changes);
-            if (requests != null) {
-              register.keep(changes.stream().map(one -> new KeptEntry(entry(one), 0, 0)).toList());
-            }
             register.correct(corrected);
             register.settle(addressed);
             if (idChange != null) {
@@ -344,7 +350,7 @@ final class ChangePlan {
           "%s is a member already, and her code may have gone to her former address."
               .formatted(DisplayText.quoted(member.id()));
       Require.that(
-          !free.hasOneOf(banding.bandAt(member.index())),
+          freeIn(banding.bandAt(member.index())).isEmpty(),
           doubt + " For a new code, use `quorate roll replace`.");
       notes.add(doubt + " No spare is left to replace it, so ask her to vote soon.");
     }
@@ -408,8 +414,8 @@ final class ChangePlan {
     }
   }
 
-  static String oldCopy(long missed) {
-    return "this old copy of the secret cannot tell who has been added already: another has made %d changes. Use the newest. If it is lost, and you know that nobody named has a code, add --another-person."
+  static String lostChanges(long missed) {
+    return "the journal has lost %d changes, so it cannot tell who has been added already. If a newer copy of this file has them, run `quorate roll repost` with that. Otherwise, if you know that nobody named has a code, add --another-person."
         .formatted(missed);
   }
 
@@ -434,7 +440,10 @@ final class ChangePlan {
       holder.requireNoMoveFrom(HelpDesk.require(register, holder.id()), banding);
     }
     int band = stays ? banding.bandAt(holder.index()) : holder.bandAsked(asked, banding);
-    int spare = requests == null ? free.take(band) : requested;
+    int spare =
+        requests == null
+            ? Objects.requireNonNullElse(freeIn(band).poll(), Amendment.NONE)
+            : requested;
     if (spare == Amendment.NONE || !sparesLeft.get(spare)) {
       String who = DisplayText.quoted(holder.id());
       if (requests != null) {
@@ -473,11 +482,6 @@ final class ChangePlan {
   /** A request names her by her new id, so that both registrars give her the same. */
   private String requestId(Holder holder) {
     return idChange == null ? holder.id() : idChange.id();
-  }
-
-  /** Whether an earlier run began this change, and so may have posted it. */
-  boolean resumes(Change change) {
-    return pending.containsKey(change.holder().id());
   }
 
   /** The log's entry for a pending change. */

@@ -1,26 +1,12 @@
 package org.quorate.organiser.registrar;
 
 import java.io.IOException;
-import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.quorate.client.orders.AmendmentPost;
-import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.orders.AmendmentGroup;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.DisplayText;
 import org.quorate.organiser.members.Banding;
@@ -28,18 +14,28 @@ import org.quorate.organiser.registrar.Register.Change;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.entries.Amendment;
 
-/** Posts the changes that an {@link Amender} has begun, and journals what became of each. */
-record ChangePoster(HelpDesk desk) {
-  /** As many as a replica takes unverified from a new connection. */
-  static final int POSTS_AT_ONCE = 32;
+/**
+ * Posts the changes that one run of an {@link Amender} has begun, and journals what became of each.
+ * They go in groups, one at a time, and each group's entries are stored before they are posted.
+ */
+final class ChangePoster {
+  private final HelpDesk desk;
+  private final Register register;
+  private final ChangePlan plan;
 
-  /** The deadline has ended a post, or has come before it. */
-  private static final class TooLate extends Exception {
-    final boolean wasPosted;
+  /** A sentence for each member who does not get what was asked. */
+  private final List<String> refusals = new ArrayList<>();
 
-    TooLate(boolean wasPosted) {
-      this.wasPosted = wasPosted;
-    }
+  /** The changes that the log keeps out for good. */
+  private final List<Change> keptOut = new ArrayList<>();
+
+  /** The changes that were posted, and had no answer when voting ended. */
+  private final List<Change> cutShort = new ArrayList<>();
+
+  ChangePoster(HelpDesk desk, Register register, ChangePlan plan) {
+    this.desk = desk;
+    this.register = register;
+    this.plan = plan;
   }
 
   static String limit(Definition definition) {
@@ -70,225 +66,138 @@ record ChangePoster(HelpDesk desk) {
       return Optional.of(
           "the code of "
               + who
-              + " was revoked through a newer copy of this secret. Use that copy.");
+              + " was revoked by a change that the journal has lost, so no other can follow it.");
     }
     return Optional.empty();
   }
 
-  /** Records what the board shows of the changes that were interrupted, or left to another. */
-  void settle(Register register, CredentialStates states) throws IOException {
-    if (!states.closed()) {
-      keep(
-          register,
-          states.restoredRound(),
-          states.activated(),
-          Amendment::activate,
-          spare -> () -> desk.board().activation(spare, desk.patience()));
-      keep(
-          register,
-          states.restoredRound(),
-          states.revoked(),
-          Amendment::revoke,
-          code -> () -> desk.board().revocation(code, desk.patience()));
+  /** Returns a sentence for each member whose change was not made, or came too late. */
+  List<String> post(List<Change> changes) throws IOException {
+    for (int from = 0; from < changes.size(); from += AmendmentGroup.MOST) {
+      List<Change> group =
+          changes.subList(from, Math.min(changes.size(), from + AmendmentGroup.MOST));
+      postGroup(register.stillPending(group));
     }
-    List<Change> logged = new ArrayList<>();
-    List<Change> refused = new ArrayList<>();
-    List<Change> spareTaken = new ArrayList<>();
-    for (Change change : register.journal().pending().values()) {
-      int revoke = change.holder().index();
-      if (change.activate() != Amendment.NONE && states.activated().get(change.activate())) {
-        spareTaken.add(change);
+    if (!keptOut.isEmpty() || !cutShort.isEmpty()) {
+      explain();
+    }
+    return refusals;
+  }
 
-      } else if (revoke != Amendment.NONE && states.voted().get(revoke)) {
-        refused.add(change);
+  private void postGroup(List<Change> group) throws IOException {
+    if (group.isEmpty()) {
+      return;
+    }
+    boolean givesCodes = group.getFirst().activate() != Amendment.NONE;
+    Duration patience = givesCodes ? plan.time.left() : desk.patience();
+    if (!patience.isPositive()) {
+      giveUp(group);
+      return;
+    }
+    List<byte[]> entries = group.parallelStream().map(plan::entry).toList();
+    register.willPost(entries);
+    Optional<List<AmendmentGroup.Outcome>> outcomes =
+        register.file.aside(() -> send(entries, patience));
+    if (outcomes.isPresent()) {
+      record(group, entries, outcomes.get());
+    } else {
+      cutShort.addAll(group);
+    }
+  }
+
+  /** Empty if voting ended before the board answered. */
+  private Optional<List<AmendmentGroup.Outcome>> send(List<byte[]> entries, Duration patience)
+      throws IOException {
+    try {
+      return Optional.of(new AmendmentGroup(desk.board(), entries).post(patience));
+    } catch (IOException | UncheckedIOException unanswered) {
+      if (patience.equals(desk.patience())) {
+        throw new IOException(
+            "the board did not answer in time, and may yet take the change. Run the same command"
+                + " again: it finishes this one, and makes no second code.",
+            unanswered);
       }
+      return Optional.empty();
     }
-    Iterator<Change> each = spareTaken.iterator();
-    for (Future<Boolean> answer :
-        askAll(register, spareTaken.stream().map(change -> isOwn(register, change)).toList())) {
-      (shown(answer) ? logged : refused).add(each.next());
-    }
-    register.logged(logged);
-    register.refused(refused);
-    new MissedChanges(desk, register, states).follow();
   }
 
-  /** Keeps the entries that these codes are in, unless the register has them. */
-  private static void keep(
-      Register register,
-      long restore,
-      BitSet codes,
-      Function<Amendment, Integer> codeOf,
-      IntFunction<Callable<BoardQuery.Logged>> entryOf)
-      throws IOException {
-    Set<Integer> kept =
-        register.journal().entries().entrySet().stream()
-            .filter(one -> one.getValue().isLogged())
-            .map(one -> codeOf.apply(one.getKey()))
-            .collect(Collectors.toSet());
-    List<KeptEntry> entries = new ArrayList<>();
-    for (var answer :
-        askAll(
-            register,
-            codes.stream().filter(code -> !kept.contains(code)).mapToObj(entryOf).toList())) {
-      entries.add(new KeptEntry(shown(answer).entry(), restore, shown(answer).position()));
-    }
-    register.keep(entries);
-  }
-
-  static <T> T shown(Future<T> answer) throws IOException {
-    if (answer.state() != Future.State.SUCCESS) {
-      throw new IOException(
-          "the board did not show an earlier change in time. Run the same command again.",
-          answer.exceptionNow());
-    }
-    return answer.resultNow();
-  }
-
-  private Callable<Boolean> isOwn(Register register, Change change) {
-    byte[] own = register.signer.signature(change);
-    int registrar = register.signer.number();
-    return () ->
-        Arrays.equals(
-            own,
-            Amendment.signatureIn(
-                desk.board().activation(change.activate(), desk.patience()).entry(), registrar));
-  }
-
-  void post(Register register, List<Change> changes, ChangePlan plan, List<String> refusals)
-      throws IOException {
-    List<Callable<KeptEntry>> posts = new ArrayList<>();
-    for (Change change : changes) {
-      byte[] signed = plan.entry(change);
-      posts.add(
-          () ->
-              new KeptEntry(signed, plan.states.restoredRound(), send(change, signed, plan.time)));
-    }
-    List<Change> logged = new ArrayList<>();
-    List<Change> refused = new ArrayList<>();
-    List<Change> overLimit = new ArrayList<>();
+  /** Voting has ended. A change with no stored entry was never posted, and can be dropped. */
+  private void giveUp(List<Change> group) throws IOException {
     List<Change> neverPosted = new ArrayList<>();
-    List<Change> cutShort = new ArrayList<>();
-    List<KeptEntry> entries = new ArrayList<>();
-
-    Iterator<Change> each = changes.iterator();
-    for (Future<KeptEntry> answer : askAll(register, posts)) {
-      Change change = each.next();
-      if (answer.state() == Future.State.SUCCESS) {
-        entries.add(answer.resultNow());
-        (answer.resultNow().isLogged() ? logged : refused).add(change);
-      } else if (answer.exceptionNow() instanceof AmendmentPost.LimitReached) {
-        overLimit.add(change);
-      } else if (answer.exceptionNow() instanceof TooLate late) {
-        (late.wasPosted || plan.resumes(change) ? cutShort : neverPosted).add(change);
-      }
-    }
-    if (!logged.isEmpty()) {
-      register.file.atOnce(
-          () -> {
-            register.keep(entries.stream().filter(KeptEntry::isLogged).toList());
-            register.logged(logged);
-          });
-    }
-    register.erase(logged.stream().map(change -> change.holder().index()).toList());
-    register.refused(refused);
-    register.refused(overLimit);
-    for (Change change : logged) {
-      if (change.activate() != Amendment.NONE && !plan.time.left().isPositive()) {
+    for (Change change : group) {
+      if (register.journal().entries().containsKey(change.amendment())) {
+        cutShort.add(change);
+      } else {
+        neverPosted.add(change);
         refusals.add(
-            "the board took the change for %s too late: %s"
-                .formatted(DisplayText.quoted(change.holder().id()), plan.time.hasPassed()));
+            "%s gets no new code, and keeps any that she has: %s"
+                .formatted(who(change), plan.time.hasPassed()));
       }
-    }
-    for (Change change : overLimit) {
-      refusals.add(
-          "%s keeps her code: %s"
-              .formatted(DisplayText.quoted(change.holder().id()), limitFor(change.holder())));
     }
     register.refused(neverPosted);
-    for (Change change : neverPosted) {
-      refusals.add(
-          "%s gets no new code, and keeps any that she has: %s"
-              .formatted(DisplayText.quoted(change.holder().id()), plan.time.hasPassed()));
-    }
-    if (Stream.of(logged, refused, overLimit, neverPosted, cutShort).mapToInt(List::size).sum()
-        < changes.size()) {
-      throw new IOException(
-          "the board did not answer in time, and may yet take the change. Run the same command"
-              + " again: it finishes this one, and makes no second code.");
-    }
-    if (!refused.isEmpty() || !cutShort.isEmpty()) {
-      CredentialStates now =
-          register.file.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
-      settle(register, now);
-      for (Change change : cutShort) {
-        if (register.journal().pending(change.holder().id()).isPresent()) {
-          refusals.add(
-              "the board may yet take the change for %s, but %s"
-                  .formatted(DisplayText.quoted(change.holder().id()), plan.time.hasPassed()));
-        } else if (register.journal().holderOf(change.activate()).isEmpty()) {
+  }
+
+  private void record(
+      List<Change> group, List<byte[]> entries, List<AmendmentGroup.Outcome> outcomes)
+      throws IOException {
+    List<KeptEntry> kept = new ArrayList<>();
+    List<Change> logged = new ArrayList<>();
+    List<Change> refused = new ArrayList<>();
+    for (int i = 0; i < group.size(); i++) {
+      Change change = group.get(i);
+      switch (outcomes.get(i).kind()) {
+        case LOGGED -> {
+          logged.add(change);
+          kept.add(
+              new KeptEntry(
+                  entries.get(i), plan.states.restoredRound(), outcomes.get(i).position()));
+        }
+        case KEPT_OUT -> {
           refused.add(change);
+          keptOut.add(change);
+        }
+        case OVER_LIMIT -> {
+          refused.add(change);
+          refusals.add("%s keeps her code: %s".formatted(who(change), limitFor(change.holder())));
         }
       }
-      for (Change change : refused) {
+    }
+    register.file.atOnce(
+        () -> {
+          register.keep(kept);
+          register.logged(logged);
+          register.erase(logged.stream().map(change -> change.holder().index()).toList());
+          register.refused(refused);
+        });
+  }
+
+  private void explain() throws IOException {
+    CredentialStates now =
+        register.file.aside(() -> CredentialStates.ask(desk.board(), desk.patience()));
+    new UnansweredChanges(desk, register, now).settle();
+    for (Change change : cutShort) {
+      if (register.journal().pending(change.holder().id()).isPresent()) {
         refusals.add(
-            bar(change.holder(), now)
-                .orElse(
-                    "the board refused the change for %s: %s."
-                        .formatted(
-                            DisplayText.quoted(change.holder().id()),
-                            now.closed()
-                                ? "the election has closed"
-                                : "a copy of this secret changed the roll first")));
+            "the board may yet take the change for %s, which would leave her no code that can vote: %s"
+                .formatted(who(change), plan.time.hasPassed()));
+      } else if (register.journal().holderOf(change.activate()).isEmpty()) {
+        keptOut.add(change);
       }
     }
-  }
-
-  private long send(Change change, byte[] entry, TimeToVote time) throws IOException, TooLate {
-    Duration patience = change.activate() == Amendment.NONE ? desk.patience() : time.left();
-    if (!patience.isPositive()) {
-      throw new TooLate(false);
-    }
-    try {
-      return new AmendmentPost(desk.board(), entry).place(patience);
-    } catch (IOException unanswered) {
-      if (patience.equals(desk.patience())) {
-        throw unanswered;
-      }
-      throw new TooLate(true);
+    for (Change change : keptOut) {
+      refusals.add(
+          bar(change.holder(), now)
+              .orElse(
+                  "the board refused the change for %s: %s."
+                      .formatted(
+                          who(change),
+                          now.closed()
+                              ? "the election has closed"
+                              : "a change that the journal lacks came first")));
     }
   }
 
-  static <T> List<Future<T>> askAll(Register register, List<Callable<T>> questions)
-      throws IOException {
-    return questions.isEmpty() ? List.of() : register.file.aside(() -> askAll(questions));
-  }
-
-  /** Asks several questions at a time, and no more once one has gone unanswered. */
-  private static <T> List<Future<T>> askAll(List<Callable<T>> questions)
-      throws InterruptedIOException {
-    AtomicBoolean boardIsDown = new AtomicBoolean();
-    try (ExecutorService pool =
-        Executors.newFixedThreadPool(POSTS_AT_ONCE, Thread.ofVirtual().factory())) {
-      return pool.invokeAll(
-          questions.stream()
-              .<Callable<T>>map(question -> () -> ask(question, boardIsDown))
-              .toList());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted. Run the same command again.");
-    }
-  }
-
-  private static <T> T ask(Callable<T> question, AtomicBoolean boardIsDown) throws Exception {
-    if (boardIsDown.get()) {
-      throw new IOException("an earlier question got no answer");
-    }
-    try {
-      return question.call();
-    } catch (IOException e) {
-      boardIsDown.set(true);
-      throw e;
-    }
+  private static String who(Change change) {
+    return DisplayText.quoted(change.holder().id());
   }
 }

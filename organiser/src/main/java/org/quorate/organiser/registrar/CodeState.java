@@ -7,13 +7,15 @@ public enum CodeState {
   /** She has another id now. */
   RENAMED,
   REVOKED,
-  /** Her code was revoked, but another copy of the register may have added her again. */
+  /** Her code was revoked, but a change that the journal has lost may have given her another. */
   UNKNOWN,
   VOTED,
   /** A change was begun, or the board has lost one. */
   CHANGING,
   /** She has a new code that may not have gone out. */
   UNSENT,
+  /** The same, and voting has ended. */
+  UNSENT_TOO_LATE,
   NOT_VOTED;
 
   /** By the board alone. */

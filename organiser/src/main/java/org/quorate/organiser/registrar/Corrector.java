@@ -20,8 +20,9 @@ import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.roll.Credential;
 
 /**
- * Corrects members' names and addresses, and leaves them their codes. It needs no board. The
- * register is written first and then the file of codes, so the same command finishes after a kill.
+ * Corrects members' names and addresses, and leaves them their codes. It needs the authorities, and
+ * no board. The register is written first and then the file of codes, so the same command finishes
+ * after a kill.
  *
  * @param codes a file of codes whose rows are to follow the register
  */
@@ -45,9 +46,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
    * lacks.
    */
   public List<Holder> run() throws IOException {
-    try (Register register = desk.open()) {
-      return run(register, List.of());
-    }
+    return desk.using(register -> run(register, List.of()));
   }
 
   /**
@@ -63,26 +62,16 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
 
   /** Returns her as she now is. */
   public List<Holder> run(Holder member) throws IOException {
-    try (Register register = desk.open()) {
-      return run(register, List.of(member));
-    }
-  }
-
-  /** The same for a late member whom this old copy lacks, and who holds this spare. */
-  public List<Holder> run(Holder member, int spare) throws IOException {
-    Require.that(codes == null, "give --codes in another run than --spare.");
-    try (Register register = desk.openToAmend()) {
-      new UnknownMembers(desk, register, desk.catchUp(register).states()).name(member, spare);
-      return run(register, List.of(member));
-    }
+    return desk.using(register -> run(register, List.of(member)));
   }
 
   public List<Holder> run(MemberList list) throws IOException {
-    try (Register register = desk.open()) {
-      LaterList later = new LaterList(list, desk.warn());
-      later.requireSameMembers(register::nameOf);
-      return run(register, later.members(register));
-    }
+    return desk.using(
+        register -> {
+          LaterList later = new LaterList(list, desk.warn());
+          later.requireSameMembers(register::nameOf);
+          return run(register, later.members(register));
+        });
   }
 
   private List<Holder> run(Register register, List<Holder> asked) throws IOException {
@@ -107,7 +96,7 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
         rewrite(codes, draft, corrected, register);
       }
       if (!corrected.isEmpty()) {
-        register.file.onBothDisks(
+        register.file.atOnce(
             () -> {
               register.correct(corrected);
               register.settle(addressed);

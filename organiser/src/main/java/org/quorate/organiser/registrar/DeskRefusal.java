@@ -21,6 +21,7 @@ public final class DeskRefusal extends IllegalStateException {
     OUTDATED,
     ASKER_GONE,
     CLOSED,
+    TOO_LATE,
     OVER_LIMIT,
     TWO_REGISTRARS,
     BUSY,

@@ -47,10 +47,15 @@ public record HelpDesk(
   static final int SHOWN = 20;
 
   private static final String UNRECORDED =
-      " has a new code that is not handed out. This file cannot record it until its backup is back.";
+      " has a new code that is not handed out. This file cannot record it without the authorities.";
 
   /** What the board shows, and which of the register's changes it lacks. */
-  record View(CredentialStates states, LostChanges lost, TimeToVote time) {}
+  record View(CredentialStates states, LostChanges lost, TimeToVote time, boolean hasEnded) {}
+
+  /** What a command does in its turn at the register. */
+  interface Task<T> {
+    T in(Register register) throws IOException;
+  }
 
   public static HelpDesk of(
       Path election, Path secret, Network network, Duration patience, Consumer<String> warn)
@@ -61,7 +66,7 @@ public record HelpDesk(
           "this election was defined by release 0.2.0, so its registrar has kept no list of"
               + " members' places, and its roll cannot be amended.");
     }
-    RegisterTurns turns = new RegisterTurns(secret, manifest, patience, warn);
+    RegisterTurns turns = new RegisterTurns(secret, manifest, network, patience, warn);
     return new HelpDesk(
         new BoardQuery(manifest, network),
         election,
@@ -115,82 +120,83 @@ public record HelpDesk(
 
   private int writeWaiting(OutputStream out, Csv.Reader reader, boolean toMerge)
       throws IOException {
-    try (Register register = open()) {
-      View view = catchUp(register);
-      CredentialStates states = view.states();
-      List<String> headings = new ArrayList<>(List.of("member_id", "name", "email", "language"));
-      List<String> others =
-          register.columns().others().stream()
-              .filter(one -> !Headings.key(one).equals("language"))
-              .toList();
-      if (toMerge) {
-        headings.addAll(others);
-        headings.add("place of her code");
-      }
-      Csv csv = new Csv(out, reader, headings.toArray(String[]::new));
-      int[] count = {0};
-      Problems unsent = new Problems();
-      register.forEachMember(
-          holder -> {
-            if (CodeState.of(holder, states) == CodeState.NOT_VOTED) {
-              List<String> cells =
-                  new ArrayList<>(
-                      List.of(
-                          holder.id(),
-                          holder.name(),
-                          CodesFile.addressCell(holder.email()),
-                          holder.language()));
-              if (toMerge) {
-                others.forEach(heading -> cells.add(holder.details().get(heading)));
-                cells.add(String.valueOf(holder.index()));
-              }
-              csv.row(cells.toArray());
-              count[0]++;
-              if (register.isUnsent(holder.index())) {
-                unsent.add(standing(holder, register, states, view.lost()));
-              }
-            }
-          });
-      csv.flush();
-      unsent.lines().forEach(warn);
-      return count[0];
-    }
+    return using(
+        register -> {
+          View view = catchUp(register);
+          CredentialStates states = view.states();
+          List<String> headings =
+              new ArrayList<>(List.of("member_id", "name", "email", "language"));
+          List<String> others =
+              register.columns().others().stream()
+                  .filter(one -> !Headings.key(one).equals("language"))
+                  .toList();
+          if (toMerge) {
+            headings.addAll(others);
+            headings.add("place of her code");
+          }
+          Csv csv = new Csv(out, reader, headings.toArray(String[]::new));
+          int[] count = {0};
+          Problems unsent = new Problems();
+          register.forEachMember(
+              holder -> {
+                if (CodeState.of(holder, states) == CodeState.NOT_VOTED) {
+                  List<String> cells =
+                      new ArrayList<>(
+                          List.of(
+                              holder.id(),
+                              holder.name(),
+                              CodesFile.addressCell(holder.email()),
+                              holder.language()));
+                  if (toMerge) {
+                    others.forEach(heading -> cells.add(holder.details().get(heading)));
+                    cells.add(String.valueOf(holder.index()));
+                  }
+                  csv.row(cells.toArray());
+                  count[0]++;
+                  if (register.isUnsent(holder.index())) {
+                    unsent.add(standing(holder, register, view));
+                  }
+                }
+              });
+          csv.flush();
+          unsent.lines().forEach(warn);
+          return count[0];
+        });
   }
 
   /** Says in a sentence each where the member with this id stands, or all who match these words. */
   public List<String> lookUp(String query) throws IOException {
     Holder asked = Holder.named(query, "", "");
-    try (Register register = open()) {
-      View view = catchUp(register);
-      CredentialStates states = view.states();
-      LostChanges lost = view.lost();
-      List<String> lines = new ArrayList<>();
-      // The search finds an id in any case. Another near miss is only suggested.
-      if (register.find(asked.id()).isEmpty()
-          && new Lookalikes(register)
-              .withLikeId(asked.id()).stream()
-                  .allMatch(like -> like.id().equalsIgnoreCase(asked.id()))) {
-        MemberSearch.Found found = register.search(query, SHOWN);
-        found.members().forEach(member -> lines.add(standing(member, register, states, lost)));
-        if (found.hasMore()) {
-          lines.add("and more");
-        }
-      }
-      return lines.isEmpty()
-          ? List.of(standing(require(register, asked.id()), register, states, lost))
-          : lines;
-    }
+    return using(
+        register -> {
+          View view = catchUp(register);
+          List<String> lines = new ArrayList<>();
+          // The search finds an id in any case. Another near miss is only suggested.
+          if (register.find(asked.id()).isEmpty()
+              && new Lookalikes(register)
+                  .withLikeId(asked.id()).stream()
+                      .allMatch(like -> like.id().equalsIgnoreCase(asked.id()))) {
+            MemberSearch.Found found = register.search(query, SHOWN);
+            found.members().forEach(member -> lines.add(standing(member, register, view)));
+            if (found.hasMore()) {
+              lines.add("and more");
+            }
+          }
+          return lines.isEmpty()
+              ? List.of(standing(require(register, asked.id()), register, view))
+              : lines;
+        });
   }
 
-  private String standing(
-      Holder holder, Register register, CredentialStates states, LostChanges lost) {
+  private String standing(Holder holder, Register register, View view) {
+    CredentialStates states = view.states();
     String who = holder.describe();
     Banding banding = Banding.of(board.manifest().definition());
     if (holder.hasCode() && !banding.isSingle()) {
       who += ", in " + banding.describe(banding.bandAt(holder.index()));
     }
     who += who.equals(DisplayText.quoted(holder.id())) ? "" : ",";
-    Optional<String> lacking = lost.about(holder.id());
+    Optional<String> lacking = view.lost().about(holder.id());
     if (lacking.isPresent()) {
       return who + lacking.get();
     }
@@ -206,11 +212,14 @@ public record HelpDesk(
     if (state == CodeState.REVOKED) {
       return who
           + (unknownCodes(register, states) > 0
-              ? " had her code revoked, but another copy may have added her again."
+              ? " had her code revoked, but a change that the journal lacks may have given her another."
               : " has no code: it was revoked.");
     }
     if (state == CodeState.VOTED) {
       return who + " has voted.";
+    }
+    if (view.hasEnded() && register.isUnsent(holder.index())) {
+      return who + tooLate(register, holder);
     }
     if (register.journal().isHeld(holder.index())) {
       return who + " has a new code that was never handed out. `quorate roll replace` prints it.";
@@ -228,6 +237,15 @@ public record HelpDesk(
                 + holder.index()
                 + "."
             : "");
+  }
+
+  /**
+   * The rest of a sentence about a member whose new code was still in the file when voting ended.
+   */
+  static String tooLate(Register register, Holder member) {
+    return register.journal().isHeld(member.index())
+        ? " was left with no code: the board took her change, but voting ended before her new code was handed out."
+        : " may have been left with no code: her new one was perhaps never handed out, and voting has ended.";
   }
 
   /** The members whose new codes the board has activated, and this turn cannot record. */
@@ -254,6 +272,25 @@ public record HelpDesk(
 
   Register openToAmend() throws IOException {
     return turns.openToAmend();
+  }
+
+  /** Does a task in a turn, and again in another if a second copy of the register overtakes it. */
+  <T> T using(Task<T> task) throws IOException {
+    return untilDone(this::open, task);
+  }
+
+  /** The same, for a task that changes codes. */
+  <T> T amending(Task<T> task) throws IOException {
+    return untilDone(this::openToAmend, task);
+  }
+
+  static <T> T untilDone(RegisterAccess.Call<Register> opening, Task<T> task) throws IOException {
+    return RegisterTurns.untilNotOvertaken(
+        () -> {
+          try (Register register = opening.get()) {
+            return task.in(register);
+          }
+        });
   }
 
   static Holder require(Register register, String id) {
@@ -291,22 +328,21 @@ public record HelpDesk(
               // The states name no election, and a rehearsal's replicas may have these keys. A head
               // does.
               var _ = board.highestHead(patience);
-              if (register.file.isAmending()) {
-                time.learnDeadline();
-              }
+              time.learnDeadline();
               // A replica gives its states only once it has every entry with a receipt.
               return CredentialStates.ask(board, patience);
             });
     markNewer(register, seen, states);
-    // A file that lacks another copy's codes cannot answer before it has followed them.
-    if (register.file.onlyReads() && unknownCodes(register, states) == 0) {
+    if (register.file.onlyReads()) {
+      if (register.file.isAmending() && !states.closed()) {
+        register.file.requireCurrent();
+      }
       Problems unrecorded = new Problems();
       unrecordedIds(register, states)
           .forEach(id -> unrecorded.add(DisplayText.quoted(id) + UNRECORDED));
       unrecorded.lines().forEach(warn);
     } else {
-      register.noteIfCopy();
-      new ChangePoster(this).settle(register, states);
+      new UnansweredChanges(this, register, states).settle();
     }
     markNewer(register, seen, states);
     LostChanges lost = LostChanges.in(register, states);
@@ -315,15 +351,19 @@ public record HelpDesk(
     long missed = unknownCodes(register, states);
     if (missed > 0) {
       warn.accept(
-          ("%s is an old copy: it lacks %d new codes, so it does not know who holds them and leaves"
-                  + " those members out. Use the newest copy.%s")
-              .formatted(turns.path, missed, new UnknownMembers(this, register, states).advice()));
+          "the board has %d new codes that %s lacks, so it does not know who holds them and leaves those members out.%s"
+              .formatted(
+                  missed,
+                  turns.path,
+                  register.file.onlyReads()
+                      ? ""
+                      : " The authorities lack them too. If a newer copy has them, run `quorate roll repost` with that."));
     } else if (register.journal().followed() > 0) {
       warn.accept(
-          "%s is an old copy: it has taken %d changes of code from the board, and may lack corrections. Use the newest copy, unless that is lost."
+          "%s was an old copy in an earlier release. It took %d changes of code from the board, and may lack corrections."
               .formatted(turns.path, register.journal().followed()));
     }
-    return new View(states, lost, time);
+    return new View(states, lost, time, states.closed() || time.hasEnded());
   }
 
   void requireRequestFits(@Nullable Path request) {
@@ -335,14 +375,23 @@ public record HelpDesk(
     }
   }
 
-  /** How many changes another copy is known to have made. */
+  /** How many changes the journal is known to have lost. */
   static long missedChanges(Register register, CredentialStates states) {
     return register.journal().followed() + unknownCodes(register, states);
   }
 
   /** How many spares the board shows as given out, to people whom this register does not know. */
   static long unknownCodes(Register register, CredentialStates states) {
-    return UnknownMembers.sparesIn(register, states).cardinality();
+    BitSet unknown = (BitSet) states.activated().clone();
+    unknown.andNot(register.journal().promised());
+    if (register.file.onlyReads()) {
+      // Any other turn has recorded those that were signed after all.
+      register.journal().withdrawn().stream()
+          .mapToInt(one -> one.change().activate())
+          .filter(spare -> spare != Amendment.NONE)
+          .forEach(unknown::clear);
+    }
+    return unknown.cardinality();
   }
 
   /** The spares that neither the register nor the board shows as taken. */

@@ -50,7 +50,8 @@ public final class LiveDesk implements AutoCloseable {
       Map<String, Integer> olderCodes,
       BitSet sparesLeft,
       boolean isOldCopy,
-      boolean lacksMembers) {}
+      boolean lacksMembers,
+      boolean hasEnded) {}
 
   private record Order(Holder seen, boolean cancels, CompletableFuture<Amender.NewCode> code) {}
 
@@ -105,21 +106,28 @@ public final class LiveDesk implements AutoCloseable {
     turn(false, step);
   }
 
+  /** The step is taken again if another copy of the register overtakes it. */
   private void turn(boolean amends, Step step) throws IOException {
-    try (Register register = amends ? desk.openToAmend() : desk.open()) {
-      List<Integer> sent = List.copyOf(mailed);
-      register.erase(sent);
-      sent.forEach(mailed::remove);
-      step.take(register);
-      proposals = List.copyOf(register.journal().proposals().values());
-    }
+    HelpDesk.Task<Boolean> task =
+        register -> {
+          if (!register.file.onlyReads()) {
+            List<Integer> sent = List.copyOf(mailed);
+            register.erase(sent);
+            sent.forEach(mailed::remove);
+          }
+          step.take(register);
+          proposals = List.copyOf(register.journal().proposals().values());
+          return true;
+        };
+    var _ = amends ? desk.amending(task) : desk.using(task);
   }
 
   /** Asks the board afresh, and takes in what commands have done. */
   public void refresh() throws IOException {
-    turn(_ -> {});
     turn(
         register -> {
+          // These need no board.
+          proposals = List.copyOf(register.journal().proposals().values());
           long before = snapshots.get();
           HelpDesk.View view = desk.catchUp(register);
           // Another turn may have had a later answer meanwhile.
@@ -145,7 +153,8 @@ public final class LiveDesk implements AutoCloseable {
             register.olderCodes(),
             HelpDesk.sparesLeft(register, view.states()),
             HelpDesk.missedChanges(register, view.states()) > 0,
-            HelpDesk.unknownCodes(register, view.states()) > 0);
+            HelpDesk.unknownCodes(register, view.states()) > 0,
+            view.hasEnded());
     onTheirWay.removeIf(index -> !register.isUnsent(index));
   }
 
@@ -182,7 +191,7 @@ public final class LiveDesk implements AutoCloseable {
     } else if (state == CodeState.NOT_VOTED
         && last.unsent.get(member.index())
         && !onTheirWay.contains(member.index())) {
-      state = CodeState.UNSENT;
+      state = last.hasEnded ? CodeState.UNSENT_TOO_LATE : CodeState.UNSENT;
     }
     return Optional.of(state);
   }
@@ -216,7 +225,7 @@ public final class LiveDesk implements AutoCloseable {
   public void mailed(Amender.NewCode code) {
     mailed.add(code.holder().index());
     try {
-      turn(_ -> {});
+      turn(register -> register.file.requireCurrent());
     } catch (IOException e) {
       desk.warn().accept("a code that was sent is not erased yet: " + e.getMessage());
     }
@@ -242,7 +251,6 @@ public final class LiveDesk implements AutoCloseable {
     turn(
         true,
         register -> {
-          register.noteIfCopy();
           Holder now = HelpDesk.require(register, id);
           if (register.journal().isHeld(now.index()) && register.journal().pending(id).isEmpty()) {
             String code = register.spare(now.index()).code(desk.board().manifest());
@@ -267,22 +275,25 @@ public final class LiveDesk implements AutoCloseable {
       return;
     }
     List<Order> taken = new ArrayList<>();
+    Set<Order> begun = new HashSet<>();
     try {
       turn(
           true,
           register -> {
             HelpDesk.View view = desk.catchUp(register);
             takeOrders(taken);
+            taken.removeIf(order -> order.code.isDone());
             Map<String, Order> good = new LinkedHashMap<>();
             for (Order order : taken) {
               try {
-                requireReplaceable(order.seen, register, view.states());
+                requireReplaceable(order.seen, begun.contains(order), register, view);
                 DeskRefusal.unless(
                     good.putIfAbsent(order.seen.id(), order) == null, Reason.CHANGED_MEANWHILE);
               } catch (DeskRefusal refusal) {
                 order.code.completeExceptionally(refusal);
               }
             }
+            begun.addAll(good.values());
             for (List<Order> alike :
                 good.values().stream().collect(Collectors.groupingBy(Order::cancels)).values()) {
               serve(register, view, alike);
@@ -300,12 +311,16 @@ public final class LiveDesk implements AutoCloseable {
     }
   }
 
-  private static void requireReplaceable(Holder seen, Register register, CredentialStates states) {
+  /** If an overtaken turn {@code hasBegun} her change, she may stand at its new code already. */
+  private static void requireReplaceable(
+      Holder seen, boolean hasBegun, Register register, HelpDesk.View view) {
     Holder now = register.find(seen.id()).orElseThrow(() -> new DeskRefusal(Reason.NO_MEMBER));
-    CodeState state = CodeState.of(now, states);
+    CodeState state = CodeState.of(now, view.states());
     DeskRefusal.unless(state != CodeState.VOTED, Reason.HAS_VOTED);
     DeskRefusal.unless(state != CodeState.REVOKED, Reason.NO_CODE);
-    DeskRefusal.unless(now.equals(seen), Reason.CHANGED_MEANWHILE);
+    boolean isHers = hasBegun && register.journal().isHeld(now.index());
+    DeskRefusal.unless(
+        (isHers ? now.at(seen.index()) : now).equals(seen), Reason.CHANGED_MEANWHILE);
   }
 
   private void serve(Register register, HelpDesk.View view, List<Order> batch) throws IOException {
@@ -340,7 +355,8 @@ public final class LiveDesk implements AutoCloseable {
           notMailed(code);
         }
       } else {
-        order.code.completeExceptionally(new DeskRefusal(Reason.CHANGED_MEANWHILE));
+        order.code.completeExceptionally(
+            new DeskRefusal(view.time().hasEnded() ? Reason.TOO_LATE : Reason.CHANGED_MEANWHILE));
       }
     }
     refusals.forEach(desk.warn());
@@ -415,14 +431,18 @@ public final class LiveDesk implements AutoCloseable {
           DeskRefusal.unless(now.equals(seen), Reason.CHANGED_MEANWHILE);
           Holder wanted = proposal.requireAppliedTo(now);
           register.requireSameBand(wanted);
-          register.file.onBothDisks(() -> register.correct(List.of(wanted)));
           boolean keepsDoubtedMailbox =
               register.journal().wasChangedElsewhere(now.id())
                   && !now.email().isEmpty()
                   && now.email().equals(wanted.email());
-          if (!wanted.hasAddressesOf(now) && !keepsDoubtedMailbox) {
-            register.settle(List.of(wanted));
-          }
+          register.file.atOnce(
+              () -> {
+                register.correct(List.of(wanted));
+                if (!wanted.hasAddressesOf(now) && !keepsDoubtedMailbox) {
+                  register.settle(List.of(wanted));
+                }
+                register.decide(now.id());
+              });
         });
   }
 
@@ -501,7 +521,12 @@ public final class LiveDesk implements AutoCloseable {
           DeskRefusal.unless(
               proposal.equals(register.journal().proposals().get(id)), Reason.CHANGED_MEANWHILE);
           carryOut.take(register);
-          register.decide(id);
+          register.file.regardless(
+              () -> {
+                if (register.journal().proposals().containsKey(id)) {
+                  register.decide(id);
+                }
+              });
         });
   }
 
@@ -513,8 +538,11 @@ public final class LiveDesk implements AutoCloseable {
   @Override
   public void close() throws IOException {
     amending.close();
-    try (readers) {
-      turn(_ -> {});
+    try (readers;
+        var _ = desk.turns()) {
+      if (!mailed.isEmpty()) {
+        turn(_ -> {});
+      }
     }
   }
 }

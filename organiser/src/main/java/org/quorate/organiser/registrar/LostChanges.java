@@ -20,7 +20,8 @@ import org.quorate.protocol.entries.Amendment;
 
 /**
  * The members whose changes a {@link Register} has seen logged, and the board lacks. A restore puts
- * them back, so that takes one which went without her list, or a board that began again.
+ * them back, so that takes one which went without the journal, or a board that was put back from
+ * snapshots.
  */
 final class LostChanges {
   private static final String REPOST = "`quorate roll repost`";
@@ -66,6 +67,10 @@ final class LostChanges {
     return requireNonNull(members.get(chain));
   }
 
+  LostAmendments amendments() {
+    return lost;
+  }
+
   /** A sentence for each. */
   List<String> lines() {
     Problems lines = new Problems();
@@ -103,7 +108,7 @@ final class LostChanges {
       case OVERTAKEN ->
           !chain.adds() && states.voted().get(chain.from())
               ? " had a code revoked, but the board lost that change and the code has voted. That ballot stands."
-              : " had a change that the board lost, and another copy of this secret has undone it for good.";
+              : " had a change that the board lost, and a later one has undone it for good.";
     };
   }
 

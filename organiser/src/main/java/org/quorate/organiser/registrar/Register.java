@@ -15,6 +15,7 @@ import org.quorate.base.Require;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.RollColumns;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.roll.Credential;
@@ -22,8 +23,8 @@ import org.quorate.protocol.roll.Credential;
 /**
  * The registrar's private file once the codes are out: her signing key, the unsent spares, each
  * member's row and place in the roll, and a journal of amendments. No sent code follows from it. It
- * is locked while open, except {@link RegisterAccess#aside}, and every change is on disk when its
- * method returns.
+ * is locked while open, except {@link RegisterAccess#aside}. It is a cache of the {@link
+ * StoredJournal}, which has every change when its method returns.
  *
  * <p>A member's row alone has her details. A pending change gives her no more than a code, its
  * section and weight, and perhaps an id, and only once the log has it.
@@ -142,6 +143,40 @@ final class Register implements AutoCloseable {
     return change.holder().hasCode()
         && change.activate() != Amendment.NONE
         && banding.bandAt(change.activate()) != banding.bandAt(change.holder().index());
+  }
+
+  /**
+   * Has the authorities store the lines of an earlier release's file. That kept no line for an
+   * erased spare, and no entry for a change whose receipt it had not seen.
+   */
+  void storeEarlierLines() throws IOException {
+    if (!file.hasUnstoredLines()) {
+      return;
+    }
+    Definition definition = manifest.definition();
+    List<KeptEntry> signed =
+        Stream.concat(journal().logged().stream(), journal().pending().values().stream())
+            .filter(change -> definition.registrars() == 1)
+            .filter(change -> !journal().entries().containsKey(change.amendment()))
+            .filter(
+                change ->
+                    journal()
+                        .pending(change.holder().id())
+                        .filter(change::equals)
+                        .filter(one -> SecondCodes.bars(this, one))
+                        .isEmpty())
+            .map(change -> change.amendment().encode(List.of(signer.signature(change))))
+            .map(entry -> new KeptEntry(entry, 0, 0))
+            .toList();
+    file.atOnce(
+        () -> {
+          keep(signed);
+          for (int i = 0; i < definition.spares(); i++) {
+            if (!isUnsent(definition.members() + i)) {
+              file.append(ChangeJournal.SENT, List.of(String.valueOf(definition.members() + i)));
+            }
+          }
+        });
   }
 
   /**
@@ -336,7 +371,7 @@ final class Register implements AutoCloseable {
 
   /** A member has at most one proposal. */
   void propose(DeskProposal proposal) throws IOException {
-    file.onBothDisks(() -> file.append(ChangeJournal.ASKED, proposal.fields()));
+    file.atOnce(() -> file.append(ChangeJournal.ASKED, proposal.fields()));
   }
 
   /** Ends the proposal for this member, whether it was carried out or not. */
@@ -345,7 +380,7 @@ final class Register implements AutoCloseable {
   }
 
   /** Those of these whose fate is still not recorded, each as it stands now. */
-  private List<Change> stillPending(List<Change> changes) {
+  List<Change> stillPending(List<Change> changes) {
     return changes.stream()
         .flatMap(
             one ->
@@ -376,7 +411,7 @@ final class Register implements AutoCloseable {
   /** Call it before these members' new codes leave. From then on someone may know them. */
   void handing(List<Holder> members) throws IOException {
     if (!members.isEmpty()) {
-      file.onBothDisks(() -> append("handing", members.stream().map(Change::none).toList()));
+      append("handing", members.stream().map(Change::none).toList());
     }
   }
 
@@ -384,16 +419,6 @@ final class Register implements AutoCloseable {
   void returned(Holder member) throws IOException {
     if (isUnsent(member.index())) {
       append("returned", List.of(Change.none(member)));
-    }
-  }
-
-  /** If this is a copy, notes that the original may finish every change that is under way. */
-  void noteIfCopy() throws IOException {
-    if (file.mayBeCopy()) {
-      Stream<Change> held =
-          journal().logged().stream().filter(change -> journal().isHeld(change.activate()));
-      append("copied", Stream.concat(journal().pending().values().stream(), held).toList());
-      file.takeForOriginal();
     }
   }
 
@@ -425,35 +450,13 @@ final class Register implements AutoCloseable {
         });
   }
 
-  /** Records another copy's change of her code, and returns her as she then stands. */
-  Holder follow(Holder member, int activate, boolean cancels) throws IOException {
-    Holder placed = placedFor(member, activate);
+  /** Stores these whole entries, so that they may be posted in this order. */
+  void willPost(List<byte[]> entries) throws IOException {
     file.atOnce(
         () -> {
-          refused(journal().pending(member.id()).stream().toList());
-          append(
-              ChangeJournal.CANCELLING,
-              cancels ? List.of(new Change(placed, activate)) : List.of());
-          append("followed", List.of(new Change(placed, activate)));
-          erase(List.of(member.index(), activate));
+          keep(entries.stream().map(entry -> new KeptEntry(entry, 0, 0)).toList());
+          file.willPost(entries.stream().map(Amendment::claimed).toList());
         });
-    return placed.at(activate);
-  }
-
-  /**
-   * Begins again a replacement that a lost file had made, and in which it may have given her
-   * another address.
-   */
-  void recall(Holder member, int activate, boolean cancels) throws IOException {
-    List<Change> change = List.of(new Change(placedFor(member, activate), activate));
-    append(
-        logCancels() ? ChangeJournal.CANCELLING : ChangeJournal.VOIDING,
-        cancels ? change : List.of());
-    append("recalled", change);
-  }
-
-  private Holder placedFor(Holder member, int activate) {
-    return moves(new Change(member, activate)) ? member.placedAt(activate, banding) : member;
   }
 
   void keep(List<KeptEntry> entries) throws IOException {
@@ -478,15 +481,16 @@ final class Register implements AutoCloseable {
     }
   }
 
-  /** Overwrites the secrets of whichever of these are unsent spares. */
+  /**
+   * Overwrites the secrets of whichever of these are unsent spares, in every copy that catches up.
+   */
   void erase(Collection<Integer> indexes) throws IOException {
     List<Integer> spares = indexes.stream().filter(this::isUnsent).toList();
     if (!spares.isEmpty()) {
       file.atOnce(
           () -> {
             for (int index : spares) {
-              file.tables().eraseSpare(index);
-              file.unsent().clear(index);
+              file.append(ChangeJournal.SENT, List.of(String.valueOf(index)));
             }
           });
     }

@@ -1,13 +1,18 @@
 package org.quorate.organiser.registrar;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.LockFile;
+import org.quorate.client.journal.JournalWriter;
 import org.quorate.organiser.Database;
+import org.quorate.protocol.entries.Amendment;
 
-/** One command's hold on a {@link Register}'s file: its locks, transactions, stamp and backup. */
+/** One command's hold on a {@link Register}'s file: its locks, and its writes to the journal. */
 final class RegisterAccess implements AutoCloseable {
   interface Call<T> {
     T get() throws IOException;
@@ -15,40 +20,58 @@ final class RegisterAccess implements AutoCloseable {
 
   private final RegisterTurns turns;
   private final @Nullable LockFile amending;
-  private final RegisterStamp stamp;
+  private RegisterTurn turn;
 
-  /** Null while others may use the file. */
-  private @Nullable LockFile lock;
+  /** False while others may use the file. */
+  private boolean isHeld = true;
 
-  private RegisterTables tables;
-  private ChangeJournal journal;
-  private BitSet unsent;
+  /** How many of another copy's changes the file had taken when the caller last read it. */
+  private long fetched;
 
-  /** Whether a change is under way in a file that does not fit its stamp. It gets no new stamp. */
-  private boolean mayBeCopy;
+  /** Why the file could not be brought up to date, if it could not. */
+  private @Nullable IOException behind;
 
-  private boolean writing;
+  /** The amendments whose entries the open transaction has stored in order to post them. */
+  private final List<Amendment> aboutToPost = new ArrayList<>();
 
-  /** Whether it has written anything that the backup lacks. */
-  private boolean wrote;
-
-  /** Whether a transaction failed, so that memory is ahead of the file. */
-  private boolean failed;
-
-  RegisterAccess(RegisterTurns turns, @Nullable LockFile amending, RegisterTurns.Turn turn)
-      throws IOException {
+  RegisterAccess(RegisterTurns turns, @Nullable LockFile amending, RegisterTurn turn) {
     this.turns = turns;
     this.amending = amending;
-    stamp = new RegisterStamp(turns.path);
-    enter(turn);
+    this.turn = turn;
   }
 
-  private void enter(RegisterTurns.Turn turn) throws IOException {
-    lock = turn.lock();
-    tables = turn.tables();
-    journal = turn.journal();
-    unsent = turn.unsent();
-    mayBeCopy = journal.hasChangeUnderWay() && !stamp.isCurrent(tables.journalLength());
+  /** Fetches what the file lacks. If too few authorities answer, this turn {@link #onlyReads}. */
+  void catchUp() throws IOException {
+    if (!turns.keepsJournal()) {
+      return;
+    }
+    try {
+      if (isAmending() || hasUnstoredLines()) {
+        turns.stored.claim(turn);
+      } else {
+        turns.stored.refresh(turn);
+      }
+    } catch (JournalWriter.Superseded byAnother) {
+      throw new StoredJournal.Overtaken();
+    } catch (JournalWriter.Unavailable | JournalWriter.JournalLost e) {
+      behind = e;
+    }
+    fetched = totals().fetched();
+  }
+
+  /** The same, and gives the journal back to any authorities that have lost it. */
+  void refill(Set<Integer> without) throws IOException {
+    turns.stored.refill(turn, without);
+    fetched = totals().fetched();
+  }
+
+  /** Whether an earlier release left lines that the authorities have yet to store. */
+  boolean hasUnstoredLines() throws IOException {
+    return totals().lines() < tables().journalLength();
+  }
+
+  TransactionRows.Totals totals() throws IOException {
+    return new TransactionRows(tables()).totals();
   }
 
   /**
@@ -60,124 +83,133 @@ final class RegisterAccess implements AutoCloseable {
     letGo();
     T answer = wait.get();
     resume();
+    if (isAmending()) {
+      requireNotOvertaken();
+    }
+    fetched = totals().fetched();
     return answer;
   }
 
-  /** Gives up the file until {@link #resume}. */
+  /** Gives up the file until a later step takes it again. */
   void letGo() throws IOException {
-    LockFile held = lock;
-    if (held == null) {
+    if (!isHeld) {
       return;
     }
-    lock = null;
-    try (held;
-        var _ = tables) {
-      if (!failed) {
-        RegisterFiles.eraseRollbackFile(turns.path);
-        turns.keep(tables, journal, unsent);
-        updateBackup();
+    isHeld = false;
+    try (var _ = turn.lock;
+        var _ = turn.tables) {
+      RegisterFiles.eraseRollbackFile(turns.path);
+      if (!turn.hasFailed()) {
+        turns.keep(turn);
       }
     }
   }
 
-  private void updateBackup() throws IOException {
-    if (!writing) {
-      turns.backup.update(tables, unsent, wrote);
-      wrote = false;
+  private void resume() throws IOException {
+    if (!isHeld) {
+      turn = turns.take();
+      isHeld = true;
     }
   }
 
-  void resume() throws IOException {
-    if (lock == null) {
-      enter(turns.take());
-    }
-  }
-
-  /** Whether no other can begin, post or hand out a change of code while this is open. */
+  /** Whether no other user of this file can begin, post or hand out a change of code. */
   boolean isAmending() {
     return amending != null;
   }
 
   RegisterTables tables() {
-    return tables;
+    return turn.tables;
   }
 
   ChangeJournal journal() {
-    return journal;
+    return turn.journal;
   }
 
   /** The spares whose secrets the file still has. */
   BitSet unsent() {
-    return unsent;
+    return turn.unsent;
   }
 
   /**
-   * Whether this turn changes no code, and may write no line since its backup is out of reach. What
-   * the board shows is then left for a later turn to record.
+   * Whether this turn can write no line, since the authorities are out of reach or keep no journal.
+   * The file may lack changes, and what the board shows is left for a later turn to record.
    */
   boolean onlyReads() {
-    return !isAmending() && turns.lacksBackup();
+    return behind != null || !turns.keepsJournal();
   }
 
-  /** Call it in a transaction. */
-  void append(String kind, List<String> fields) throws IOException {
-    turns.backup.requireCompared();
-    tables.apply(journal, kind, fields);
+  Optional<String> whyBehind() {
+    return Optional.ofNullable(behind).map(Exception::getMessage);
   }
 
-  boolean mayBeCopy() {
-    return mayBeCopy;
-  }
-
-  /** Call it once the journal says what the original may have done. */
-  void takeForOriginal() throws IOException {
-    mayBeCopy = false;
-    stamp.renew();
-  }
-
-  /** Makes these changes in one transaction. Only a file with a change under way needs a stamp. */
-  void atOnce(Database.Work changes) throws IOException {
-    if (failed) {
-      throw new IOException("an earlier write to " + turns.path + " failed.");
+  /** Fails if this turn {@link #onlyReads}. */
+  void requireCurrent() throws IOException {
+    turns.requireJournal();
+    if (behind != null) {
+      throw new IOException(behind.getMessage(), behind);
     }
-    if (writing) {
+  }
+
+  /** Call it in {@link #atOnce}. */
+  void append(String kind, List<String> fields) throws IOException {
+    turn.apply(kind, fields);
+  }
+
+  /** Call it in {@link #atOnce}, with the entries that are posted next, in that order. */
+  void willPost(List<Amendment> amendments) {
+    aboutToPost.addAll(amendments);
+  }
+
+  /**
+   * Makes these changes together, and returns once the authorities have stored them.
+   *
+   * @throws StoredJournal.Overtaken if they were planned without another copy's latest changes
+   */
+  void atOnce(Database.Work changes) throws IOException {
+    if (turn.isWriting()) {
       changes.run();
       return;
     }
-    if (!mayBeCopy) {
-      stamp.announce(tables.journalLength());
+    if (turn.hasFailed()) {
+      throw new IOException("an earlier write to " + turns.path + " failed.");
     }
-    writing = true;
-    wrote = true;
-    try {
-      tables.database.transaction(changes);
-    } catch (IOException | RuntimeException e) {
-      failed = true;
-      throw e;
-    } finally {
-      writing = false;
-    }
-    if (mayBeCopy || !journal.hasChangeUnderWay()) {
-      stamp.remove();
-    } else {
-      stamp.renew();
+    requireCurrent();
+    turns.stored.claimUnlessWriter(turn);
+    requireNotOvertaken();
+    aboutToPost.clear();
+    turn.transaction(
+        () -> {
+          changes.run();
+          turns.stored.store(turn, aboutToPost);
+        });
+  }
+
+  /** Finishes the migration of a register that has no journal at the authorities. */
+  void locally(Database.Work changes) throws IOException {
+    turn.transaction(changes);
+  }
+
+  private void requireNotOvertaken() throws IOException {
+    if (totals().fetched() != fetched) {
+      throw new StoredJournal.Overtaken();
     }
   }
 
-  /**
-   * The same, for changes that the board could not give back. The backup takes them before the
-   * transaction ends, and if it cannot, they are not made.
-   */
-  void onBothDisks(Database.Work changes) throws IOException {
-    boolean isWhole = !writing;
-    atOnce(
-        () -> {
-          changes.run();
-          if (isWhole) {
-            turns.backup.require(tables, unsent);
-          }
-        });
-    wrote = !isWhole;
+  /** Makes a write that stays right whatever others have written, also after {@link #letGo}. */
+  void regardless(Database.Work write) throws IOException {
+    var _ =
+        RegisterTurns.untilNotOvertaken(
+            () -> {
+              if (turn.hasFailed()) {
+                letGo();
+              }
+              resume();
+              requireCurrent();
+              turns.stored.claimUnlessWriter(turn);
+              fetched = totals().fetched();
+              write.run();
+              return true;
+            });
   }
 
   @Override

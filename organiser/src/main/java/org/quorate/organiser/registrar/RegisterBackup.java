@@ -1,119 +1,46 @@
 package org.quorate.organiser.registrar;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.MessageDigest;
-import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.quorate.base.LockFile;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.quorate.base.Ownership;
+import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.HexFields;
+import org.quorate.election.KeyFile;
+import org.quorate.election.RollHalves;
 import org.quorate.organiser.Database;
-import org.quorate.tlog.Sha256;
 
 /**
- * Copies a register between two changes. It replaces nothing but an older copy of that register.
+ * Makes an encrypted copy of the registrar's file, before or after the codes are issued. A copy
+ * needs no later change, since it catches up from the authorities.
  */
 public final class RegisterBackup {
-  /**
-   * What a copy shows of itself.
-   *
-   * @param sealing the same for copies whose lines are stored alike
-   * @param lines how many its journal has, or 0 for a text file
-   */
-  record Copy(Path path, long format, String keys, String sealing, long lines, long spares) {
-    static final int TEXT = 3;
-
-    /** The first read also undoes a transaction that a kill cut short. */
-    static Copy at(Path path) throws IOException {
-      if (RegisterFiles.isText(path)) {
-        try (Stream<String> text = Files.lines(path, ISO_8859_1)) {
-          return new Copy(path, TEXT, "", text.findFirst().orElseThrow(), 0, 0);
-        }
+  /** What a register shows of itself without its passphrase. */
+  private record Outside(String identity, long lines) {
+    /** Empty for anything but a register of format 5 or later. */
+    static Optional<Outside> of(Path file) throws IOException {
+      if (!RegisterFiles.isRegister(file) || RegisterFiles.isText(file)) {
+        return Optional.empty();
       }
-      try (Database file = new Database(path)) {
-        long format = file.number("PRAGMA user_version");
-        return new Copy(
-            path,
-            format,
-            text(file, "SELECT hex(keys) FROM head"),
-            sealingOf(file),
-            file.number("SELECT count(*) FROM journal"),
-            file.number("SELECT count(*) FROM spares"));
-      }
-    }
-
-    /** An earlier format needs its passphrase for this, if it has one. */
-    String identity() throws IOException {
-      if (format == TEXT) {
-        return TextRegister.identity(path);
-      }
-      if (format == RegisterTables.UNKEYED_VERSION) {
-        try (RegisterTables tables = RegisterTables.open(path, RegisterKey.NONE)) {
-          return RegisterFormat.identity(tables.head);
-        }
-      }
-      try (Database file = new Database(path)) {
-        return text(file, "SELECT identity FROM head");
-      }
-    }
-
-    String hashOfFirst(long count) throws IOException {
-      MessageDigest digest = Sha256.digest();
-      try (Database file = new Database(path)) {
-        file.each(
-            "SELECT line FROM journal ORDER BY number LIMIT ?",
-            row -> {
-              digest.update(row.getBytes(1));
-              return true;
-            },
-            count);
-      }
-      return HexFormat.of().formatHex(digest.digest());
-    }
-
-    /** A migration or a new passphrase encrypts each line anew. */
-    List<List<String>> opened(long count) throws IOException {
-      List<List<String>> all = new ArrayList<>();
-      try (RegisterTables tables = RegisterTables.open(path, RegisterKey.NONE)) {
-        tables.readJournal((_, line) -> all.add(line));
-      }
-      return all.stream().limit(count).toList();
-    }
-
-    boolean hasAllOf(Copy other) throws IOException {
-      if (format == TEXT) {
-        return other.format == TEXT && Files.size(path) >= Files.size(other.path);
-      }
-      if (other.lines > lines) {
-        return false;
-      }
-      if (sealing.equals(other.sealing)) {
-        return spares <= other.spares
-            && hashOfFirst(other.lines).equals(other.hashOfFirst(other.lines));
-      }
-      try {
-        return other.lines == 0 || opened(other.lines).equals(other.opened(other.lines));
-      } catch (IllegalArgumentException locked) {
-        throw new IllegalArgumentException(
-            "%s was not replaced, since it takes both files' passphrases to tell which is newer. Type them, or give another --out and delete it. (%s)"
-                .formatted(other.path, locked.getMessage()),
-            locked);
+      try (Database database = new Database(file)) {
+        return database.number("PRAGMA user_version") < RegisterTables.UNSTORED_VERSION
+            ? Optional.empty()
+            : database
+                .list(
+                    "SELECT identity, (SELECT count(*) FROM journal) FROM head",
+                    row -> new Outside(row.getString(1), row.getLong(2)))
+                .stream()
+                .findFirst();
       }
     }
   }
@@ -121,201 +48,136 @@ public final class RegisterBackup {
   private RegisterBackup() {}
 
   /**
-   * A link at {@code out} stays, and the file that it names is replaced. It is the {@link
-   * LatestBackup} from then on, or else this returns why not.
+   * It replaces nothing but an older copy of the same register. A link at {@code out} stays, and
+   * the file that it names is replaced.
+   *
+   * @param passphrase is asked for the copy's, unless the file has one of its own
    */
-  public static Optional<String> make(Path path, Path out, Consumer<String> tell)
+  public static void make(Path path, Path out, Supplier<String> passphrase, Consumer<String> tell)
       throws IOException {
-    return make(path, out, null, tell);
-  }
-
-  /**
-   * Gives a register from a snapshot the later changes. Only that takes its passphrase. Call it in
-   * a turn.
-   */
-  static void catchUp(Path register, LatestBackup latest, Consumer<String> tell)
-      throws IOException {
-    String trouble =
-        latest.visitUpToNewest(
-            disk -> {
-              Copy own = Copy.at(register);
-              boolean isBehind =
-                  disk.get(
-                      () -> {
-                        Require.that(Files.isRegularFile(disk.path), disk.path + " is not there.");
-                        Copy other = Copy.at(disk.path);
-                        return other.sealing.equals(own.sealing) && !own.hasAllOf(other);
-                      });
-              if (isBehind) {
-                try (RegisterTables tables = RegisterTables.open(register, RegisterKey.NONE)) {
-                  latest.restore(tables, disk);
-                }
-                RegisterFiles.eraseRollbackFile(register);
-              }
-            });
-    if (!trouble.isEmpty()) {
-      tell.accept(
-          "keep the earlier backup, which may have changes that this file lacks: " + trouble);
-    }
-  }
-
-  /** The latest backup, if it is within reach and the register has all of it. Call it in a turn. */
-  static Optional<Copy> replaceable(Path register) throws IOException {
-    Path path = LatestBackup.of(register).orElse(null);
-    if (path == null) {
-      return Optional.empty();
-    }
-    Copy source = Copy.at(register);
-    return new BackupDisk(path)
-        .get(
-            () -> {
-              Copy old = Files.isRegularFile(path) ? Copy.at(path) : null;
-              return old != null && old.sealing.equals(source.sealing) && source.hasAllOf(old)
-                  ? Optional.of(old)
-                  : Optional.empty();
-            });
-  }
-
-  /** {@code older} is what {@link #replaceable} gave, before the register got a new passphrase. */
-  static Optional<String> make(Path path, Path out, @Nullable Copy older, Consumer<String> tell)
-      throws IOException {
-    RegisterFiles.requireRegister(path);
     Path folder = out.toAbsolutePath().resolveSibling("");
     Require.that(
         Files.isDirectory(folder), "there is no folder " + folder + ". Is its disk mounted?");
-    boolean replaces = Files.exists(out, LinkOption.NOFOLLOW_LINKS);
-    Path target = replaces ? out.toRealPath() : out;
-    if (replaces
-        && (!Files.isRegularFile(target)
-            || !RegisterFiles.isRegister(target)
-            || Files.isSameFile(path, target))) {
-      throw new FileAlreadyExistsException(out.toString());
+    if (!RegisterFiles.isRegister(path)) {
+      copySeed(path, out, passphrase);
+      return;
     }
-    if (replaces) {
-      // A disk that hangs must show before the register is locked.
-      var _ = new BackupDisk(target).get(() -> Copy.at(target));
-    }
-    // A change that was made before the copy is named would be in no latest backup.
-    try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
-      LatestBackup latest = new LatestBackup(path, tell);
-      catchUp(path, latest, tell);
-      copy(path, target, replaces, older);
-      if (Copy.at(path).format != RegisterTables.VERSION) {
-        return Optional.of(
-            "it has an earlier release's format. Make another after your next `quorate roll` command, which migrates "
-                + path
-                + ".");
+    Path target = Files.exists(out, LinkOption.NOFOLLOW_LINKS) ? out.toRealPath() : out;
+    Path snapshot = Path.of(path.toRealPath() + ".copying");
+    try (var _ = RegisterLock.BACKUP.await(path, RegisterLock.PATIENCE, tell)) {
+      try {
+        takeSnapshot(path, snapshot, tell);
+        if (Files.exists(target)) {
+          requireOlderCopy(target, snapshot, path);
+        }
+        copy(snapshot, path, target, passphrase, tell);
+      } finally {
+        erase(snapshot);
       }
-      if (!Ownership.ownerMayChange(path, target)) {
-        return Optional.of(
-            "the owner of " + path + " cannot write there. Any backup of hers stays the latest.");
-      }
-      latest.name(target.toRealPath());
-      return Optional.empty();
     }
   }
 
-  private static void copy(Path path, Path target, boolean replaces, @Nullable Copy older)
+  /** Until the codes are issued, the file is a seed, and goes with the notes beside it. */
+  private static void copySeed(Path seed, Path out, Supplier<String> passphrase)
       throws IOException {
-    try (var _ = lockIfUsed(target);
-        SecretDraft draft = SecretDraft.openCopy(target, path)) {
-      Copy source = Copy.at(path);
-      if (replaces && !Copy.at(target).equals(older)) {
-        requireOlderCopy(Copy.at(target), source);
+    KeyFile.copySeedLocked(seed, out, passphrase);
+    for (UnaryOperator<Path> beside :
+        List.<UnaryOperator<Path>>of(
+            secret -> PublishedIds.beside(secret).file(), RollHalves::noteBeside)) {
+      if (Files.exists(beside.apply(seed))) {
+        PendingFile.replacePrivate(beside.apply(out), Files.readAllBytes(beside.apply(seed)));
       }
-      try (InputStream in = Files.newInputStream(path)) {
-        in.transferTo(draft.stream());
+    }
+  }
+
+  /** Commands wait for this alone, and not for the passphrase, the encryption or the other disk. */
+  private static void takeSnapshot(Path path, Path snapshot, Consumer<String> tell)
+      throws IOException {
+    erase(snapshot);
+    try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell);
+        SecretDraft draft = SecretDraft.openCopy(snapshot, path)) {
+      // The first read also undoes a transaction that a kill cut short.
+      Require.that(
+          Outside.of(path).isPresent(),
+          path
+              + " has an earlier release's format. Run `quorate roll waiting` first, which migrates it.");
+      Files.copy(path, draft.stream());
+      draft.commit();
+    }
+  }
+
+  private static void erase(Path snapshot) throws IOException {
+    if (Files.exists(snapshot)) {
+      HexFields.scrub(snapshot, () -> Files.delete(snapshot));
+    }
+  }
+
+  private static void requireOlderCopy(Path target, Path snapshot, Path path) throws IOException {
+    Outside old =
+        Files.isRegularFile(target) && !Files.isSameFile(path, target)
+            ? Outside.of(target).orElse(null)
+            : null;
+    if (old == null) {
+      throw new FileAlreadyExistsException(target.toString());
+    }
+    Outside own = Outside.of(snapshot).orElseThrow();
+    Require.that(
+        old.identity.equals(own.identity),
+        target
+            + " belongs to another election or registrar, so it was not replaced. Give another --out.");
+    Require.that(
+        old.lines <= own.lines,
+        "%s has changes that %s lacks, so it was not replaced. Use the newer file, or give another --out."
+            .formatted(target, path));
+  }
+
+  private static void copy(
+      Path snapshot, Path path, Path target, Supplier<String> passphrase, Consumer<String> tell)
+      throws IOException {
+    boolean replaces = Files.exists(target);
+    requireSound(snapshot, path);
+    try (SecretDraft draft = SecretDraft.openCopy(target, path)) {
+      if (isLocked(snapshot)) {
+        Files.copy(snapshot, draft.stream());
+      } else {
+        RegisterKey key = RegisterKey.generate(passphrase.get());
+        try (RegisterTables plain = RegisterTables.open(snapshot, RegisterKey.NONE)) {
+          RegisterFiles.write(plain, key, snapshot, draft, tell);
+        }
       }
       // What a kill left beside an earlier backup would be played back into the new one.
       RegisterFiles.eraseRollbackFile(target);
-      SecretDraft.Check sound =
+      SecretDraft.Check check =
           written -> {
-            requireSound(written, path, replaces);
+            requireSound(written, path);
             if (replaces
                 && Ownership.ownerMayChange(path, target)
                 && !Ownership.ownerMayChange(path, written)) {
               throw new IOException(
-                  "this would take "
-                      + target
-                      + " from its owner, so it was not replaced. Run this as her.");
+                  "this would take %s from its owner, so it was not replaced. Run this as her."
+                      .formatted(target));
             }
           };
       if (replaces) {
-        HexFields.scrub(target, () -> draft.commitIf(sound, StandardCopyOption.ATOMIC_MOVE));
+        HexFields.scrub(target, () -> draft.commitIf(check, StandardCopyOption.ATOMIC_MOVE));
       } else {
-        draft.commitIf(sound);
+        draft.commitIf(check);
       }
     }
   }
 
-  private static void requireOlderCopy(Copy old, Copy source) throws IOException {
-    Require.that(
-        old.sealing.equals(source.sealing) || old.identity().equals(source.identity()),
-        old.path
-            + " belongs to another election or registrar, so it was not replaced. Give another --out.");
-    Require.that(
-        source.hasAllOf(old),
-        "%s has changes that %s lacks, so it was not replaced. Use the newer file, or give another --out."
-            .formatted(old.path, source.path));
-  }
-
-  private static void requireSound(Path written, Path source, boolean replaces) throws IOException {
-    if (!isSound(Copy.at(written), replaces)) {
-      throw new IOException(
-          source + " or its new copy is damaged, so no backup was made or replaced.");
+  private static boolean isLocked(Path register) throws IOException {
+    try (Database file = new Database(register)) {
+      return file.number("SELECT length(keys) FROM head") > 0;
     }
   }
 
-  /**
-   * A locked file of format 4 takes its passphrase, which is asked only if a backup is at stake.
-   */
-  private static boolean isSound(Copy copy, boolean replaces) throws IOException {
-    if (copy.format == Copy.TEXT) {
-      boolean[] sound = {true};
-      try (FileChannel text = FileChannel.open(copy.path)) {
-        var _ = CheckedLines.read(text, (_, line) -> sound[0] &= !line.isEmpty());
-      }
-      return sound[0] || !replaces;
-    }
-    if (copy.format == RegisterTables.UNKEYED_VERSION && (replaces || copy.keys.isEmpty())) {
-      try (RegisterTables tables = RegisterTables.open(copy.path, RegisterKey.NONE)) {
-        tables.readEveryLine();
-      }
-    }
-    try (Database file = new Database(copy.path)) {
-      return RegisterTables.isSound(file);
-    }
-  }
-
-  private static String text(Database file, String query) throws IOException {
-    return String.join("", file.list(query, row -> row.getString(1)));
-  }
-
-  static String sealingOf(Database file) throws IOException {
-    return file.number("PRAGMA user_version")
-        + text(file, "SELECT hex(keys) || hex(line) FROM head");
-  }
-
-  static boolean hasSealing(Path copy, String sealing) throws IOException {
+  private static void requireSound(Path copy, Path source) throws IOException {
     try (Database file = new Database(copy)) {
-      return sealingOf(file).equals(sealing);
+      if (!RegisterTables.isSound(file)) {
+        throw new IOException(
+            source + " or its new copy is damaged, so no backup was made or replaced.");
+      }
     }
-  }
-
-  /** A backup on which no command has worked gets no lock file. */
-  static @Nullable LockFile lockIfUsed(Path backup) throws IOException {
-    return Files.exists(backup) && Files.exists(RegisterLock.FILE.beside(backup))
-        ? LockFile.take(RegisterLock.FILE.beside(backup), "a command is using " + backup + ".")
-        : null;
-  }
-
-  /** The backup that took this one's place, if any did. It reads this one's disk. */
-  public static Optional<Path> after(Path register, Path backup) throws IOException {
-    return new BackupNotes(register).after(backup);
-  }
-
-  /** Where the backup is that later changes reach. */
-  public static Optional<Path> latest(Path register) throws IOException {
-    return LatestBackup.of(register);
   }
 }

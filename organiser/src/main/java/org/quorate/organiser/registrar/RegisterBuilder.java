@@ -140,6 +140,19 @@ final class RegisterBuilder implements AutoCloseable {
     idle().append(kind, fields);
   }
 
+  /** Gives the register the current format, in which the authorities keep its journal. */
+  void addTransactions() throws IOException {
+    idle().addTransactions();
+  }
+
+  /** Gives it the format and any transactions of the old file. */
+  void copyTransactions(RegisterTables old) throws IOException {
+    if (old.hasTransactions()) {
+      addTransactions();
+      new TransactionRows(old).copyTo(idle());
+    }
+  }
+
   /** Takes a line and has the rows follow it. Returns whether it is of a known kind. */
   boolean journal(String kind, List<String> fields) throws IOException {
     flush();

@@ -7,7 +7,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,6 @@ import org.quorate.protocol.definition.Manifest;
 /** What is done to a register's file as a whole: knowing it, migrating it and locking it. */
 public final class RegisterFiles {
   private static final int APPLICATION_AT = 68;
-  private static final String MIGRATED =
-      " now has this release's format, which earlier releases cannot read.";
 
   private interface Content {
     void writeTo(SecretDraft draft) throws IOException;
@@ -51,56 +48,32 @@ public final class RegisterFiles {
     }
   }
 
-  /** Puts the current format in a text register's place, under the same passphrase. */
+  /** Puts format 5 in a text register's place, under the same passphrase. */
   static void migrate(Path path, Manifest manifest, Consumer<String> tell) throws IOException {
     boolean locked = startsWith(path, TextRegister.LOCKED_ANY);
     replace(
         path,
-        Files.size(path),
         draft ->
             TextRegister.convert(
                 path, manifest, draft, () -> locked ? Passphrase.of(path) : null, tell));
-    tell.accept(path + MIGRATED);
   }
 
   /** The same for a register of format 4. */
   static void migrate(Path path, RegisterTables old, Consumer<String> tell) throws IOException {
     rebuild(path, old, old.key, tell);
-    tell.accept(path + MIGRATED);
   }
 
-  /**
-   * Stores the file under another passphrase, or under none, with new keys. Its latest backup
-   * follows.
-   */
+  /** Stores the file under another passphrase, or under none, with new keys. */
   public static void relock(Path path, Supplier<@Nullable String> passphrase, Consumer<String> tell)
       throws IOException {
-    Optional<RegisterBackup.Copy> backup = Optional.empty();
     try (var _ = RegisterLock.FILE.await(path, RegisterLock.PATIENCE, tell)) {
       if (isText(path)) {
-        replace(
-            path,
-            Files.size(path),
-            draft -> TextRegister.convert(path, null, draft, passphrase, tell));
+        replace(path, draft -> TextRegister.convert(path, null, draft, passphrase, tell));
         return;
       }
-      RegisterBackup.catchUp(path, new LatestBackup(path, tell), tell);
-      try {
-        backup = RegisterBackup.replaceable(path);
-      } catch (IOException unreadable) {
-        tell.accept("the backup keeps its passphrase: " + unreadable.getMessage());
-      }
       try (RegisterTables old = RegisterTables.open(path, RegisterKey.NONE)) {
+
         rebuild(path, old, RegisterKey.generate(passphrase.get()), tell);
-      }
-    }
-    if (backup.isPresent()) {
-      Path copy = backup.get().path();
-      try {
-        RegisterBackup.make(path, copy, backup.get(), tell);
-        tell.accept("the backup " + copy + " is now stored the same way.");
-      } catch (IOException e) {
-        tell.accept("the backup " + copy + " keeps its passphrase: " + e.getMessage());
       }
     }
   }
@@ -129,7 +102,14 @@ public final class RegisterFiles {
   private static void rebuild(Path path, RegisterTables old, RegisterKey key, Consumer<String> tell)
       throws IOException {
     eraseRollbackFile(path);
-    try (RegisterBuilder fresh = new RegisterBuilder(path.toRealPath(), old.head, key)) {
+    replace(path, draft -> write(old, key, path.toRealPath(), draft, tell));
+  }
+
+  /** Writes all of a register of format 4 or later under this key, for the place {@code target}. */
+  static void write(
+      RegisterTables old, RegisterKey key, Path target, SecretDraft draft, Consumer<String> tell)
+      throws IOException {
+    try (RegisterBuilder fresh = new RegisterBuilder(target, old.head, key)) {
       for (int index : old.spares().stream().toArray()) {
         fresh.spare(index, old.spare(index));
       }
@@ -138,25 +118,18 @@ public final class RegisterFiles {
         new UnkeyedRegister(old, fresh, tell).mend();
       } else {
         old.forEachMember(fresh::member);
+        fresh.copyTransactions(old);
       }
-      replace(path, old.journalLength(), fresh::writeTo);
+      fresh.writeTo(draft);
     }
   }
 
-  /** Overwrites the old file's blocks. The new file passes for a copy only if the old one did. */
-  private static void replace(Path path, long length, Content content) throws IOException {
+  /** Overwrites the old file's blocks. */
+  private static void replace(Path path, Content content) throws IOException {
     Path real = path.toRealPath();
-    RegisterStamp stamp = new RegisterStamp(real);
-    boolean stamped = stamp.isCurrent(length);
     try (SecretDraft draft = SecretDraft.open(real)) {
       content.writeTo(draft);
-      if (!stamped) {
-        stamp.remove();
-      }
       HexFields.scrub(real, draft::commit);
-    }
-    if (stamped) {
-      stamp.renew();
     }
   }
 

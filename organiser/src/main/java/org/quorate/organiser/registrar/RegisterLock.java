@@ -14,6 +14,9 @@ import org.quorate.election.KeyFile;
 enum RegisterLock {
   /** Held from a change of codes' first look at the board to its end, so that no two overlap. */
   AMENDMENTS(".amendments.lock"),
+
+  /** Held while a backup is made, since that works on a snapshot with a fixed name. */
+  BACKUP(".backup.lock"),
   /** For reading and writing the file. It is never held during output or a wait for the board. */
   FILE(".lock");
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.quorate.base.Checksum;
-import org.quorate.base.Futures;
 import org.quorate.election.Passphrase;
 import org.quorate.organiser.Database;
 
@@ -22,7 +21,13 @@ final class RegisterTables implements AutoCloseable {
   /** "QReg", as SQLite's application id. */
   static final int APPLICATION = 0x51526567;
 
-  static final int VERSION = 5;
+  static final int VERSION = 6;
+
+  /**
+   * It has no transactions. An election of version 1 or 2 keeps it, so that release 0.6.0 can still
+   * finish the voting.
+   */
+  static final int UNSTORED_VERSION = 5;
 
   /** It has no key of ids, and its index may lack members. It is read only to be migrated. */
   static final int UNKEYED_VERSION = 4;
@@ -30,7 +35,7 @@ final class RegisterTables implements AutoCloseable {
   private static final List<String> SCHEMA =
       List.of(
           "PRAGMA application_id = " + APPLICATION,
-          "PRAGMA user_version = " + VERSION,
+          "PRAGMA user_version = " + UNSTORED_VERSION,
           "CREATE TABLE head (keys BLOB NOT NULL, line BLOB NOT NULL, identity TEXT NOT NULL, crc INT)",
           "CREATE TABLE spares (roll_index INTEGER PRIMARY KEY, line BLOB NOT NULL, crc INT)",
           "CREATE TABLE members (place INTEGER PRIMARY KEY, id BLOB NOT NULL, line BLOB NOT NULL, crc INT)",
@@ -73,7 +78,7 @@ final class RegisterTables implements AutoCloseable {
     headings = RegisterFormat.columns(this.head).others();
   }
 
-  /** Makes the tables in an empty database. */
+  /** Makes the tables of format 5 in an empty database. */
   static RegisterTables create(Path path, Database database, RegisterKey key, List<String> head)
       throws IOException {
     for (String statement : SCHEMA) {
@@ -94,7 +99,7 @@ final class RegisterTables implements AutoCloseable {
     Database database = new Database(path);
     try {
       long version = database.number("PRAGMA user_version");
-      if (version != VERSION && version != UNKEYED_VERSION) {
+      if (version > VERSION || version < UNKEYED_VERSION) {
         throw new IOException(
             "%s has the format %d. Use a newer Quorate.".formatted(path, version));
       }
@@ -115,6 +120,16 @@ final class RegisterTables implements AutoCloseable {
     }
   }
 
+  /** Takes a register of format 5 to the current one. Call it in a transaction. */
+  void addTransactions() throws IOException {
+    database.run(TransactionRows.SCHEMA);
+    database.run("PRAGMA user_version = " + VERSION);
+  }
+
+  boolean hasTransactions() throws IOException {
+    return database.number("PRAGMA user_version") == VERSION;
+  }
+
   boolean isUnkeyed() throws IOException {
     return database.number("PRAGMA user_version") == UNKEYED_VERSION;
   }
@@ -131,7 +146,7 @@ final class RegisterTables implements AutoCloseable {
         row -> member(row.getBytes(1)));
   }
 
-  private static int crc(byte[] stored) {
+  static int crc(byte[] stored) {
     return Checksum.of(stored, 0, stored.length);
   }
 
@@ -143,10 +158,12 @@ final class RegisterTables implements AutoCloseable {
       return false;
     }
     boolean[] sound = {true};
-    if (database.number("PRAGMA user_version") == VERSION) {
+    long version = database.number("PRAGMA user_version");
+    if (version >= UNSTORED_VERSION) {
       database.each(
           "SELECT crc, line, keys FROM head UNION ALL SELECT crc, line, x'' FROM spares"
-              + " UNION ALL SELECT crc, line, x'' FROM members UNION ALL SELECT crc, line, x'' FROM journal",
+              + " UNION ALL SELECT crc, line, x'' FROM members UNION ALL SELECT crc, line, x'' FROM journal"
+              + (version == VERSION ? " UNION ALL SELECT crc, bytes, x'' FROM transactions" : ""),
           row -> {
             sound[0] = row.getInt(1) == (crc(row.getBytes(2)) ^ crc(row.getBytes(3)));
             return sound[0];
@@ -168,7 +185,7 @@ final class RegisterTables implements AutoCloseable {
   }
 
   IllegalStateException damaged() {
-    return new IllegalStateException(path + " is damaged. Restore its latest backup.");
+    return new IllegalStateException(path + " is damaged. Put any backup in its place.");
   }
 
   /** Any thread may call this, which is most of the work of storing her. */
@@ -297,56 +314,17 @@ final class RegisterTables implements AutoCloseable {
   }
 
   void append(String kind, List<String> fields) throws IOException {
-    append(key.seal(kind, fields));
-  }
-
-  private void append(byte[] line) throws IOException {
+    byte[] line = key.seal(kind, fields);
     database.run("INSERT INTO journal (line, crc) VALUES (?, ?)", line, crc(line));
   }
 
   /** Appends a line, tells the journal, and stores the rows that it changes. */
   void apply(ChangeJournal journal, String kind, List<String> fields) throws IOException {
     append(kind, fields);
-    changeRows(journal, kind, fields);
-  }
-
-  List<byte[]> sealedLinesAfter(long number) throws IOException {
-    return database.list(
-        "SELECT line FROM journal WHERE number > ? ORDER BY number",
-        row -> row.getBytes(1),
-        number);
-  }
-
-  /**
-   * In one transaction, applies the further lines of a copy under the same key, and erases these
-   * spares. The lines' bytes stay, so that copies can be compared with no passphrase.
-   */
-  void take(List<byte[]> lines, BitSet sent) throws IOException {
-    if (lines.isEmpty() && sent.isEmpty()) {
-      return;
-    }
-    // What a line does to a row follows from that line alone.
-    ChangeJournal reader = new ChangeJournal();
-    database.transaction(
-        () -> {
-          for (byte[] sealed : lines) {
-            List<String> line = opened(sealed);
-            append(sealed);
-            changeRows(reader, line.getFirst(), line.subList(1, line.size()));
-          }
-          for (int spare : sent.stream().toArray()) {
-            eraseSpare(spare);
-          }
-          if (Thread.currentThread().isInterrupted()) {
-            throw Futures.interrupted();
-          }
-        });
-  }
-
-  private void changeRows(ChangeJournal journal, String kind, List<String> fields)
-      throws IOException {
     List<Holder> changed = new ArrayList<>();
-    var _ = journal.apply(kind, fields, changed::add);
+    if (!journal.apply(kind, fields, changed::add)) {
+      throw new IOException("the journal has a line of an unknown kind. Use a newer Quorate.");
+    }
     for (Holder member : changed) {
       put(member);
     }
@@ -363,13 +341,6 @@ final class RegisterTables implements AutoCloseable {
 
   long journalLength() throws IOException {
     return database.number("SELECT coalesce(max(number), 0) FROM journal");
-  }
-
-  /** Fails if one is damaged. */
-  void readEveryLine() throws IOException {
-    database.each(
-        "SELECT line FROM spares UNION ALL SELECT line FROM members UNION ALL SELECT line FROM journal",
-        row -> !opened(row.getBytes(1)).isEmpty());
   }
 
   void readJournal(CheckedLines.Visitor visitor) throws IOException {

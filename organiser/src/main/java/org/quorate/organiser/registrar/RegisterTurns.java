@@ -7,29 +7,45 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
 import org.quorate.base.LockFile;
+import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
+import org.slf4j.LoggerFactory;
 
 /**
  * Opens a {@link Register}, one turn at a time. Between turns it keeps the key and what the journal
  * says, so a program that takes many reads them again only if another has touched the file.
  */
-public final class RegisterTurns {
+public final class RegisterTurns implements AutoCloseable {
+  /** How long the authorities get to answer. The file's lock is held meanwhile. */
+  private static final Duration LEAST_FOR_AUTHORITIES = Duration.ofSeconds(3);
+
+  private static final Duration MOST_FOR_AUTHORITIES = Duration.ofSeconds(15);
+
+  /** How often a command is planned again because another copy was quicker. */
+  private static final int PLANS = 30;
+
+  private static final int LONGEST_PAUSE_MILLIS = 2000;
+
+  private interface Start {
+    void of(RegisterAccess file) throws IOException;
+  }
+
   /** What a turn left, and the state of the file that it is true of. */
   private record Kept(List<Object> fileState, ChangeJournal journal, BitSet unsent) {}
-
-  /** The file, while its lock is held. */
-  record Turn(LockFile lock, RegisterTables tables, ChangeJournal journal, BitSet unsent) {}
 
   final Path path;
   final Manifest manifest;
   final HeldNotes tell;
-  final LatestBackup backup;
+  final StoredJournal stored;
   private final Duration patience;
 
   /**
@@ -44,26 +60,62 @@ public final class RegisterTurns {
   /** Counts the turns that found the file changed by another program. */
   private final AtomicInteger generation = new AtomicInteger();
 
-  RegisterTurns(Path path, Manifest manifest, Consumer<String> tell) {
-    this(path, manifest, RegisterLock.PATIENCE, tell);
-  }
+  /** Why the last turn could not bring the file up to date, or nothing. */
+  private volatile String behind = "";
 
-  RegisterTurns(Path path, Manifest manifest, Duration patience, Consumer<String> tell) {
+  RegisterTurns(
+      Path path, Manifest manifest, Network network, Duration patience, Consumer<String> tell) {
     this.path = path;
     this.manifest = manifest;
     this.patience = patience;
     this.tell = new HeldNotes(tell);
-    backup = new LatestBackup(path, this.tell);
+    long millis =
+        Math.clamp(
+            patience.toMillis(), LEAST_FOR_AUTHORITIES.toMillis(), MOST_FOR_AUTHORITIES.toMillis());
+    stored = new StoredJournal(path, manifest, network, Duration.ofMillis(millis));
   }
 
-  /** Waits for any other command that has it open. It migrates a file of an earlier release. */
+  /**
+   * Makes an attempt again, after a random pause, whenever another copy's change gets in its way.
+   * Each attempt must be safe to repeat after a kill.
+   */
+  static <T> T untilNotOvertaken(RegisterAccess.Call<T> attempt) throws IOException {
+    for (int plan = 1; ; plan++) {
+      try {
+        return attempt.get();
+      } catch (StoredJournal.Overtaken overtaken) {
+        if (plan == PLANS) {
+          throw overtaken;
+        }
+        try {
+          Thread.sleep(
+              ThreadLocalRandom.current().nextLong(Math.min(50L << plan, LONGEST_PAUSE_MILLIS)));
+        } catch (InterruptedException e) {
+          throw Futures.interrupted();
+        }
+      }
+    }
+  }
+
+  /**
+   * Waits for any other command that has it open, and brings it up to date. It migrates a file of
+   * an earlier release.
+   */
   Register open() throws IOException {
     return open(false, patience);
   }
 
   /** The same, and waits first for any other change of codes to end. */
   Register openToAmend() throws IOException {
+    requireJournal();
     return open(true, patience);
+  }
+
+  void requireJournal() {
+    if (!keepsJournal()) {
+      throw new IllegalStateException(
+          "no ballot of this election can be begun on this release, so its roll cannot be changed. Quorate 0.6.0 can finish the voting.");
+    }
   }
 
   /** For a mailing, which should outlast another command's long turn. */
@@ -71,17 +123,42 @@ public final class RegisterTurns {
     return open(false, RegisterLock.PATIENCE);
   }
 
+  /** Migrates a file of an earlier release, unless a turn has done so. It asks no authority. */
+  public void migrate() throws IOException {
+    if (generation.get() == 0) {
+      RegisterFiles.requireRegister(path);
+      new RegisterAccess(this, null, take()).close();
+    }
+  }
+
+  /** The same as {@link #openToAmend}, also if the authorities have lost the journal. */
+  Register openToRefill(Set<Integer> without) throws IOException {
+    requireJournal();
+    return untilNotOvertaken(() -> open(true, patience, file -> file.refill(without)));
+  }
+
   private Register open(boolean amends, Duration wait) throws IOException {
+    return untilNotOvertaken(() -> open(amends, wait, RegisterAccess::catchUp));
+  }
+
+  private Register open(boolean amends, Duration wait, Start start) throws IOException {
     if (generation.get() == 0) {
       RegisterFiles.requireRegister(path);
     }
     LockFile amending = amends ? RegisterLock.AMENDMENTS.await(path, wait, tell.reader) : null;
-    Turn turn = null;
+    RegisterTurn turn = null;
     tell.hold();
     try {
       turn = take(wait);
       Register register = new Register(new RegisterAccess(this, amending, turn), manifest);
-      register.takeCarriedDetails();
+      start.of(register.file);
+      noteIfBehind(register.file);
+      if (!register.file.onlyReads()) {
+        register.storeEarlierLines();
+        register.takeCarriedDetails();
+      } else if (!keepsJournal()) {
+        register.file.locally(register::takeCarriedDetails);
+      }
       return register;
     } catch (IOException | RuntimeException e) {
       try (amending;
@@ -94,26 +171,35 @@ public final class RegisterTurns {
     }
   }
 
-  Turn take() throws IOException {
+  /** Says so once. Before the journal has begun, the nodes may not have started yet. */
+  private void noteIfBehind(RegisterAccess file) throws IOException {
+    String why = file.whyBehind().orElse("");
+    if (!why.isEmpty() && behind.isEmpty() && !file.isAmending() && file.totals().lines() > 0) {
+      tell.accept(path + " may lack changes that another copy has made: " + why);
+    }
+    behind = keepsJournal() ? why : "";
+  }
+
+  RegisterTurn take() throws IOException {
     return take(patience);
   }
 
-  private Turn take(Duration wait) throws IOException {
+  private RegisterTurn take(Duration wait) throws IOException {
     LockFile lock = RegisterLock.FILE.await(path, wait, tell.reader);
     RegisterTables tables = null;
     try {
       Kept last = kept;
       kept = null;
       if (last == null || !last.fileState.getFirst().equals(touched())) {
-        migrateIfOld();
+        migrateIfOld(lock);
       }
       tables = connect();
-      backup.restore(tables, last != null && last.fileState.equals(fileState(tables)));
+
       if (last == null || !last.fileState.equals(fileState(tables))) {
         last = new Kept(List.of(), replay(tables), tables.spares());
         generation.incrementAndGet();
       }
-      return new Turn(lock, tables, last.journal, last.unsent);
+      return new RegisterTurn(lock, tables, last.journal, last.unsent);
     } catch (IOException | RuntimeException e) {
       try (lock;
           var _ = tables) {
@@ -122,20 +208,37 @@ public final class RegisterTurns {
     }
   }
 
-  private void migrateIfOld() throws IOException {
+  private void migrateIfOld(LockFile lock) throws IOException {
     handles.writeLock().lock();
     try {
-      if (RegisterFiles.isText(path)) {
+      boolean migrated = RegisterFiles.isText(path);
+      if (migrated) {
         RegisterFiles.migrate(path, manifest, tell);
       }
       try (RegisterTables tables = connect()) {
         if (tables.isUnkeyed()) {
           RegisterFiles.migrate(path, tables, tell);
+          migrated = true;
         }
+      }
+      try (RegisterTables tables = connect()) {
+        if (keepsJournal() && !tables.hasTransactions()) {
+          EarlierBackup.upgrade(
+              path, new RegisterTurn(lock, tables, replay(tables), tables.spares()));
+          migrated = true;
+        }
+      }
+      if (migrated) {
+        tell.accept(path + " now has a newer format, which the release that made it cannot read.");
       }
     } finally {
       handles.writeLock().unlock();
     }
+  }
+
+  /** False for an election of version 1 or 2, whose register is only read. */
+  public boolean keepsJournal() {
+    return StoredJournal.isKeptFor(manifest);
   }
 
   /** A connection of its own, for a reader. */
@@ -166,9 +269,9 @@ public final class RegisterTurns {
     return journal;
   }
 
-  /** Call it at the end of a turn, if the file has all that these have. */
-  void keep(RegisterTables tables, ChangeJournal journal, BitSet unsent) throws IOException {
-    kept = new Kept(fileState(tables), journal, unsent);
+  /** Call it at the end of a turn, if the file has all that its memory has. */
+  void keep(RegisterTurn turn) throws IOException {
+    kept = new Kept(fileState(turn.tables), turn.journal, turn.unsent);
   }
 
   private List<Object> fileState(RegisterTables tables) throws IOException {
@@ -183,12 +286,28 @@ public final class RegisterTurns {
     return Files.readAttributes(file, "unix:ino,ctime");
   }
 
-  /** Whether the last turn could not use the backup, so that changes are refused. */
-  public boolean lacksBackup() {
-    return backup.isOutOfReach();
+  /** Whether the last turn reached too few authorities, so that changes are refused. */
+  public boolean lacksAuthorities() {
+    return !behind.isEmpty();
   }
 
   public Path path() {
     return path;
+  }
+
+  /** Gives slow authorities a moment to take the last changes. */
+  @Override
+  public void close() {
+    if (stored.hasClaimed()) {
+      try {
+        RegisterTurn turn = take(LEAST_FOR_AUTHORITIES);
+        try (var _ = new RegisterAccess(this, null, turn)) {
+          stored.finish(turn);
+        }
+      } catch (IOException e) {
+        // A threshold has every change already, and the next claim fills the rest.
+        LoggerFactory.getLogger(RegisterTurns.class).debug("slow authorities were left behind", e);
+      }
+    }
   }
 }

@@ -159,6 +159,9 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       codes.flush();
       if (register != null) {
         register.spares(manifest.definition(), seed);
+        if (StoredJournal.isKeptFor(manifest)) {
+          register.addTransactions();
+        }
         register.writeTo(successor);
       }
       // A run that died after this step left the very same file, and the seed.
@@ -177,8 +180,8 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
   private RegisterBuilder newRegister(
       Manifest manifest, CredentialSeed seed, int number, RollColumns columns) throws IOException {
     Credential key = seed.credential(manifest.definition().registrarIndex(number));
-    // A rehearsal may have left one under this name.
-    PendingFile.delete(new BackupNotes(secret).own());
+    // An earlier release's rehearsal may have left notes under this name.
+    EarlierBackup.forget(secret.toRealPath());
     return new RegisterBuilder(
         secret.toRealPath(),
         RegisterFormat.head(manifest, key, columns),

@@ -170,7 +170,7 @@ final class TextRegister implements AutoCloseable {
 
   private IllegalArgumentException damaged() {
     return new IllegalArgumentException(
-        "%s is damaged at line %d. Restore its latest backup.".formatted(path, lines));
+        "%s is damaged at line %d. Put any backup in its place.".formatted(path, lines));
   }
 
   @Override

@@ -8,8 +8,8 @@ import org.quorate.election.Zones;
 import org.quorate.protocol.definition.Definition;
 
 /**
- * The deadline in force, for one run of an {@link Amender}. A later code could not vote.
- * Thread-safe.
+ * The deadline in force, for one run of an {@link Amender}. A new code must be asked for before it,
+ * and can then vote until the grace period ends. Thread-safe.
  */
 final class TimeToVote {
   private final HelpDesk desk;
@@ -21,14 +21,26 @@ final class TimeToVote {
     definition = desk.board().manifest().definition();
   }
 
-  /**
-   * How long a new code may be offered to the board: the desk's patience, or until the deadline.
-   */
+  /** How long a new code may be offered to the board: the desk's patience, or until voting ends. */
   Duration left() throws IOException {
     Instant patienceEnds = desk.clock().instant().plus(desk.patience());
-    return patienceEnds.isBefore(definition.closes()) || patienceEnds.isBefore(deadline())
+    return patienceEnds.isBefore(definition.closes()) || patienceEnds.isBefore(end())
         ? desk.patience()
-        : Duration.between(desk.clock().instant(), deadline());
+        : Duration.between(desk.clock().instant(), end());
+  }
+
+  /** Whether no code can vote any more. */
+  boolean hasEnded() throws IOException {
+    return isPastDeadline() && !desk.clock().instant().isBefore(end());
+  }
+
+  boolean isPastDeadline() throws IOException {
+    Instant now = desk.clock().instant();
+    return !now.isBefore(definition.closes()) && !now.isBefore(deadline());
+  }
+
+  private Instant end() throws IOException {
+    return deadline().plus(definition.grace());
   }
 
   private synchronized Instant deadline() throws IOException {
@@ -43,10 +55,17 @@ final class TimeToVote {
     var _ = left();
   }
 
-  void require() throws IOException {
-    if (!left().isPositive()) {
+  /** Refuses a change that is asked for now, or else one that was begun and is being finished. */
+  void require(boolean isNew) throws IOException {
+    if (isNew ? isPastDeadline() : hasEnded()) {
       throw new IllegalStateException(hasPassed() + " Nothing was changed.");
     }
+  }
+
+  /** For a member who gets her new code after the deadline. */
+  String mustHurry() throws IOException {
+    return "the deadline has passed. A new code can vote only until %s, so she must vote at once."
+        .formatted(Zones.text(end(), definition.zone()));
   }
 
   String hasPassed() throws IOException {

@@ -1,6 +1,5 @@
 package org.quorate.organiser.registrar;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,21 +10,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.PendingFile;
-import org.quorate.client.orders.AmendmentList;
-import org.quorate.client.reading.PublicRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.SigningKey;
 import org.quorate.organiser.registrar.MemoryBoard.Posts;
 import org.quorate.protocol.definition.PaperVoting;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
-import org.quorate.tlog.EntryBundle;
-import org.quorate.tlog.Merkle;
 
 /** B1047. */
 class CancelledLettersTest {
@@ -56,15 +51,8 @@ class CancelledLettersTest {
             .map(entry -> Amendment.decode(roll.manifest, election, entry))
             .toList();
     assertEquals(List.of(each), logged.stream().map(Amendment::cancels).toList());
-    try (Register register = roll.desk(1).open()) {
-      byte[] list = register.signer.sign(register.signer.list(Optional.empty()));
-      assertArrayEquals(
-          roll.board.entries().toArray(),
-          AmendmentList.decode(roll.manifest, election, list).amendments().stream()
-              .filter(AmendmentList.Signed::logged)
-              .map(one -> one.amendment().encode(List.of(one.signature())))
-              .toArray());
-    }
+    assertEquals(
+        OpenRoll.hex(roll.board.entries()), OpenRoll.hex(roll.stored()).subList(0, each.length));
   }
 
   @Test
@@ -145,49 +133,25 @@ class CancelledLettersTest {
     assertTrue(refused > 300, refused + " were refused");
   }
 
-  /** The board has stopped, and its copy has only the manifest. */
-  private AmendmentList export(OpenRoll roll, List<String> replaced, List<String> cancelled)
-      throws IOException {
-    Path copy = dir.resolve("copy");
-    PendingFile.replace(copy.resolve("checkpoint"), roll.board.head);
-    PendingFile.replace(
-        copy.resolve("tile/0/000.p/1"), Merkle.leaf(roll.manifest.encode()).bytes());
-    PendingFile.replace(
-        copy.resolve("tile/entries/000.p/1"), EntryBundle.encode(List.of(roll.manifest.encode())));
-    roll.board.hasQuorum = false;
-    Path out = dir.resolve("list");
-    try (PublicRecord record = PublicRecord.folder(copy)) {
-      new RollRecovery(roll.desk(1))
-          .export(record, new RollRecovery.Recalled(List.of(), replaced, cancelled, null), out);
-    }
-    return AmendmentList.read(out, roll.manifest, ElectionFolder.open(roll.desk(1).election()));
-  }
-
-  private static List<Boolean> cancelsIn(AmendmentList list) {
-    return list.amendments().stream().map(one -> one.amendment().cancels()).toList();
-  }
-
   /** B1702. */
-  @Test
-  void aRememberedReplacementCancelsLettersIfTheLostOneDid() throws IOException {
-    OpenRoll roll = withPaper(2);
-    List<String> m1 = List.of("M1");
-    List<String> m2 = List.of("M2");
-    assertEquals(List.of(false, true), cancelsIn(export(roll, m1, m2)));
-    assertRefused("does not cancel", () -> export(roll, List.of(), m1));
-    assertEquals(List.of(false, true), cancelsIn(export(roll, m1, m2)));
-  }
-
-  @Test
-  void aRememberedReplacementCancelsLettersInAnEarlierElectionToo() throws IOException {
-    OpenRoll roll = withPaper(1);
-    AmendmentList list = export(roll, List.of("M1"), List.of("M2"));
-    assertEquals(List.of(false, false), cancelsIn(list));
-    CancelledLetters letters = listOf(roll, "letters.csv");
-    assertEquals(
-        List.of(false, true),
-        list.amendments().stream()
-            .map(one -> letters.cancels(one.amendment().revoke(), one.amendment().activate()))
-            .toList());
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCancellationOutlastsTheBoardAndHerFile(int version) throws IOException {
+    OpenRoll roll = withPaper(version);
+    byte[] old = Files.readAllBytes(roll.secret(1));
+    replace(roll, "M1", false);
+    replace(roll, "M2", true);
+    Files.write(roll.secret(1), old);
+    roll.restoreBoard();
+    assertLogCancels(roll, false, version == 2);
+    if (version == 1) {
+      CancelledLetters letters = listOf(roll, "letters.csv");
+      assertEquals(
+          List.of(false, true),
+          roll.board.entries().stream()
+              .map(Amendment::claimed)
+              .map(one -> letters.cancels(one.revoke(), one.activate()))
+              .toList());
+    }
   }
 }

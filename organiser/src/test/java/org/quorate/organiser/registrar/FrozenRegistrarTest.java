@@ -3,7 +3,6 @@ package org.quorate.organiser.registrar;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -11,9 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.orders.AmendmentList;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
@@ -36,8 +32,7 @@ import org.quorate.organiser.Database;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
-import org.quorate.tlog.Merkle;
-import org.quorate.tlog.TreeHead;
+import org.quorate.protocol.roll.MemberKey;
 
 /** Each step of a set-up with two registrars writes the frozen bytes again. */
 class FrozenRegistrarTest {
@@ -127,19 +122,31 @@ class FrozenRegistrarTest {
     URI site = URI.create("https://vote.example.org/");
     assertWrites(List.of("codes.csv"), () -> first().issueCodes(site, folder.resolve("codes.csv")));
     Manifest manifest = ElectionFolder.readManifest(election);
-    try (Register register = new RegisterTurns(first().secret(), manifest, _ -> {}).open()) {
+    try (Register register = OpenRoll.offline(first().secret(), manifest, _ -> {}).open()) {
       var replace = new Register.Change(register.find("007").orElseThrow(), 3);
       var revoke = new Register.Change(register.find("3").orElseThrow(), Amendment.NONE);
-      register.begin(List.of(replace, revoke));
-      register.correct(List.of(replace.holder()));
-      register.logged(List.of(replace));
-      register.refused(List.of(revoke));
-      register.handing(List.of(register.find("007").orElseThrow()));
-      register.erase(List.of(3));
+      register.file.locally(
+          () -> {
+            register.begin(List.of(replace, revoke));
+            register.correct(List.of(replace.holder()));
+            register.logged(List.of(replace));
+            register.refused(List.of(revoke));
+            register.handing(List.of(register.find("007").orElseThrow()));
+            register.file.tables().eraseSpare(3);
+          });
 
       var request =
           new AmendmentRequest(
-              "007", replace.amendment(), register.signer.signature(replace.amendment()));
+              "007",
+              replace.amendment(),
+              replace
+                  .amendment()
+                  .sign(
+                      manifest,
+                      MemberKey.derive(
+                              manifest,
+                              List.of(RegisterFormat.key(register.file.tables().head, manifest)))
+                          .getFirst()));
       assertWrites(
           List.of("request"),
           () -> AmendmentRequest.write(folder.resolve("request"), List.of(request)));
@@ -156,24 +163,19 @@ class FrozenRegistrarTest {
   }
 
   @Test
-  void aNewIdAndTheListOfAmendments() throws IOException {
+  void aNewId() throws IOException {
     Manifest manifest = ElectionFolder.readManifest(election);
     Path file = folder.resolve("register");
-    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
-      register.rename("007", "N7");
-      register.begin(List.of(new Register.Change(register.find("N7").orElseThrow(), 4)));
-      var list = register.signer.list(Optional.of(new TreeHead(1, Merkle.leaf(manifest.encode()))));
-      Files.write(folder.resolve("written"), register.signer.sign(list));
+    try (Register register = OpenRoll.offline(file, manifest, _ -> {}).open()) {
+      register.file.locally(
+          () -> {
+            register.rename("007", "N7");
+            register.begin(List.of(new Register.Change(register.find("N7").orElseThrow(), 4)));
+          });
     }
-    assertFrozen("amendments", folder.resolve("written"));
     assertEquals(3, indexOf("N7", "register-renamed", manifest));
     assertEquals(Amendment.NONE, indexOf("007", "register-renamed", manifest));
     assertSameTables("register-renamed", file);
-    var read =
-        AmendmentList.read(folder.resolve("amendments"), manifest, ElectionFolder.open(election));
-    assertEquals(
-        List.of(new Amendment(2, 3), new Amendment(3, 4)),
-        read.amendments().stream().map(AmendmentList.Signed::amendment).toList());
   }
 
   @Test
@@ -182,55 +184,11 @@ class FrozenRegistrarTest {
     Files.write(file, Files.readAllLines(file).subList(0, 7));
     Manifest manifest = ElectionFolder.readManifest(election);
     var requests = AmendmentRequest.read(folder.resolve("request"), ElectionFolder.open(election));
-    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
+    try (Register register = OpenRoll.offline(file, manifest, _ -> {}).open()) {
       assertArrayEquals(
           requests.get("007").signature(),
           register.signer.signature(register.journal().pending().get("007")));
     }
-  }
-
-  @Test
-  void aCommandThatDiesBetweenAWriteAndItsStampIsNotTakenForACopy() throws IOException {
-    Path file = folder.resolve("register-of-format-2");
-    Files.write(file, Files.readAllLines(file).subList(0, 6));
-    Path stamp = Path.of(file + ".stamp");
-    Path announced = folder.resolve("announced");
-    Manifest manifest = ElectionFolder.readManifest(election);
-    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
-      var replace = new Register.Change(register.find("007").orElseThrow(), 3);
-      register.begin(List.of(replace));
-      register.file.atOnce(
-          () -> {
-            register.logged(List.of(replace));
-            Files.createLink(announced, stamp);
-          });
-    }
-    // As a kill leaves it: the write was announced and made, and the stamp not renewed.
-    Files.move(announced, stamp, StandardCopyOption.REPLACE_EXISTING);
-    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
-      register.noteIfCopy();
-      assertTrue(register.journal().isHeld(3), "it is taken for a copy");
-    }
-  }
-
-  @Test
-  void aStampOutlastsAKillAndNoOlderCopy() throws IOException {
-    Path file = Files.writeString(folder.resolve("file"), "one\n");
-    RegisterStamp stamp = new RegisterStamp(file);
-    stamp.announce(4);
-    Files.writeString(file, "one\ntwo\n");
-    assertTrue(stamp.isCurrent(Files.size(file)));
-    Path own = folder.resolve("file.stamp");
-    byte[] backup = Files.readAllBytes(own);
-    Instant first = Files.getLastModifiedTime(own).toInstant();
-    do {
-      stamp.announce(8);
-    } while (!Files.getLastModifiedTime(own).toInstant().isAfter(first));
-    Files.write(own, backup);
-    assertFalse(stamp.isCurrent(Files.size(file)), "a stamp that was put back");
-    stamp.announce(8);
-    Files.writeString(file, "one\n");
-    assertFalse(stamp.isCurrent(Files.size(file)));
   }
 
   @Test
@@ -241,8 +199,11 @@ class FrozenRegistrarTest {
       assertTrue(register.search("first code", 9).members().contains(first));
       OpenRoll.assertHolds("3 (first code)", SecondCodes.twinsIn(register));
       var revoke = List.of(new Register.Change(first, Amendment.NONE));
-      register.begin(revoke);
-      register.logged(revoke);
+      register.file.locally(
+          () -> {
+            register.begin(revoke);
+            register.logged(revoke);
+          });
       assertEquals(List.of(), SecondCodes.twinsIn(register));
     }
   }
@@ -250,7 +211,8 @@ class FrozenRegistrarTest {
   @Test
   void aCorrectionThatFormat4HidHoldsAndNoEarlierRequestUndoesIt() throws IOException {
     try (Register register = toMend().open()) {
-      register.refused(List.copyOf(register.journal().pending().values()));
+      register.file.locally(
+          () -> register.refused(List.copyOf(register.journal().pending().values())));
       Holder zoe = register.find("007").orElseThrow();
       assertEquals("corrected@example.org", zoe.email());
       var waiting = register.journal().proposals();
@@ -262,12 +224,12 @@ class FrozenRegistrarTest {
   }
 
   private RegisterTurns toMend() throws IOException {
-    return new RegisterTurns(
+    return OpenRoll.offline(
         folder.resolve("register-to-mend"), ElectionFolder.readManifest(election), _ -> {});
   }
 
   private int indexOf(String id, String file, Manifest manifest) throws IOException {
-    try (Register register = new RegisterTurns(folder.resolve(file), manifest, _ -> {}).open()) {
+    try (Register register = OpenRoll.offline(folder.resolve(file), manifest, _ -> {}).open()) {
       return register.find(id).orElseThrow().index();
     }
   }
@@ -275,11 +237,13 @@ class FrozenRegistrarTest {
   @Test
   void aTransactionThatFailsLeavesNothing() throws IOException {
     var turns =
-        new RegisterTurns(
+        OpenRoll.offline(
             folder.resolve("register"), ElectionFolder.readManifest(election), _ -> {});
     try (Register register = turns.open()) {
       var replace = new Register.Change(register.find("007").orElseThrow(), 4);
-      assertThrows(NullPointerException.class, () -> register.begin(Arrays.asList(replace, null)));
+      assertThrows(
+          NullPointerException.class,
+          () -> register.file.locally(() -> register.begin(Arrays.asList(replace, null))));
     }
     try (Register register = turns.open()) {
       assertEquals(Map.of(), register.journal().pending());
@@ -291,7 +255,7 @@ class FrozenRegistrarTest {
     Files.move(folder.resolve("addresses-of-0.5.0"), folder.resolve("mail.addresses"));
     List<String> notes = new ArrayList<>();
     var turns =
-        new RegisterTurns(
+        OpenRoll.offline(
             folder.resolve("register"), ElectionFolder.readManifest(election), notes::add);
     try (Register register = turns.open()) {
       assertEquals(Set.of("007"), register.journal().doubted().keySet());
@@ -323,7 +287,7 @@ class FrozenRegistrarTest {
     }
     spares.values().removeIf(secret -> secret.startsWith("-"));
     Manifest manifest = Manifest.decode(Files.readAllBytes(named(old, "manifest")));
-    try (Register register = new RegisterTurns(file, manifest, _ -> {}).open()) {
+    try (Register register = OpenRoll.offline(file, manifest, _ -> {}).open()) {
       Map<String, String> found = new HashMap<>();
       register.forEachMember(
           one -> found.put(one.id(), one.index() + register.nameOf(one.id()) + one.email()));
@@ -334,22 +298,16 @@ class FrozenRegistrarTest {
             spare.getValue(), HexFormat.of().formatHex(register.spare(spare.getKey()).secret()));
       }
     }
-    assertFalse(RegisterFiles.isText(file));
+    // Release 0.6.0 can still finish the voting.
+    try (Database migrated = new Database(file)) {
+      assertEquals(RegisterTables.UNSTORED_VERSION, migrated.number("PRAGMA user_version"));
+    }
+    OpenRoll.assertRefused("0.6.0", () -> OpenRoll.offline(file, manifest, _ -> {}).openToAmend());
   }
 
   private static Path named(Path folder, String name) throws IOException {
     try (Stream<Path> all = Files.walk(folder)) {
       return all.filter(file -> file.endsWith(name)).findFirst().orElseThrow();
     }
-  }
-
-  @Test
-  void aBackupFromBeforeTheMigrationStaysAsItIsAndStopsNoChange() throws IOException {
-    Path copy = folder.resolve("before");
-    OpenRoll.assertHolds("earlier release", RegisterBackup.make(toMend().path(), copy, _ -> {}));
-    try (Register register = toMend().open()) {
-      register.correct(List.of(register.find("12").orElseThrow().withEmail("new@example.org")));
-    }
-    assertEquals(RegisterTables.UNKEYED_VERSION, RegisterBackup.Copy.at(copy).format());
   }
 }

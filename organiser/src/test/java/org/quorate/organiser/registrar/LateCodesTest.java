@@ -3,46 +3,107 @@ package org.quorate.organiser.registrar;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
+import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
+import static org.quorate.organiser.registrar.OpenRoll.id;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.testing.KnownBug;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quorate.client.orders.AmendmentGroup;
 
+/** B1542: a change of code races with the deadline. */
 class LateCodesTest {
+  @TempDir Path dir;
+  private OpenRoll roll;
+  private Instant deadline;
+  private Instant end;
+
+  private void issue(int members) throws IOException {
+    roll = new OpenRoll(dir, 1, members, members / 2);
+    deadline = roll.manifest.definition().closes();
+    end = deadline.plus(roll.manifest.definition().grace());
+    roll.now = deadline.minusSeconds(1);
+  }
+
   @Test
-  void aListStopsAtTheDeadlineAndTheRestKeepTheirCodes(@TempDir Path dir) throws IOException {
-    OpenRoll roll = new OpenRoll(dir, 1, 100, 50);
-    roll.board.afterPost = () -> roll.now = roll.manifest.definition().closes();
-    Holder[] all =
-        IntStream.rangeClosed(1, 100).mapToObj(i -> OpenRoll.id("M" + i)).toArray(Holder[]::new);
+  void aCodeThatWasAskedForInTimeGoesOutInTheGracePeriod() throws IOException {
+    issue(6);
+    roll.board.afterPost = () -> roll.now = deadline;
+
+    assertEquals(List.of(), roll.amend(Amender.Action.REPLACE, id("M1")).refusals());
+
+    assertTrue(roll.board.canVote(roll.handed.getFirst().holder().index()));
+    assertHolds("she must vote at once", roll.notes);
+    assertRefused("has passed", () -> roll.amend(Amender.Action.REPLACE, id("M2")));
+    assertEquals(1, roll.board.amendments());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LOST", "TAKEN_UNANSWERED"})
+  void anInterruptedChangeIsFinishedInTheGracePeriod(MemoryBoard.Posts how) throws IOException {
+    issue(6);
+    roll.now = deadline.minusSeconds(120);
+    roll.board.posts = how;
+    assertRefused("did not answer", () -> roll.amend(Amender.Action.REPLACE, id("M1")));
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    roll.now = end.minusSeconds(1);
+
+    roll.amend(Amender.Action.REPLACE, id("M1"));
+
+    assertTrue(roll.board.canVote(roll.handed.getFirst().holder().index()));
+  }
+
+  @Test
+  void ifVotingEndsFirstEveryCommandSaysThatSheWasLeftWithNoCode() throws IOException {
+    issue(6);
+    roll.board.afterPost = () -> roll.now = end;
+    String said = "was left with no code";
+
+    assertHolds(said, roll.amend(Amender.Action.REPLACE, id("M1")).refusals());
+    assertHolds(said, roll.amend(Amender.Action.REPLACE, id("M1")).refusals());
+    assertHolds(said, roll.amend(Amender.Action.ADD, id("M1")).refusals());
+    assertHolds(said, roll.desk(1).lookUp("M1"));
+    roll.notes.clear();
+    roll.desk(1).printWaiting(OutputStream.nullOutputStream());
+    assertHolds(said, roll.notes);
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.refresh();
+      assertEquals(Optional.of(CodeState.UNSENT_TOO_LATE), desk.stateOf(roll.member("M1")));
+      assertRefused("TOO_LATE", () -> desk.replace(roll.member("M1")));
+    }
+    assertEquals(List.of(), roll.handed);
+  }
+
+  @Test
+  void aListStopsWhenVotingEndsAndTheRestKeepTheirCodes() throws IOException {
+    issue(600);
+    roll.board.afterPost = () -> roll.now = end;
+    Holder[] all = IntStream.rangeClosed(1, 600).mapToObj(i -> id("M" + i)).toArray(Holder[]::new);
 
     Amender.Report report = roll.amend(Amender.Action.REPLACE, all);
 
     int posted = roll.board.amendments();
-    assertTrue(posted <= ChangePoster.POSTS_AT_ONCE, posted + " were posted");
-    assertEquals(posted, roll.handed.size());
-    assertEquals(100, report.refusals().size());
+    assertEquals(AmendmentGroup.MOST, posted);
     assertEquals(
-        posted, report.refusals().stream().filter(one -> one.contains("too late")).count());
-    assertHolds("has passed", report.refusals().getLast());
+        Map.of(true, (long) posted, false, 600L - posted),
+        report.refusals().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    one -> one.contains("left with no code"), Collectors.counting())));
+    assertHolds("keeps any that she has", report.refusals().getFirst());
     try (Register register = roll.desk(1).open()) {
       assertEquals(Map.of(), register.journal().pending());
       register.forEachMember(member -> assertTrue(roll.board.canVote(member.index())));
     }
-  }
-
-  @Test
-  @KnownBug(id = "B1542", failsWith = "her old code is revoked, and her new one is too late")
-  void aChangeThatIsLoggedAfterTheDeadlineLeavesHerOldCode(@TempDir Path dir) throws IOException {
-    OpenRoll roll = new OpenRoll(dir, 1, 6, 2);
-    int old = roll.member("M1").index();
-    roll.board.afterPost = () -> roll.now = roll.manifest.definition().closes();
-    roll.now = roll.manifest.definition().closes().minusSeconds(1);
-    roll.amend(Amender.Action.REPLACE, OpenRoll.id("M1"));
-    assertTrue(roll.board.canVote(old), "her old code is revoked, and her new one is too late");
   }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import org.quorate.client.orders.LogMarks;
+import org.quorate.client.orders.AmendmentGroup;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.Proven;
 import org.quorate.lab.fixture.LocalElection;
@@ -65,11 +66,8 @@ public final class MemoryBoard implements Network {
   volatile CredentialStates shown = states;
 
   private final List<byte[]> log = new ArrayList<>();
-  final byte[] head;
+  private final byte[] head;
   private long restores;
-
-  /** No answer comes before this. */
-  volatile CompletableFuture<Boolean> connected = CompletableFuture.completedFuture(true);
 
   private final Map<String, byte[]> receipts = new HashMap<>();
 
@@ -98,7 +96,7 @@ public final class MemoryBoard implements Network {
     beginAgain();
   }
 
-  /** As snapshots or a second late start do. */
+  /** As snapshots of every replica do. */
   synchronized void beginAgain() {
     log.clear();
     receipts.clear();
@@ -117,13 +115,13 @@ public final class MemoryBoard implements Network {
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     try {
-      return connected.isDone() ? answer(request).now() : connected.thenApply(_ -> answer(request));
+      return answer(request).now();
     } finally {
       if (request.path().equals(CredentialStates.PATH)) {
         afterStates.getAndSet(() -> {}).run();
       } else if (request.path().startsWith("/spares/")) {
         afterEntry.getAndSet(() -> {}).run();
-      } else if (request.path().equals("/amendments")) {
+      } else if (request.path().equals(AmendmentGroup.PATH)) {
         beforeReceipt.run();
       }
     }
@@ -135,8 +133,8 @@ public final class MemoryBoard implements Network {
       case CredentialStates.PATH ->
           Response.ok(shown.encode(parties.folder().definition()))
               .withHeader(CredentialStates.RESTORED, Long.toString(restores));
-      case LogMarks.PATH -> LogMarks.encode(log.size());
-      case "/amendments" -> post(request.body());
+
+      case AmendmentGroup.PATH -> post(AmendmentGroup.decode(request.body()));
       case String path ->
           log.stream()
               .filter(
@@ -150,16 +148,37 @@ public final class MemoryBoard implements Network {
   }
 
   /** An answer that is lost fails at once, so that no test waits for it. */
-  private Response post(byte[] entry) {
+  private Response post(List<byte[]> group) {
     if (posts == Posts.OVER_LIMIT) {
-      return Response.text(403, "over the limit");
+      return AmendmentGroup.answer(
+          Collections.nCopies(group.size(), Response.text(403, "over the limit")));
     }
-    boolean logged = posts != Posts.LOST && take(entry);
+    List<Response> answers = new ArrayList<>();
+    for (byte[] entry : group) {
+      answers.add(
+          posts != Posts.LOST && take(entry)
+              ? Response.ok(receipt(entry))
+              : Response.text(409, "kept out"));
+    }
     afterPost.run();
     if (posts != Posts.TAKEN) {
       throw new UncheckedIOException(new IOException("no answer"));
     }
-    return logged ? Response.ok(receipt(entry)) : Response.text(409, "kept out");
+    return AmendmentGroup.answer(answers);
+  }
+
+  /** Loses the log, and takes what it can of these entries, as a restore does. */
+  synchronized void restore(List<byte[]> entries) {
+    BitSet voted = (BitSet) states.voted().clone();
+    loseAmendments();
+    states.voted().clear();
+    for (byte[] entry : entries) {
+      int revoke = Amendment.claimed(entry).revoke();
+      if (revoke == Amendment.NONE || !voted.get(revoke)) {
+        var _ = take(entry);
+      }
+    }
+    states.voted().or(voted);
   }
 
   private boolean take(byte[] entry) {

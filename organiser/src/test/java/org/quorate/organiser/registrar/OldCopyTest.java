@@ -2,12 +2,18 @@ package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
+import static org.quorate.organiser.registrar.OpenRoll.id;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,111 +22,156 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
+import org.quorate.organiser.Database;
+import org.quorate.organiser.registrar.Amender.Action;
+import org.quorate.protocol.roll.Credential;
 
-/** What the board gives back to a register that lacks the latest changes. */
+/** Any copy of the register, however old, goes on from where the newest stood. */
 class OldCopyTest {
-  private static final Holder M1 = OpenRoll.id("M1");
+  private static final Holder M1 = id("M1");
+  private static final Holder CORRECTED = Holder.named("M2", "", "right@example.net");
+
   private OpenRoll roll;
   private byte[] old;
 
   @BeforeEach
   void issue(@TempDir Path dir) throws IOException {
-    roll = new OpenRoll(dir, 1, 6, 3);
-    old = Files.readAllBytes(roll.secret(1));
-  }
-
-  @Test
-  void itFollowsHerCodesAndHerMoveToHerBallot() throws IOException {
-    roll.amend(Amender.Action.REPLACE, M1);
-    roll.amender(1, Amender.Action.REPLACE, Amender.Permit.MOVE)
-        .run(List.of(M1.with(Map.of("Branch", "South"))), roll.handed::addAll);
-    Holder latest = roll.member("M1");
-    roll.board.vote(latest.index());
-    Files.write(roll.secret(1), old);
-    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
-      desk.refresh();
-      assertEquals(latest, roll.member("M1"));
-      assertEquals(Optional.of(CodeState.VOTED), desk.stateOf(latest));
-      assertTrue(desk.isOldCopy());
-    }
-  }
-
-  @Test
-  void itMailsHerAnotherCodeOnceHerAddressIsChecked() throws IOException {
-    roll.amend(Amender.Action.REPLACE, M1);
-    Files.write(roll.secret(1), old);
-    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
-      desk.refresh();
-      assertRefused("may have corrected her address", () -> desk.replace(roll.member("M1")));
-      roll.correct(M1.with(Map.of("Street", "9 Plum Road")));
-      assertRefused("may have corrected her address", () -> desk.replace(roll.member("M1")));
-      roll.correct(Holder.named("M1", "", "m1@example.org"));
-      assertTrue(roll.board.canVote(desk.replace(roll.member("M1")).holder().index()));
-      assertFalse(roll.board.canVote(roll.handed.getFirst().holder().index()));
-    }
-  }
-
-  @Test
-  void itDoesNotCallHerTakenOffTheRollIfSheMayHaveBeenAddedAgain() throws IOException {
-    roll.amend(Amender.Action.REVOKE, M1);
-    roll.amend(Amender.Action.ADD, M1);
-    Files.write(roll.secret(1), old);
-    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
-      desk.refresh();
-      assertEquals(Optional.of(CodeState.UNKNOWN), desk.stateOf(roll.member("M1")));
-    }
-    assertRefused("old copy", () -> roll.amend(Amender.Action.ADD, M1));
-  }
-
-  @Test
-  void aNewcomersCodeGoesToNobodyElseThoughTheBoardHasLostHerToo() throws IOException {
-    roll.amend(
-        Amender.Action.ADD,
-        Holder.named("N1", "Nia", "n@example.org").with(Map.of("Branch", "North")));
-    int hers = roll.member("N1").index();
-    roll.board.loseAmendments();
-    Files.write(roll.secret(1), old);
-    roll.amend(Amender.Action.REPLACE, M1);
-    assertFalse(roll.member("M1").index() == hers, "two members hold one code");
-  }
-
-  /** Newcomers get so many of the North's six spares, and then an old copy gives out three. */
-  private void assertNoCodeIsShared(Path dir, int lost, int restores) throws IOException {
     roll = new OpenRoll(dir, 1, 6, 6);
     old = Files.readAllBytes(roll.secret(1));
-    for (int i = 1; i <= lost; i++) {
-      roll.amend(Amender.Action.ADD, OpenRoll.id("N" + i).with(Map.of("Branch", "North")));
-    }
-    roll.board.beginAgain();
-    for (int i = 0; i < restores; i++) {
-      roll.board.loseAmendments();
-    }
+  }
+
+  private static Holder newcomer(String id) {
+    return id(id).with(Map.of("Branch", "North"));
+  }
+
+  private void loseHerDisk() throws IOException {
     Files.write(roll.secret(1), old);
-    roll.amend(Amender.Action.REPLACE, M1, OpenRoll.id("M2"), OpenRoll.id("M3"));
-    assertEquals(
-        lost + 3L,
-        roll.handed.stream().map(Amender.NewCode::code).distinct().count(),
-        "two members hold one code");
   }
 
+  private List<Object> content(Path file) throws IOException {
+    try (Register register = roll.desk(file).open()) {
+      RegisterTables tables = register.file.tables();
+      List<Object> all = new ArrayList<>(List.of(tables.spares(), tables.lines(0, Long.MAX_VALUE)));
+      tables.forEachMember(member -> all.add(tables.with(Likeness.idTerm(member.id()))));
+      return all;
+    }
+  }
+
+  private void move(Holder member) throws IOException {
+    roll.amender(1, Action.REPLACE, Amender.Permit.MOVE)
+        .run(List.of(member.with(Map.of("Branch", "South"))), roll.handed::addAll);
+  }
+
+  /** B1200. */
+  @Test
+  void itGetsEveryConfirmedChangeAndErasesEverySentCode() throws IOException {
+    Path copy = roll.copyOf(1, "copy");
+    for (Database.Work change :
+        List.<Database.Work>of(
+            () -> roll.correct(CORRECTED),
+            () -> roll.amend(Action.ADD, newcomer("N1")),
+            () -> roll.amend(Action.REVOKE, id("M3")),
+            () -> roll.amend(Action.ADD, id("M3")),
+            () -> move(M1),
+            () ->
+                roll.amender(1, Action.REPLACE, Amender.Permit.NONE)
+                    .rename("M1", id("X1"), _ -> {}))) {
+      List<Object> before = content(copy);
+      change.run();
+      assertNotEquals(before, content(copy));
+      assertEquals(content(roll.secret(1)), content(copy));
+    }
+    loseHerDisk();
+    assertEquals(content(copy), content(roll.secret(1)));
+    String bytes = Files.readString(roll.secret(1), StandardCharsets.ISO_8859_1);
+    for (Amender.NewCode code : roll.handed) {
+      byte[] secret = Credential.parse(roll.manifest, code.code()).secret();
+      assertFalse(bytes.contains(HexFormat.of().formatHex(secret)), "a sent code is in the file");
+    }
+    assertRefused("is a member already", () -> roll.amend(Action.ADD, newcomer("N1")));
+  }
+
+  @Test
+  void aRunningDeskWhoseFileIsPutBackMailsTheCorrectedAddress() throws IOException {
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.mailed(desk.replace(roll.member("M2")));
+      roll.correct(CORRECTED);
+      Holder seen = roll.member("M2");
+      loseHerDisk();
+      assertEquals(CORRECTED.email(), desk.replace(seen).holder().email());
+      assertFalse(roll.board.canVote(seen.index()));
+      assertFalse(desk.isOldCopy());
+    }
+  }
+
+  /** B1540. Newcomers get four of the North's six spares, and then the old copy gives out more. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void noLostCodeGoesOutAgainWhileAsManySparesAreUnused(int restores, @TempDir Path dir)
-      throws IOException {
-    assertNoCodeIsShared(dir, 2, restores);
+  @ValueSource(booleans = {true, false})
+  void noLostCodeGoesOutAgainThoughTheSparesRunOut(boolean isRestored) throws IOException {
+    for (int i = 1; i <= 4; i++) {
+      roll.amend(Action.ADD, newcomer("N" + i));
+    }
+    loseHerDisk();
+    if (isRestored) {
+      roll.restoreBoard();
+    } else {
+      roll.board.beginAgain();
+    }
+
+    roll.amend(Action.REPLACE, M1, id("M2"));
+    assertRefused("no spare codes left", () -> roll.amend(Action.REPLACE, id("M3")));
+
+    assertEquals(isRestored ? 0 : 4, roll.repost(1).posted());
+    assertEquals(6, roll.handed.stream().map(Amender.NewCode::code).distinct().count());
+    roll.handed.forEach(code -> assertTrue(roll.board.canVote(code.holder().index())));
   }
 
+  /** B1791. */
   @Test
-  @KnownBug(id = "B1540", failsWith = "two members hold one code")
-  void noLostCodeGoesOutAgainThoughTheSparesRunOut(@TempDir Path dir) throws IOException {
-    assertNoCodeIsShared(dir, 4, 1);
+  void aSecondNewCodeOfOneMemberOutlastsTheBoardAndHerFile() throws IOException {
+    roll.amend(Action.REPLACE, M1);
+    roll.amend(Action.REPLACE, M1);
+    loseHerDisk();
+    roll.restoreBoard();
+    roll.restoreBoard();
+    assertEquals(
+        List.of(false, true),
+        roll.handed.stream().map(code -> roll.board.canVote(code.holder().index())).toList());
   }
 
+  /** B1791. */
   @Test
-  @KnownBug(id = "B1540", failsWith = "two members hold one code")
-  void noLostCodeGoesOutAgainOnABoardThatBeganAgainWithNoRestore(@TempDir Path dir)
-      throws IOException {
-    assertNoCodeIsShared(dir, 1, 0);
+  void soDoAMoveAndARevocationOnceHerSectionHasNoSpareLeft() throws IOException {
+    List<Integer> revoked = List.of(roll.member("M2").index(), roll.member("M5").index());
+    for (int i = 0; i < 6; i++) {
+      roll.amend(Action.REPLACE, M1);
+    }
+    move(id("M2"));
+    roll.amend(Action.REVOKE, id("M5"));
+    loseHerDisk();
+    roll.restoreBoard();
+    revoked.forEach(code -> assertFalse(roll.board.canVote(code)));
+    assertTrue(roll.board.canVote(roll.handed.getLast().holder().index()));
+  }
+
+  /** B766: her file and every authority's disk are lost, and the board alone has the changes. */
+  @Test
+  void ifTheJournalIsLostTooNoSpareGoesOutTwiceAndNobodyIsAddedUnawares() throws IOException {
+    roll.amend(Action.REPLACE, M1);
+    roll.amend(Action.ADD, newcomer("N1"));
+    loseHerDisk();
+    roll.emptyAuthorities();
+
+    assertHolds("the journal has lost", roll.amend(Action.REPLACE, M1).refusals());
+    assertRefused("--another-person", () -> roll.amend(Action.ADD, newcomer("N1")));
+    roll.amend(Action.REPLACE, id("M2"));
+
+    assertEquals(3, roll.handed.stream().map(Amender.NewCode::code).distinct().count());
+    assertEquals(OpenRoll.hex(roll.board.entries()), OpenRoll.hex(roll.stored()));
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      desk.refresh();
+      assertTrue(desk.isOldCopy());
+      assertEquals(Optional.of(CodeState.UNKNOWN), desk.stateOf(roll.member("M1")));
+    }
   }
 }

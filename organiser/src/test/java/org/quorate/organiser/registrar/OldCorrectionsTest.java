@@ -40,7 +40,7 @@ class OldCorrectionsTest {
 
   /** Al's e-mail address and Cy's street. */
   private List<String> migrated() throws IOException {
-    try (Register now = new RegisterTurns(register, manifest, _ -> {}).open()) {
+    try (Register now = OpenRoll.offline(register, manifest, _ -> {}).open()) {
       return List.of(
           now.find("12").orElseThrow().email(),
           String.join("", now.find("3").orElseThrow().details().cells()));

@@ -2,6 +2,7 @@ package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 import static org.quorate.organiser.registrar.OpenRoll.id;
 
 import java.io.IOException;
@@ -10,17 +11,16 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.orders.AmendmentList;
-import org.quorate.client.orders.SignedAmendments;
 import org.quorate.protocol.entries.Amendment;
 
-/** A registrar's file has all that it takes to put the log's amendments back as they were. */
+/** The journal has all that it takes to put the log's amendments back as they were. */
 class OneFileSufficesTest {
   private OpenRoll roll;
 
@@ -44,28 +44,14 @@ class OneFileSufficesTest {
     roll.board.loseAmendments();
     Files.write(roll.secret(onBackup), backup);
 
-    for (int k : List.of(1, 2)) {
-      assertEquals(0, new RollRecovery(roll.desk(k)).repost(List.of(), dir.resolve("list")).left());
-    }
+    assertEquals(0, roll.repost(onBackup).left());
 
-    assertEquals(lost, roll.board.entries().stream().map(Amendment::claimed).toList());
+    assertEquals(
+        Set.copyOf(lost),
+        roll.board.entries().stream().map(Amendment::claimed).collect(Collectors.toSet()));
     both(Amender.Action.REPLACE, id("M1"));
     assertEquals(5, roll.board.amendments());
     assertTrue(roll.board.canVote(roll.handed.getLast().holder().index()));
-  }
-
-  private AmendmentList listOf(int registrar) throws IOException {
-    try (Register register = roll.desk(registrar).open()) {
-      return register.signer.list(Optional.empty());
-    }
-  }
-
-  private List<String> putBack(int registrars, AmendmentList... lists) {
-    SignedAmendments signed = new SignedAmendments(registrars, List.of(lists));
-    return signed.history(roll.board.shown).stream()
-        .map(signed::entry)
-        .map(HexFormat.of()::formatHex)
-        .toList();
   }
 
   private List<String> lose() {
@@ -76,11 +62,11 @@ class OneFileSufficesTest {
 
   @Test
   void aListComesBackInTheLogsOrder(@TempDir Path dir) throws IOException {
-    roll = new OpenRoll(dir, 1, 100, 50);
+    roll = new OpenRoll(dir, 1, 600, 300);
     roll.amend(
         Amender.Action.REPLACE,
-        IntStream.rangeClosed(1, 100).mapToObj(i -> id("M" + i)).toArray(Holder[]::new));
-    assertEquals(lose(), putBack(1, listOf(1)));
+        IntStream.rangeClosed(1, 600).mapToObj(i -> id("M" + i)).toArray(Holder[]::new));
+    assertEquals(lose(), OpenRoll.hex(roll.stored()));
   }
 
   @Test
@@ -90,17 +76,27 @@ class OneFileSufficesTest {
     both(Amender.Action.ADD, id("N1").with(Map.of("Branch", "North")));
     List<String> lost = lose();
     Files.write(roll.secret(1), backup);
-    roll.amend(Amender.Action.ADD, id("N2").with(Map.of("Branch", "North")));
-    assertEquals(lost, putBack(2, listOf(1), listOf(2)));
+    assertRefused(
+        "roll repost",
+        () -> roll.amend(Amender.Action.ADD, id("N2").with(Map.of("Branch", "North"))));
+    assertEquals(lost, OpenRoll.hex(roll.stored()));
   }
 
   @Test
-  void aRevocationComesAfterItsAddition(@TempDir Path dir) throws IOException {
+  void anEntryThatWasNeverPostedComesAfterAllThatWere(@TempDir Path dir) throws IOException {
     roll = new OpenRoll(dir, 1, 6, 6);
+    roll.board.posts = MemoryBoard.Posts.LOST;
+    for (String id : List.of("M1", "M2")) {
+      assertRefused("did not answer", () -> roll.amend(Amender.Action.REPLACE, id(id)));
+    }
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
     roll.amend(Amender.Action.ADD, id("N1").with(Map.of("Branch", "North")));
     roll.amend(Amender.Action.REVOKE, id("N1"));
-    assertEquals(
-        lose(),
-        putBack(1, new AmendmentList(1, Optional.empty(), listOf(1).amendments().reversed())));
+    roll.board.posts = MemoryBoard.Posts.TAKEN_UNANSWERED;
+    assertRefused("did not answer", () -> roll.amend(Amender.Action.REPLACE, id("M1")));
+
+    List<String> stored = OpenRoll.hex(roll.stored());
+    assertEquals(4, stored.size());
+    assertEquals(lose(), stored.subList(0, 3));
   }
 }

@@ -23,7 +23,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.base.SecretDraft;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.members.Banding;
 import org.quorate.protocol.entries.Amendment;
 
@@ -246,15 +245,16 @@ class OneOwnerTest {
 
   @Test
   void aRequestThatARestoreBringsBackGivesNoSecondCode() throws IOException {
-    Path backup = dir.resolve("backup");
+    Path backup;
     try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
       desk.propose(daughter("77", "M1"));
-      roll.backUpAndDetach(backup);
+      backup = roll.copyOf(1, "backup");
       desk.mailed(desk.add(daughter("77", "M1")));
     }
     Files.copy(backup, roll.secret(1), StandardCopyOption.REPLACE_EXISTING);
     try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
-      assertRefused("old copy", () -> desk.add(desk.proposals().getFirst()));
+      assertEquals(List.of(), desk.proposals());
+      assertRefused("CHANGED_MEANWHILE", () -> desk.add(daughter("77", "M1")));
     }
     assertEquals(1, roll.board.amendments());
   }
@@ -272,18 +272,16 @@ class OneOwnerTest {
   }
 
   @Test
-  @KnownBug(id = "B1200", failsWith = "printed twice")
   void aRegisterFromASnapshotPrintsNoCodeTwiceEvenWithNoBackup() throws IOException {
     killAfter(Step.HELD, Amender.Action.REPLACE, M1);
     byte[] snapshot = Files.readAllBytes(roll.secret(1));
     roll.amend(Amender.Action.REPLACE, M1);
     String printed = roll.handed.getFirst().code();
     Files.write(roll.secret(1), snapshot);
-    // A snapshot brings back a stamp that fits the file.
-    new RegisterStamp(roll.secret(1)).renew();
     Amender again = roll.amender(1, Amender.Action.REPLACE, Amender.Permit.NONE);
     Amender.Delivery printer =
         codes -> assertNotEquals(printed, codes.getFirst().code(), "printed twice");
-    assertRefused("put back", () -> again.run(List.of(M1), printer));
+    again.run(List.of(M1), printer);
+    assertFalse(roll.board.canVote(roll.handed.getFirst().holder().index()));
   }
 }

@@ -7,23 +7,34 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.function.Executable;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.MemoryJournals;
+import org.quorate.net.Network;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Term;
+import org.quorate.protocol.entries.Amendment;
+import org.quorate.protocol.journal.Transaction;
 
 /**
  * An election whose codes are out, on a {@link MemoryBoard}. Member i is Mi, "Member i", at
@@ -32,7 +43,12 @@ import org.quorate.protocol.definition.Term;
 public final class OpenRoll {
   public static final URI SITE = URI.create("https://vote.example.org/");
 
+  /** Any two of them are a threshold. */
+  public static final int AUTHORITIES = 3;
+
   public final MemoryBoard board;
+  public final MemoryJournals authorities;
+  final Network network;
   public final Manifest manifest;
   public final List<String> notes = new CopyOnWriteArrayList<>();
   public volatile Instant now;
@@ -102,7 +118,12 @@ public final class OpenRoll {
             bands,
             1);
     LocalElection parties =
-        LocalElection.offline(2, 1).questions(1).sections(halves).begin(dir.resolve("parties"));
+        LocalElection.offline(AUTHORITIES, 1)
+            .threshold(2)
+            .grace(Duration.ofMinutes(5))
+            .questions(1)
+            .sections(halves)
+            .begin(dir.resolve("parties"));
     election = parties.electionDir();
     Definition definition =
         withTerms
@@ -130,10 +151,10 @@ public final class OpenRoll {
       new Registrar(list, election, secret(k), Progress.NONE).publishRoll(registrars == 1 ? 0 : k);
     }
     SetUp setUp = SetUp.open(election, Progress.NONE);
-    for (int j = 1; j <= 2; j++) {
+    for (int j = 1; j <= AUTHORITIES; j++) {
       setUp.publishPart(parties.authorityKeys(j));
     }
-    for (int j = 1; j <= 2; j++) {
+    for (int j = 1; j <= AUTHORITIES; j++) {
       setUp.sign(parties.authorityKeys(j));
     }
     manifest = setUp.assemble();
@@ -141,6 +162,8 @@ public final class OpenRoll {
       new Registrar(list, election, secret(k), Progress.NONE).issueCodes(SITE, codes(k));
     }
     board = new MemoryBoard(parties);
+    authorities = new MemoryJournals(manifest, parties.folder());
+    network = authorities.around(board);
     now = definition.opens();
   }
 
@@ -148,10 +171,45 @@ public final class OpenRoll {
     return dir.resolve("secret-" + registrar);
   }
 
-  /** Makes a backup that gets no later change, as if it were taken away. */
-  void backUpAndDetach(Path backup) throws IOException {
-    RegisterBackup.make(secret(1), backup, _ -> {});
-    Files.delete(Path.of(secret(1) + ".backed-up"));
+  /** A copy of her file as it is now, for another machine. */
+  public Path copyOf(int registrar, String name) throws IOException {
+    return Files.copy(secret(registrar), dir.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+  }
+
+  public void stopAuthorities() {
+    IntStream.rangeClosed(1, AUTHORITIES).forEach(authorities::stop);
+  }
+
+  public void startAuthorities() {
+    IntStream.rangeClosed(1, AUTHORITIES).forEach(authorities::start);
+  }
+
+  void emptyAuthorities() {
+    IntStream.rangeClosed(1, AUTHORITIES).forEach(authorities::empty);
+  }
+
+  /** The entries that a restore gets from the authorities. */
+  List<byte[]> stored() throws IOException {
+    int last = manifest.definition().registrars();
+    Map<Amendment, byte[]> listed = new LinkedHashMap<>();
+    try (Register register = desk(last).open()) {
+      TransactionRows rows = new TransactionRows(register.file.tables());
+      for (long number = 1; number <= rows.totals().transactions(); number++) {
+        Transaction one = Transaction.claimed(rows.bytes(number));
+        one.refused().forEach(listed::remove);
+        one.entries().forEach(entry -> listed.putIfAbsent(Amendment.claimed(entry), entry));
+      }
+    }
+    return List.copyOf(listed.values());
+  }
+
+  /** The board loses its disks, and is restored with no help from the registrar. */
+  void restoreBoard() throws IOException {
+    board.restore(stored());
+  }
+
+  RollRecovery.Reposted repost(int registrar) throws IOException {
+    return new RollRecovery(desk(registrar)).repost(List.of(), Set.of());
   }
 
   public Path codes(int registrar) {
@@ -160,7 +218,11 @@ public final class OpenRoll {
 
   /** As a program that has just started has it. */
   public HelpDesk desk(int registrar) throws IOException {
-    return HelpDesk.of(election, secret(registrar), board, Duration.ofMinutes(1), notes::add)
+    return desk(secret(registrar));
+  }
+
+  public HelpDesk desk(Path file) throws IOException {
+    return HelpDesk.of(election, file, network, Duration.ofMinutes(1), notes::add)
         .withClock(() -> now);
   }
 
@@ -185,6 +247,15 @@ public final class OpenRoll {
 
   public Holder member(String id) throws IOException {
     return find(id).orElseThrow();
+  }
+
+  /** For a register that is used with every authority out of reach. */
+  static RegisterTurns offline(Path file, Manifest manifest, Consumer<String> tell) {
+    return new RegisterTurns(file, manifest, new NoNodes(), Duration.ofMinutes(1), tell);
+  }
+
+  static List<String> hex(List<byte[]> entries) {
+    return entries.stream().map(HexFormat.of()::formatHex).toList();
   }
 
   public static Holder id(String id) {

@@ -1,19 +1,22 @@
 package org.quorate.organiser.registrar;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,15 +24,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.base.SecretDraft;
+import org.quorate.net.Unreachable;
 import org.quorate.protocol.entries.Amendment;
 
 /**
- * Plays seeded commands, clerks, refusals, kills and restores against a model of each person.
- * -Dseeds=N plays more.
+ * Plays seeded commands, clerks, refusals, kills and losses of the registrar's, the authorities'
+ * and the board's disks against a model of each person. -Dseeds=N plays more.
  */
 class RegistrarModelTest {
   private static final int STEPS = 60;
-  private static final int VOTE = 13;
+  private static final int VOTE = -1;
 
   /** All that was confirmed about her. Only {@code name} tells her from the others. */
   private static final class Person {
@@ -37,6 +41,9 @@ class RegistrarModelTest {
     String id;
     String email;
     String street;
+
+    /** The last new code that was handed out to her. */
+    int latest = Amendment.NONE;
 
     /** Every code that was ever hers. */
     final Set<Integer> codes = new HashSet<>();
@@ -69,16 +76,22 @@ class RegistrarModelTest {
   private final List<String> story = new ArrayList<>();
   private OpenRoll roll;
   private Random random;
-  private Path latest;
-  private byte[] snapshot;
+  private final Map<Integer, List<byte[]>> copies = new HashMap<>();
+
+  /** The codes whose successors have been handed out. */
+  private final Set<Integer> revoked = new HashSet<>();
+
+  /** Each puts one authority's disk back. */
+  private final List<Runnable> snapshots = new ArrayList<>();
+
   private int registrars;
   private int unique = 100;
 
-  /** With 14 acts, a story also has lost disks and old copies. */
+  /** With more than 12 acts, a story also loses disks. */
   static Stream<Arguments> seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 8))
         .boxed()
-        .flatMap(seed -> Stream.of(12, 14).map(acts -> Arguments.of(seed, 1 + seed % 2, acts)));
+        .flatMap(seed -> Stream.of(12, 20).map(acts -> Arguments.of(seed, 1 + seed % 2, acts)));
   }
 
   @ParameterizedTest
@@ -92,7 +105,7 @@ class RegistrarModelTest {
       roll.find(one.id).ifPresent(row -> one.codes.add(row.index()));
       people.add(one);
     }
-    backUp();
+    copyEveryDisk();
     for (int step = 0; step < STEPS; step++) {
       Person her = people.get(random.nextInt(people.size()));
       int drawn = random.nextInt(acts);
@@ -103,16 +116,17 @@ class RegistrarModelTest {
       } catch (IllegalArgumentException | IllegalStateException refusal) {
         story.add(refusal.toString());
       }
+      roll.startAuthorities();
       check();
     }
     assertTrue(roll.board.amendments() > 2, this::told);
     for (Person her : people) {
-      assertSheIsNotStuck(her, true);
+      assertSheIsNotStuck(her);
     }
   }
 
   /** Whatever has happened, a member whose code can vote can get another. */
-  private void assertSheIsNotStuck(Person her, boolean mayStopOnce) throws IOException {
+  private void assertSheIsNotStuck(Person her) throws IOException {
     roll.board.posts = MemoryBoard.Posts.TAKEN;
     roll.desk(1).printWaiting(OutputStream.nullOutputStream());
     check();
@@ -128,10 +142,6 @@ class RegistrarModelTest {
         try {
           amender.run(List.of(OpenRoll.id(her.id)), k == 1 ? last::addAll : _ -> {});
         } catch (IllegalArgumentException refusal) {
-          if (mayStopOnce && refusal.toString().contains("put back")) {
-            assertSheIsNotStuck(her, false);
-            return;
-          }
           // One registrar can finish any change that she has begun.
           assertTrue(
               registrars == 1 && refusal.toString().contains("Run that again"),
@@ -162,8 +172,28 @@ class RegistrarModelTest {
       case 6 -> amend(Amender.Action.ADD, her.asNewcomer(her.id));
       case 7 -> addWithRestore(her);
       case 8, 9 -> clerk(her);
-      case 11 -> loseTheDisk();
-      case 12 -> oldCopyAfterHerNewCode(her);
+      case 11 -> loseHerDisk();
+      case 12 -> {
+        amend(Amender.Action.REPLACE, OpenRoll.id(her.id));
+        loseHerDisk();
+      }
+      case 13 -> copyEveryDisk();
+      case 14 -> {
+        loseAnAuthority();
+        loseHerDisk();
+        roll.restoreBoard();
+      }
+      case 15 -> loseEveryNode();
+      case 16 -> {
+        roll.authorities.stop(1 + random.nextInt(OpenRoll.AUTHORITIES));
+        amend(Amender.Action.REPLACE, OpenRoll.id(her.id));
+        loseHerDisk();
+      }
+      case 17 -> anotherCopyCorrectsMeanwhile(her);
+      case 18 -> {
+        roll.board.beginAgain();
+        repost();
+      }
       case 10 -> amend(Amender.Action.REVOKE, OpenRoll.id(her.id));
       default ->
           her.codes.stream()
@@ -173,45 +203,83 @@ class RegistrarModelTest {
     }
   }
 
-  /**
-   * Tries her under a second id. The first registrar's disk may then be lost, and its backup put
-   * back.
-   */
+  /** Tries her under a second id. A registrar's disk may then be lost. */
   private void addWithRestore(Person her) throws IOException {
-    Path backup = dir.resolve("backup" + unique++);
-    Files.copy(roll.secret(1), backup);
     amend(Amender.Action.ADD, her.asNewcomer("N" + unique++));
-    if (registrars == 1 && random.nextInt(3) == 0) {
-      story.add("restore");
-      restore(backup);
+    if (random.nextInt(3) == 0) {
+      loseHerDisk();
     }
   }
 
-  private void backUp() throws IOException {
-    latest = dir.resolve("backup" + unique++);
-    RegisterBackup.make(roll.secret(1), latest, _ -> {});
-    snapshot = Files.readAllBytes(roll.secret(1));
+  private void copyEveryDisk() throws IOException {
+    for (int k = 1; k <= registrars; k++) {
+      copies.computeIfAbsent(k, _ -> new ArrayList<>()).add(Files.readAllBytes(roll.secret(k)));
+    }
+    snapshots.add(roll.authorities.snapshot(1 + random.nextInt(OpenRoll.AUTHORITIES)));
   }
 
-  private void restore(Path copy) throws IOException {
-    Files.copy(copy, roll.secret(1), StandardCopyOption.REPLACE_EXISTING);
-    backUp();
+  private byte[] anyCopyOf(int registrar) {
+    List<byte[]> all = copies.get(registrar);
+    return all.get(random.nextInt(all.size()));
   }
 
-  /** Nothing that was confirmed may be lost, since the latest backup is kept. */
-  private void loseTheDisk() throws IOException {
+  /** Any earlier copy takes the file's place. */
+  private void loseHerDisk() throws IOException {
+    int registrar = 1 + random.nextInt(registrars);
+    story.add("registrar " + registrar + " loses her disk");
+    Files.write(roll.secret(registrar), anyCopyOf(registrar));
+  }
+
+  private void loseAnAuthority() throws IOException {
+    claimEveryJournal();
     if (random.nextBoolean()) {
-      restore(latest);
+      roll.authorities.empty(1 + random.nextInt(OpenRoll.AUTHORITIES));
     } else {
-      Files.write(roll.secret(1), snapshot);
+      snapshots.get(random.nextInt(snapshots.size())).run();
     }
   }
 
-  private void oldCopyAfterHerNewCode(Person her) throws IOException {
-    Path old = Files.copy(roll.secret(1), dir.resolve("old" + unique++));
-    amend(Amender.Action.REPLACE, OpenRoll.id(her.id));
-    if (registrars == 1) {
-      restore(old);
+  /** This decides any change that was cut short, and fills every authority. */
+  private void claimEveryJournal() throws IOException {
+    for (int k = 1; k <= registrars; k++) {
+      try (RegisterTurns turns = roll.desk(k).turns()) {
+        turns.openToAmend().close();
+      }
+    }
+  }
+
+  private void loseEveryNode() throws IOException {
+    claimEveryJournal();
+    roll.emptyAuthorities();
+    roll.board.beginAgain();
+    repost();
+  }
+
+  private void repost() throws IOException {
+    roll.board.posts = MemoryBoard.Posts.TAKEN;
+    for (int k = registrars; k >= 1; k--) {
+      assertEquals(0, roll.repost(k).left(), this::told);
+    }
+  }
+
+  private void anotherCopyCorrectsMeanwhile(Person her) throws IOException {
+    Path copy = Files.write(roll.copyOf(1, "copy" + unique++), anyCopyOf(1));
+    Corrector other = new Corrector(roll.desk(copy), null);
+    String email = "a" + unique++ + "@example.net";
+    Runnable correction =
+        () -> {
+          try {
+            var _ = other.run(Holder.named(her.id, "", email));
+            her.email = email;
+          } catch (IOException | IllegalArgumentException refusal) {
+            story.add(refusal.toString());
+          }
+        };
+    roll.board.afterStates.set(correction);
+    try {
+      amend(Amender.Action.REPLACE, OpenRoll.id(her.id));
+    } finally {
+      roll.board.afterStates.set(() -> {});
     }
   }
 
@@ -244,7 +312,7 @@ class RegistrarModelTest {
   private void run(Command command) {
     try {
       for (int k : registrars == 1 ? List.of(1) : List.of(1, 2, 1)) {
-        int fault = random.nextInt(14);
+        int fault = random.nextInt(16);
         story.add("registrar " + k + ", fault " + fault);
         roll.board.posts =
             switch (fault) {
@@ -253,13 +321,35 @@ class RegistrarModelTest {
               case 3 -> MemoryBoard.Posts.OVER_LIMIT;
               default -> MemoryBoard.Posts.TAKEN;
             };
+        if (fault >= 14) {
+          dieAtARequest(fault == 14);
+        }
         if (command.run(k, delivery(k, fault == 4, fault == 5)).requested().isEmpty() && k == 1) {
           return;
         }
+        roll.authorities.intercept((_, deliver) -> deliver.get());
       }
     } catch (IOException killed) {
       story.add(killed.toString());
+    } finally {
+      roll.authorities.intercept((_, deliver) -> deliver.get());
     }
+  }
+
+  /** From some request on, the authorities give no answer. They may have stored the first few. */
+  private void dieAtARequest(boolean isStored) {
+    AtomicInteger left = new AtomicInteger(random.nextInt(8 * OpenRoll.AUTHORITIES));
+    roll.authorities.intercept(
+        (_, deliver) -> {
+          int before = left.getAndDecrement();
+          if (before > 0) {
+            return deliver.get();
+          }
+          if (isStored && before > -OpenRoll.AUTHORITIES) {
+            var _ = deliver.get();
+          }
+          return CompletableFuture.failedFuture(Unreachable.refusal("killed"));
+        });
   }
 
   private Amender.Delivery delivery(int registrar, boolean diesBefore, boolean diesAfter) {
@@ -281,6 +371,8 @@ class RegistrarModelTest {
         for (Amender.NewCode code : codes) {
           Person her = personIn(code.holder());
           her.codes.add(code.holder().index());
+          her.latest = code.holder().index();
+          her.codes.stream().filter(earlier -> earlier != her.latest).forEach(revoked::add);
           assertTrue(registrar == 2 || her.email.equals(code.holder().email()), () -> told());
         }
       }
@@ -306,9 +398,20 @@ class RegistrarModelTest {
             }
           });
     }
+    List<String> log = OpenRoll.hex(roll.board.entries());
+    List<byte[]> stored = roll.stored();
+    assertTrue(OpenRoll.hex(stored).containsAll(log), this::told);
+    revoked.forEach(code -> assertFalse(roll.board.canVote(code), this::told));
     Set<Integer> owned = new HashSet<>();
     for (Person her : people) {
       assertTrue(her.codes.stream().allMatch(owned::add), this::told);
+      if (her.latest != Amendment.NONE) {
+        assertTrue(
+            voted.contains(her.latest)
+                || roll.board.canVote(her.latest)
+                || stored.stream().anyMatch(one -> Amendment.claimed(one).revoke() == her.latest),
+            () -> "the last code of " + her.name + " is lost\n" + told());
+      }
       assertTrue(
           her.codes.stream()
                   .filter(code -> voted.contains(code) || roll.board.canVote(code))

@@ -127,8 +127,8 @@ class RegistrarTest {
     registrar.issueCodes(SITE, codes);
     Manifest manifest = ElectionFolder.open(registrar.election()).manifest();
     assertRefusedWhileShared(
-        () -> new RegisterTurns(registrar.secret(), manifest, _ -> {}).open().close());
-    new RegisterTurns(registrar.secret(), manifest, _ -> {}).open().close();
+        () -> OpenRoll.offline(registrar.secret(), manifest, _ -> {}).open().close());
+    OpenRoll.offline(registrar.secret(), manifest, _ -> {}).open().close();
   }
 
   private void assertRefusedWhileShared(Executable use) throws IOException {

@@ -107,7 +107,7 @@ class SecondCodesTest {
   @Test
   void anUnfinishedSecondIsNotRepostedAndCanBeRevoked() throws IOException {
     addAgain("m1@example.org", false);
-    assertEquals(0, new RollRecovery(roll.desk(1)).repost(List.of(), null).posted());
+    assertEquals(0, roll.repost(1).posted());
     roll.amend(Amender.Action.REVOKE, M1);
     try (Register register = roll.desk(1).open()) {
       assertEquals(Map.of(), register.journal().pending());

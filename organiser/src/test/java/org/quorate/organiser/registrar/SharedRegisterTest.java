@@ -4,25 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
-import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.LockFile;
-import org.quorate.base.PendingFile;
 import org.quorate.client.reading.CredentialStates;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.tlog.Merkle;
 
 /** Others can use the register while a command prints, or waits for the board. */
 class SharedRegisterTest {
@@ -63,7 +56,7 @@ class SharedRegisterTest {
         HelpDesk.of(
                 roll.desk(1).election(),
                 roll.secret(1),
-                roll.board,
+                roll.network,
                 Duration.ofMinutes(1),
                 _ -> correctMeanwhile())
             .withClock(() -> roll.now);
@@ -115,26 +108,5 @@ class SharedRegisterTest {
     assertHolds("has not voted", roll.desk(1).lookUp("M1"));
     assertEquals(2, roll.board.amendments());
     assertEquals(List.of(), roll.notes);
-  }
-
-  @Test
-  void exportDoesNotTakeABoardThatIsSlowToConnectForAStoppedOne(@TempDir Path copy)
-      throws IOException {
-    Files.write(copy.resolve("checkpoint"), roll.board.head);
-    PendingFile.replace(
-        copy.resolve("tile/0/000.p/1"), Merkle.leaf(roll.manifest.encode()).bytes());
-    HelpDesk desk = roll.desk(1);
-    try (PublicRecord record = PublicRecord.folder(copy)) {
-      roll.board.connected =
-          new CompletableFuture<Boolean>().completeOnTimeout(true, 5, TimeUnit.SECONDS);
-      assertRefused(
-          "can still take",
-          () ->
-              new RollRecovery(desk)
-                  .export(
-                      record,
-                      new RollRecovery.Recalled(List.of(), List.of(), List.of(), null),
-                      copy.resolve("list")));
-    }
   }
 }

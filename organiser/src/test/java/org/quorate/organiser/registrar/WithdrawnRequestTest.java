@@ -42,7 +42,7 @@ class WithdrawnRequestTest {
     assertEquals(branch, her.details().get("Branch"));
     assertTrue(roll.board.canVote(her.index()));
     assertEquals(1, roll.board.amendments());
-    assertFalse(roll.notes.toString().contains("old copy"), roll.notes::toString);
+    assertFalse(roll.notes.toString().contains("lacks"), roll.notes::toString);
   }
 
   @Test
@@ -123,13 +123,14 @@ class WithdrawnRequestTest {
     Files.delete(dir.resolve("request"));
     run(Action.REVOKE, OpenRoll.id("N1"), 1);
     for (int k : List.of(1, 2)) {
-      new RollRecovery(roll.desk(k)).repost(List.of(), dir.resolve("list"));
+      roll.repost(k);
     }
     assertEquals(0, roll.board.amendments());
     run(Action.REVOKE, OpenRoll.id("N1"), 2);
     try (Register register = roll.desk(2).open()) {
       assertEquals(Map.of(), register.journal().pending());
     }
+    assertEquals(List.of(), roll.stored());
   }
 
   /** B1706. */
@@ -149,18 +150,17 @@ class WithdrawnRequestTest {
 
   /** B1704. */
   @Test
-  void oneThatIsSignedAfterAllStopsNoLookupWhileTheBackupIsAway() throws IOException {
-    Path backup = dir.resolve("backup");
-    RegisterBackup.make(roll.secret(1), backup, _ -> {});
+  void oneThatIsSignedAfterAllStopsNoLookupWhileTheAuthoritiesAreDown() throws IOException {
+
     run(Action.REPLACE, MOVED, 1);
     byte[] earlier = Files.readAllBytes(dir.resolve("request"));
     run(Action.REVOKE, M1, 1);
     Files.write(dir.resolve("request"), earlier);
     run(Action.REPLACE, MOVED, 2);
-    Path away = Files.move(backup, dir.resolve("away"));
+    roll.stopAuthorities();
     assertHolds("has not voted", roll.desk(1).lookUp("M2"));
-    assertHolds("until its backup is back", roll.desk(1).lookUp("M1"));
-    Files.move(away, backup);
+    assertHolds("without the authorities", roll.desk(1).lookUp("M1"));
+    roll.startAuthorities();
     run(Action.REPLACE, MOVED, 1);
     assertBothHalvesOfOneCodeIn("South");
   }

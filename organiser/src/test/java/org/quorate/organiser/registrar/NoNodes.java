@@ -1,0 +1,34 @@
+package org.quorate.organiser.registrar;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.quorate.net.Cancel;
+import org.quorate.net.Endpoint;
+import org.quorate.net.Handler;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Unreachable;
+
+/** A network on which every node is down. */
+final class NoNodes implements Network {
+  @Override
+  public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+    return CompletableFuture.failedFuture(Unreachable.refusal("it is stopped"));
+  }
+
+  @Override
+  public Cancel after(Duration delay, Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Listener listen(ListenOptions options, Handler handler) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void close() {}
+}
