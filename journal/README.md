@@ -165,6 +165,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [who-owns-a-members-details](who-owns-a-members-details.md) | Why only her row holds a member's details |
 | [turns-at-the-register](turns-at-the-register.md) | How commands and the desk share the register |
 | [a-second-copy-of-the-register](a-second-copy-of-the-register.md) | A backup that gets every change, and an old copy that follows the board |
+| [the-register-as-a-cache](the-register-as-a-cache.md) | The register and the desk's staff write through a journal at the authorities |
 
 ## Load and speed
 

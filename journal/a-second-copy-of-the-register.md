@@ -1,5 +1,7 @@
 # A second copy of the register
 
+This was the design of 0.6.0. [A journal at the authorities](the-register-as-a-cache.md) has replaced it.
+
 The desk confirmed corrections that lay on one disk until someone ran `roll backup` ([B928](bugs/B928.md)). A restored copy could not even help a member whose code had been replaced since.
 
 | source | what it can give back |

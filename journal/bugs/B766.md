@@ -5,6 +5,7 @@ State: a limit remains
 - **Found by:** a model, as what the fix of [B500](B500.md) left.
 - **How it showed:** The record was mirrored and her file backed up. She revoked a code, the board lost its disks, and she exported her list from the backup. `restore` took it, and the code voted.
 - **Cause:** Nothing that `restore` could reach had seen the revocation.
+- **Now:** [The journal at the authorities](../the-register-as-a-cache.md) has every confirmed change, so the loss also takes every authority that stored it. `OldCopyTest.ifTheJournalIsLostTooNoSpareGoesOutTwiceAndNobodyIsAddedUnawares` plays the case in which the board still has the change. The rest of this page is about release 0.6.0.
 
 | who may know | what happens | test in `RestoredRollTest` |
 |---|---|---|

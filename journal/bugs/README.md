@@ -500,7 +500,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1126](B1126.md) | Typing into a form for 31 minutes loses all of it | fixed |
 | [B1127](B1127.md) | Ordinary member lists are refused, or blamed for the wrong cause | fixed |
 | [B1128](B1128.md) | Some of the desk's pages are stale, or lead nowhere | fixed |
-| [B1200](B1200.md) | With no backup that knows of them, a snapshot loses corrections and can print a code twice | open |
+| [B1200](B1200.md) | With no backup that knows of them, a snapshot loses corrections and can print a code twice | fixed |
 | [B1201](B1201.md) | With the board silent, a letter with a replaced code goes to her old address | fixed |
 | [B1202](B1202.md) | One garbled heading in the member list stops every change at the desk | fixed |
 | [B1203](B1203.md) | A release that is unpacked over another runs a mixture of both | fixed |
@@ -562,9 +562,9 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1503](B1503.md) | After a pause, a server can divide by zero as it quotes a wait | fixed |
 | [B1520](B1520.md) | Reloading hastens the tries of a member who waits for her receipt | fixed |
 | [B1521](B1521.md) | `status` blames the count when only the board is off | fixed |
-| [B1540](B1540.md) | With the board, the register and its latest backup all lost, a lost code can still go to a second member | open |
+| [B1540](B1540.md) | With the board, the register and its latest backup all lost, a lost code can still go to a second member | fixed |
 | [B1541](B1541.md) | A refused move leaves her new street with her old state | fixed |
-| [B1542](B1542.md) | A replacement that is logged just after the deadline leaves her no code that can vote | open |
+| [B1542](B1542.md) | A replacement that is logged just after the deadline leaves her no code that can vote | a limit remains |
 | [B1543](B1543.md) | Changes are confirmed though the backup is out of reach | fixed |
 | [B1544](B1544.md) | A backup's disk that hangs blocks every command of the registrar | fixed |
 | [B1545](B1545.md) | After a migration, a member's id says that she has no code, but her first one votes | fixed |
@@ -636,3 +636,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1791](B1791.md) | A second export keeps a spare that the log has given to another, and a revoked code votes | fixed |
 | [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
+| [B2000](B2000.md) | The copy of the secret that the manual asked for gives every member's code | fixed |

@@ -30,15 +30,17 @@ interface Form {
 const times = (part: string, text: string) => text.split(part).length - 1;
 const passwordIn = (text: string) => text.match(/^Password +(\S+)/m)?.[1] ?? "";
 
-/** A desk in a folder of its own, and a browser. Nothing listens at its `unused` addresses. */
+/** A desk in a folder of its own, and a browser. Its `unused` addresses are free for nodes. */
 async function newDesk(t: TestContext) {
   const dir = mkdtempSync(join(tmpdir(), "quorate-desk-"));
   const [listen, smtp, ...unused] = await freeAddresses(6);
   const browser = await launch();
   const context = (await newDevice(browser, { baseURL: `http://${listen}` })).context();
   let running: ReturnType<typeof startQuorate> | undefined;
+  const nodes: ReturnType<typeof startQuorate>[] = [];
   t.after(async () => {
     await browser.close();
+    await Promise.all(nodes.map((node) => stop(node)));
     if (running) await stop(running);
     rmSync(dir, { recursive: true });
   });
@@ -68,7 +70,7 @@ async function newDesk(t: TestContext) {
   }
 
   const read = async (path: string) => (await context.request.get(path)).text();
-  return { dir, unused, start, open, read };
+  return { dir, unused, nodes, start, open, read };
 }
 
 async function submit(tab: Page, button: string): Promise<void> {
@@ -170,10 +172,23 @@ async function preparingPages(t: TestContext) {
 async function clerksPages(t: TestContext) {
   const desk = await newDesk(t);
   writeFileSync(join(desk.dir, "members.csv"), "member_id,name\nM1,Al\nM2,Bo\n");
-  await java(`${ROOT}web/booth/test/support/MakeRegister.java`, desk.dir, ...desk.unused);
+  const keys = await java(
+    `${ROOT}web/booth/test/support/MakeRegister.java`,
+    desk.dir,
+    ...desk.unused,
+  );
+  const election = `--election=${join(desk.dir, "election")}`;
+  // The authorities store the clerks' requests. No board runs.
+  for (const [j, file] of keys.trim().split("\n").entries()) {
+    const data = `--data=${join(desk.dir, `data-${j}`)}`;
+    desk.nodes.push(startQuorate(["authority", "run", election, `--keys=${file}`, data], 2));
+  }
   const secret = `--secret=${join(desk.dir, "roll.secret")}`;
+  await eventually("the authorities", () =>
+    quorate("roll", "correct", "M2", "--name=Bob", election, secret),
+  );
   const olga = passwordIn(await quorate("desk", "add", "olga", "--organiser", secret));
-  const command = ["serve", `--election=${join(desk.dir, "election")}`, secret];
+  const command = ["serve", election, secret];
   await desk.start(command);
   await signIn(await desk.open("/"), "olga", olga);
 

@@ -11,8 +11,8 @@ import org.quorate.organiser.registrar.Registrar;
 import org.quorate.protocol.definition.Term;
 
 /**
- * Takes a folder with a members.csv of two members, and four addresses for nodes that never run. It
- * sets up election/ there, and issues its codes from roll.secret.
+ * Takes a folder with a members.csv of two members, and the addresses of two authorities and a replica. It
+ * sets up election/ there, issues its codes from roll.secret, and prints the authorities' key files.
  */
 final class MakeRegister {
   public static void main(String[] args) throws Exception {
@@ -38,5 +38,6 @@ final class MakeRegister {
     }
     setUp.assemble();
     registrar.issueCodes(URI.create("https://vote.example.org/"), dir.resolve("codes.csv"));
+    System.out.println(made.authorityKeyFile(1) + "\n" + made.authorityKeyFile(2));
   }
 }

@@ -149,7 +149,7 @@ final class RegisterCommands {
           out,
           RegisterFiles.isRegister(secret)
               ? "If you ever use the copy, it gets all later changes from the authorities."
-              : "Once the codes are issued, delete this copy and make another.");
+              : "Make another once the codes are issued, and delete this one once they are sent.");
       return 0;
     }
   }

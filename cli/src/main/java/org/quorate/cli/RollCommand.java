@@ -173,7 +173,7 @@ final class RollCommand {
         out);
     System.out.printf(
         Files.exists(options.secret)
-            ? "%s now holds only the spare codes, the list, and who is where in the roll. Keep it private, for `quorate roll replace`. Make one copy with `quorate roll backup`, and delete any earlier copy, since every code follows from that.%n"
+            ? "%s now holds only the spare codes, the list, and who is where in the roll. Keep it private, for `quorate roll replace`. Make one copy with `quorate roll backup`, and delete any earlier copy once the codes are sent, since every code follows from that.%n"
             : "%s is erased.%n",
         options.secret);
   }

@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.cli.SmallElection.SITE;
@@ -16,6 +15,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.organiser.Database;
 
 /** A running election whose codes are out. Registrar N has {@code secret-N} and {@code codes-N}. */
 abstract class DeskFixture {
@@ -67,9 +67,22 @@ abstract class DeskFixture {
   }
 
   void refused(String cause, Object... words) throws IOException {
-    String before = Files.readString(secret(1), ISO_8859_1);
+    List<String> before = linesOf(secret(1));
     assertHolds(cause, roll(1, 1, words));
-    assertEquals(before, Files.readString(secret(1), ISO_8859_1));
+    assertEquals(before, linesOf(secret(1)));
+  }
+
+  /** All that a register says of the roll. A command that changes nothing still claims a term. */
+  static List<String> linesOf(Path register) throws IOException {
+    try (Database file = new Database(register)) {
+      return file
+          .list(
+              "SELECT line FROM spares UNION ALL SELECT line FROM members UNION ALL SELECT line FROM journal",
+              row -> row.getString(1))
+          .stream()
+          .filter(line -> !line.startsWith("desk\t"))
+          .toList();
+    }
   }
 
   Path file(String text) throws IOException {

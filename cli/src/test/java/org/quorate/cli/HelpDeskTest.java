@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.lab.fixture.Cli;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.registrar.Amender;
@@ -197,20 +196,16 @@ class HelpDeskTest {
   @Test
   void revocationsPastTheBoardsLimitAreRefusedInPlainWords() throws Exception {
     setUp(2);
-    Path old = dir.resolve("old");
-    for (Path out : List.of(old, old, secret, codes)) {
-      Cli.run(out.equals(old) ? 0 : 1, "roll", "backup", "--secret", secret, "--out", out);
-    }
+    Path away = Files.copy(secret, dir.resolve("away"));
     Path three = Files.writeString(dir.resolve("three.csv"), "member_id\n01\n02\n03\n");
     assertHolds("at most 2 members", roll(1, "revoke", "--list", three));
-    assertEquals(-1, Files.mismatch(old, secret));
-    Path away = Files.copy(old, dir.resolve("away"));
+    assertEquals(DeskFixture.linesOf(away), DeskFixture.linesOf(secret));
     roll(0, "revoke", "01");
     roll(0, "revoke", "02");
     assertHolds("at most 2 members", roll(1, "revoke", "03"));
 
-    // An old copy takes them from the board, and so counts them too.
-    Files.delete(Path.of(secret + ".backed-up"));
+    // An old copy takes them from the authorities, and so counts them too.
+
     Files.copy(away, secret, StandardCopyOption.REPLACE_EXISTING);
     assertHolds("at most 2 members", roll(1, "revoke", "03"));
     assertEquals(1, codesIn(roll(0, "replace", "03", SITE)).size());

@@ -1,6 +1,5 @@
 package org.quorate.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.quorate.cli.SmallElection.SITE;
@@ -9,6 +8,7 @@ import static org.quorate.cli.SmallElection.codesIn;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.client.reading.CredentialStates;
@@ -73,9 +73,9 @@ class NewIdTest extends DeskFixture {
   void aRefusalLeavesHerIdAsItWas() throws Exception {
     open(1, 1, "");
     small.vote(0, firstCode(2));
-    String before = Files.readString(secret(1), ISO_8859_1);
+    List<String> before = linesOf(secret(1));
     assertHolds("has voted", Cli.notesOf(() -> roll(1, 1, "replace", "03", "--new-id=N3", SITE)));
-    assertEquals(before, Files.readString(secret(1), ISO_8859_1));
+    assertEquals(before, linesOf(secret(1)));
     refused("a member already", "replace", "01", "--new-id=02", SITE);
     refused("a member already", "replace", "01", "--new-id=2", SITE);
     refused("the id that she has", "replace", "01", "--new-id=01", SITE);

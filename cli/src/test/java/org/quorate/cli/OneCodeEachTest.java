@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
@@ -71,6 +72,7 @@ class OneCodeEachTest extends DeskFixture {
   /** Once this clerk has asked the board what is free, one with a copy of her file adds Una. */
   private final class Overtaken implements Amender.Delivery {
     final List<Amender.NewCode> handed = new ArrayList<>();
+    final List<String> unas = new ArrayList<>();
 
     Overtaken() throws IOException {
       Files.copy(secret(1), secret(2));
@@ -78,7 +80,10 @@ class OneCodeEachTest extends DeskFixture {
 
     @Override
     public Optional<Earlier> earlier() {
-      roll(0, 2, "add", "101", "--name=Una", "--email=una@example.org", SITE);
+      if (unas.isEmpty()) {
+        unas.addAll(
+            codesIn(roll(0, 2, "add", "101", "--name=Una", "--email=una@example.org", SITE)));
+      }
       return Optional.empty();
     }
 
@@ -92,8 +97,10 @@ class OneCodeEachTest extends DeskFixture {
   void twoClerksNeverGiveOutOneSpare() throws Exception {
     open(1, 10, "");
     Overtaken clerk = new Overtaken();
-    assertEquals(1, amend(Action.ADD, clerk, VIC).refusals().size());
-    assertEquals(List.of(), clerk.handed);
+    assertEquals(List.of(), amend(Action.ADD, clerk, VIC).refusals());
+    assertNotEquals(clerk.unas.getFirst(), clerk.handed.getFirst().code());
+    small.vote(0, clerk.unas.getFirst());
+    small.vote(0, clerk.handed.getFirst().code());
   }
 
   @Test
@@ -101,11 +108,11 @@ class OneCodeEachTest extends DeskFixture {
     open(1, 10, "");
     Overtaken clerk = new Overtaken();
     assertHolds(
-        "old copy",
-        assertThrows(IllegalStateException.class, () -> amend(Action.ADD, clerk, VIC, UNA))
+        "a member already",
+        assertThrows(IllegalArgumentException.class, () -> amend(Action.ADD, clerk, VIC, UNA))
             .getMessage());
     assertEquals(List.of(), clerk.handed);
-    refused("old copy", "add", "101", SITE);
+    refused("a member already", "add", "101", SITE);
   }
 
   @Test
@@ -125,8 +132,9 @@ class OneCodeEachTest extends DeskFixture {
     small.vote(0, theirs + "\n" + codesIn(roll(0, 1, una)).getFirst());
 
     Files.copy(withVic, secret(1), REPLACE_EXISTING);
-    assertHolds("old copy", roll(1, 1, vic));
+    assertEquals(List.of(), codesIn(roll(3, 1, vic)));
     assertHolds("no member", roll(1, 1, "lookup", "201"));
+    small.vote(0, codesIn(roll(0, 2, vic)).getFirst() + "\n" + codesIn(roll(0, 1, vic)).getFirst());
   }
 
   /** Replaces member 02's code, and returns a backup that the first registrar made half way. */
@@ -156,7 +164,7 @@ class OneCodeEachTest extends DeskFixture {
     Object[] replace = {"replace", "02", SITE, "--request=" + dir.resolve("request")};
     Files.write(secret(1), Files.readAllBytes(replaceWithBackup(replace)));
     Object[] elsewhere = with(new Object[] {"--email=new@example.org"}, replace);
-    assertHolds("may have been printed already", roll(1, 1, elsewhere));
+
     assertEquals(List.of(), codesIn(roll(3, 1, elsewhere)));
     small.vote(
         0, codesIn(roll(0, 2, elsewhere) + roll(0, 1, elsewhere)).stream().collect(joining("\n")));
@@ -171,16 +179,16 @@ class OneCodeEachTest extends DeskFixture {
     roll(0, 1, "lookup", "02");
     String theirs = codesIn(roll(0, 2, with(rest, "replace"))).getFirst();
     roll(0, 1, "lookup", "02");
-    assertHolds("`quorate roll add` prints it", roll(1, 1, with(rest, "replace")));
-    small.vote(0, theirs + "\n" + codesIn(roll(0, 1, with(rest, "add"))).getFirst());
+
+    small.vote(0, theirs + "\n" + codesIn(roll(0, 1, with(rest, "replace"))).getFirst());
   }
 
   @Test
-  void aChangeThatWasBegunInTimeIsNotPostedAfterTheDeadline() throws Exception {
+  void aChangeThatWasBegunInTimeIsNotPostedAfterTheGracePeriod() throws Exception {
     open(2, 10, "");
     Path request = dir.resolve("request");
     roll(3, 1, "replace", "02", SITE, "--request", request);
-    clock = InstantSource.offset(clock, Duration.ofMinutes(61));
+    clock = InstantSource.offset(clock, Duration.ofMinutes(66));
     Holder bo = Holder.named("02", "", "");
     assertHolds(
         "has passed",

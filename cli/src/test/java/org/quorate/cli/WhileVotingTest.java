@@ -67,9 +67,9 @@ class WhileVotingTest {
   }
 
   private void refusedWithNoChange(String cause, Object... words) throws IOException {
-    String before = Files.readString(secret, ISO_8859_1);
+    List<String> before = DeskFixture.linesOf(secret);
     assertHolds(cause, roll(1, words));
-    assertEquals(before, Files.readString(secret, ISO_8859_1));
+    assertEquals(before, DeskFixture.linesOf(secret));
   }
 
   @Test
@@ -145,8 +145,9 @@ class WhileVotingTest {
     assertTrue(secretHolds(undelivered[0]));
     assertHolds("never handed out", roll(0, "lookup", "09"));
 
-    // As if the power had failed while it recorded the board's answer.
-    edit("DELETE FROM journal WHERE number = (SELECT max(number) FROM journal)");
+    // As if the power had failed before the file took what the authorities had stored.
+    edit("DELETE FROM transactions WHERE number = (SELECT max(number) FROM transactions)");
+    edit("DELETE FROM journal WHERE number > (SELECT max(lines) FROM transactions)");
     assertEquals(List.of(undelivered[0]), codesIn(roll(0, "add", "09", SITE)));
     assertFalse(secretHolds(undelivered[0]));
     String second = codesIn(roll(0, "replace", "09", SITE)).getFirst();
@@ -154,11 +155,10 @@ class WhileVotingTest {
     small.vote(0, second);
 
     Files.copy(backup, secret, StandardCopyOption.REPLACE_EXISTING);
-    // The first command takes what it can from the board.
+    // The first command takes every later change from the authorities.
     roll(0, "waiting");
-    refusedWithNoChange("old copy", "add", "09", SITE);
-    refusedWithNoChange("old copy", "add", "10", SITE);
-    String third = codesIn(roll(0, "add", "10", SITE, "--another-person")).getFirst();
+    refusedWithNoChange("a member already", "add", "09", SITE);
+    String third = codesIn(roll(0, "add", "10", SITE)).getFirst();
     assertNotEquals(undelivered[0], third);
     assertNotEquals(second, third);
     small.vote(0, third);

@@ -4,6 +4,7 @@ import static org.quorate.lab.independent.Preparation.REGISTRAR;
 import static org.quorate.lab.independent.Preparation.SITE;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.quorate.client.member.Verdict;
 import org.quorate.lab.independent.Electorate.Holder;
 import org.quorate.lab.independent.Recording.Amended;
@@ -77,10 +79,10 @@ final class AmendmentRaces {
     }
     String words = command(action, racers.stream().map(Holder::person).toList());
     Path register = e.dir.resolve("roll.secret");
-    long before = Files.size(register);
+    long before = promisesIn(register);
     Path output = e.dir.resolve("list-" + lists + ".log");
     Process command = e.launcher.start(e.dir, words, Map.of(), output);
-    while (command.isAlive() && Files.size(register) == before) {
+    while (command.isAlive() && promisesIn(register) == before) {
       Thread.sleep(1);
     }
     for (int i = SURE; i < posts.size() - SURE; i++) {
@@ -125,5 +127,13 @@ final class AmendmentRaces {
     Preparation.readCodes(e.dir.resolve("codes-" + lists + ".csv"))
         .forEach((id, code) -> holders.put(id, new Holder(id, Credential.parse(e.manifest, code))));
     return holders;
+  }
+
+  /** The file has no passphrase, so its lines can be counted in its bytes. */
+  private static long promisesIn(Path register) throws IOException {
+    return Pattern.compile("promised\t")
+        .matcher(Files.readString(register, StandardCharsets.ISO_8859_1))
+        .results()
+        .count();
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.organiser.registrar;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
@@ -13,7 +14,7 @@ import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
 
 /** A network on which every node is down. */
-final class NoNodes implements Network {
+public final class NoNodes implements Network {
   @Override
   public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
     return CompletableFuture.failedFuture(Unreachable.refusal("it is stopped"));
@@ -21,7 +22,10 @@ final class NoNodes implements Network {
 
   @Override
   public Cancel after(Duration delay, Runnable task) {
-    throw new UnsupportedOperationException();
+    var timer =
+        CompletableFuture.runAsync(
+            task, CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS));
+    return () -> timer.cancel(false);
   }
 
   @Override
