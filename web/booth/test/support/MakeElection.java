@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.quorate.election.AuthorityAddresses;
+import org.quorate.election.NotYetNote;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.CountingMethod;
@@ -86,6 +87,9 @@ final class MakeElection {
       builder.term(Term.DEVICE_CHECK, args[11]).term(Term.RANDOM_ORDER, List.of(0, 3));
     }
     LocalElection election = builder.create(Path.of(args[0]));
+    for (int j = 1; j <= authorities.size(); j++) {
+      NotYetNote.writeBesideKeys(election.authorityKeyFile(j), election.folder().definition());
+    }
     System.out.println(election.folder().manifest().idHex());
     IntStream.range(0, election.folder().manifest().parameters().voters())
         .forEach(i -> System.out.println(election.credentials().credential(i).code(election.folder().manifest())));

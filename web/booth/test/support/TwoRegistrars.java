@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.quorate.election.NotYetNote;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.lab.fixture.LocalElection;
@@ -43,6 +44,7 @@ final class TwoRegistrars {
     }
     for (int j = 1; j <= definition.authorities().size(); j++) {
       setUp.sign(made.authorityKeys(j));
+      NotYetNote.writeBesideKeys(made.authorityKeyFile(j), definition);
     }
     System.out.println(setUp.assemble().idHex());
     List<String> first = codes(registrars.getFirst(), dir.resolve("codes1.csv"));

@@ -2,7 +2,15 @@
 // pages from `quorate site` on a plain static server of another origin.
 import type { ChildProcess } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
-import { closeSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
+import {
+  closeSync,
+  cpSync,
+  mkdtempSync,
+  openSync,
+  readFileSync,
+  rmSync,
+  writeFileSync,
+} from "node:fs";
 import type { IncomingMessage } from "node:http";
 import { get } from "node:https";
 import { tmpdir } from "node:os";
@@ -94,6 +102,7 @@ export class Cluster {
       printed = await java(`${ROOT}web/booth/test/support/TwoRegistrars.java`, this.path("made"));
     }
     [this.id = "", ...this.codes] = printed.trim().split("\n");
+    cpSync(this.path("made", "keys"), this.path("first-keys"), { recursive: true });
 
     await run("openssl", [
       ..."req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2".split(" "),
@@ -119,7 +128,6 @@ export class Cluster {
   }
 
   async start(...names: NodeName[]): Promise<void> {
-    const late = names.filter((name) => name.startsWith("replica") && !this.running.has(name));
     for (const name of names) {
       const log = openSync(this.path(`${name}.log`), "a");
       const args = [
@@ -131,22 +139,6 @@ export class Cluster {
       this.running.set(name, startQuorate(args, log));
       closeSync(log);
     }
-    const without = [...this.addresses.keys()]
-      .filter((name) => !this.running.has(name) && !this.added.has(name))
-      .map((name) => `--without=${name}`);
-    for (const name of late) {
-      await eventually(`${name} listening`, async () => (await this.get(name, "/status")).resume());
-    }
-    await Promise.all(
-      late.map((name) =>
-        quorate("replica", "start-late", ...this.asOperator(name), ...without, "--yes").catch(
-          (error) => {
-            // The others may have begun the log meanwhile. It must then serve that, as is awaited below.
-            if (!/joins by itself/.test(String(error))) throw error;
-          },
-        ),
-      ),
-    );
     const boardIsUp = this.hasQuorum();
     for (const name of names) {
       const path = name.startsWith("replica") ? "/checkpoint" : "/health";
@@ -181,12 +173,13 @@ export class Cluster {
     }
   }
 
-  /** Every node loses its disk, and the board begins a new log. */
+  /** Every machine is put back as it was after the set-up, and the board begins a new log. */
   async startAfresh(): Promise<void> {
     const names = [...this.running.keys()];
     await this.kill(...names);
     this.running.clear();
     for (const name of names) rmSync(this.path(name), { recursive: true });
+    cpSync(this.path("first-keys"), this.path("made", "keys"), { recursive: true });
     await this.start(...names);
   }
 

@@ -380,7 +380,7 @@ public final class AuthorityNode implements AutoCloseable {
       Counter counter = own(newCounter(counterFiles, metrics, casting));
       counter.addTo(routes, metrics, around);
       new RestoredRounds(self.manifest(), data).addTo(routes);
-      own(new JournalRoutes(self, data.path())).addTo(routes);
+      own(new JournalRoutes(self, counterFiles)).addTo(routes);
       hours.counterFound(counter.countedDeadline().deadline());
       counter.start();
       counting = () -> counter.status().health();

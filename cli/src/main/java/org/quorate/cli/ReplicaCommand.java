@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
       "%nExample:",
       "  quorate replica run --election election --keys replica.key --data data"
     },
-    subcommands = {ReplicaCommand.Run.class, StartLateCommand.class, ReplicaRestoreCommand.class})
+    subcommands = {ReplicaCommand.Run.class, ReplicaRestoreCommand.class})
 final class ReplicaCommand {
   static final class OnePart {
     @Option(
@@ -42,8 +42,7 @@ final class ReplicaCommand {
       description = "Take ballots, order them with the other replicas and serve the public record.",
       footer = {
         "%nIt runs until it is stopped. It can be restarted at any time, with an old or",
-        "empty data folder too, and catches up by itself. Start it before voting opens, or",
-        "see `quorate replica start-late`.",
+        "empty data folder too, and catches up by itself. Start it before voting opens.",
         "%nExamples:",
         "  quorate replica run --election election --keys replica.key --data data",
         "  quorate replica run ... --worker 2",

@@ -16,7 +16,6 @@ import org.quorate.election.ReplicaKeyring;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.replica.node.RegistrarsLists;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.tlog.TreeHead;
@@ -34,10 +33,10 @@ import picocli.CommandLine.Option;
       "from the others. Otherwise restore each replica from the same copy, compare the line",
       "that this prints, and restart them all on their new folders. Until then leave every",
       "node running: each is asked whether the copy is the newest, or is named in --without.",
+      "It fetches the amendments to the roll from the authorities.",
       "This retires your own running sequencer, which then takes no more ballots.",
       "%nExample:",
-      "  quorate replica restore --election election --keys my.key --data new --from record \\",
-      "    --amendments amendments"
+      "  quorate replica restore --election election --keys my.key --data new --from record"
     })
 final class ReplicaRestoreCommand implements Callable<Integer> {
   @Option(
@@ -59,25 +58,10 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
 
   @Option(
       names = "--from",
-      required = true,
       paramLabel = "DIR_OR_URL",
-      description = "A copy of the public record, as `quorate mirror` makes it.")
-  private String from;
-
-  @Option(
-      names = "--amendments",
-      paramLabel = "FILE",
       description =
-          "What the registrar's `quorate roll export` wrote for this copy. Give it once for each registrar.")
-  private List<Path> amendments = new ArrayList<>();
-
-  // It lets a board go on without the registrar. Off, since a code that she revoked after the copy
-  // was made can then vote. Give it only if her file is gone. See journal/lost-amendments.md.
-  @Option(
-      names = "--registrar-file-lost",
-      description =
-          "Go on although a registrar's newest file is lost. A code that she revoked after the copy was made can then vote.")
-  private boolean registrarFileLost;
+          "A copy of the public record, as `quorate mirror` makes it. Leave it out only if the board has never taken a ballot.")
+  private @Nullable String from;
 
   @Option(
       names = "--era",
@@ -97,6 +81,7 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
   private List<String> disbelieved = new ArrayList<>();
 
   @Mixin private AbsentNodes absent;
+  @Mixin private Confirmation confirmation;
   @ArgGroup private ReplicaCommand.@Nullable OnePart only;
 
   @Override
@@ -107,13 +92,16 @@ final class ReplicaRestoreCommand implements Callable<Integer> {
     ReplicaPart part = only == null ? ReplicaPart.WHOLE : only.part();
     List<String> notes = new ArrayList<>();
     try (FinalStep retiring = new FinalStep();
-        PublicRecord copy = PublicRecord.at(from);
+        PublicRecord copy = from == null ? null : PublicRecord.at(from);
         Network network = Directory.open(HttpNetwork.node(own.tls(), 1), manifest, election)) {
-      ElectionFiles.manifest(copy, Optional.of(manifest.idHex()));
-      RegistrarsLists lists = new RegistrarsLists(amendments, registrarFileLost, notes::add);
+      if (copy != null) {
+        ElectionFiles.manifest(copy, Optional.of(manifest.idHex()));
+      } else {
+        confirmation.require("Has this election's board never taken a ballot, on any disks?");
+      }
       TreeHead head =
           ReplicaRestore.run(
-              new ReplicaRestore.Order(election, replica, copy, lists, era),
+              new ReplicaRestore.Order(election, replica, copy, era, notes::add),
               part,
               data,
               absent.survey(manifest, network).disbelieving(disbelieved),

@@ -52,7 +52,6 @@ import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
-import org.quorate.replica.worker.LateStart;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
 
@@ -169,9 +168,10 @@ abstract class AroundADeadline {
         var config =
             new ReplicaNode.Config(
                 election.folder(), keys, dir.resolve("r" + r), ReplicaPart.WHOLE, clock, null);
-        running.put("r" + r, List.of(ReplicaNode.start(config, own), own));
+        ReplicaNode node = ReplicaNode.start(config, own);
+        running.put("r" + r, List.of(node, own));
         // It may have been stopped before its first block.
-        new LateStart(manifest, r, own).grant();
+        node.beginLog();
       }
     }
   }

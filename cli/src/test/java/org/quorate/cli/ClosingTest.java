@@ -88,21 +88,6 @@ class ClosingTest {
     }
   }
 
-  private String startLate(int status, String without) {
-    return small.command(
-        status, "replica", "start-late", small.keys("r1"), "--yes", "--wait=0", without);
-  }
-
-  @Test
-  void aLateStartNeedsEveryNodesAnswerOrItsName() throws Exception {
-    small.stop("a2", "r4");
-    String refusal = startLate(1, "--without=replica-4");
-    assertHolds("have saved: authority-2.", refusal);
-    assertHolds("--without authority-2,replica-4", refusal);
-    assertHolds("\"replica-5\" is no node", startLate(1, "--without=replica-5"));
-    assertHolds("may begin the log", startLate(0, "--without=authority-2,replica-4"));
-  }
-
   @Test
   void aMistypedExtensionIsRefusedOrShownAndCanBeWithdrawn() throws Exception {
     small.startLate();

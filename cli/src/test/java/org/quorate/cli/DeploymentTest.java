@@ -121,7 +121,7 @@ class DeploymentTest {
       Node a2 = node(small, "a2", "nginx", Endpoints.counter(definition, 2));
       Node r1 = node(small, "r1", "nginx", worker);
       Eventually.says("is listening", () -> Files.readString(r1.log));
-      small.startLate("authority-3", "replica-4");
+      small.startLate();
       small.awaitStatus("Open until");
       small.vote(0, SmallElection.codesIn(Files.readString(codes)).getFirst());
 

@@ -59,7 +59,6 @@ import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
-import org.quorate.replica.worker.LateStart;
 
 /** Capacity is added and moved under a running election, with no other process restarted. */
 @Timeout(180)
@@ -92,9 +91,7 @@ class NoticeCommandTest {
     for (int r = 1; r <= 4; r++) {
       replica("replica-" + r, r, ReplicaPart.WHOLE);
       // On a slow machine it has started after the opening.
-      try (Network own = HttpNetwork.node(election.replicaKeys(r).tls(), 1)) {
-        new LateStart(election.folder().manifest(), r, own).grant();
-      }
+      ((ReplicaNode) running.get("replica-" + r).getFirst()).beginLog();
     }
     for (int j = 1; j <= 3; j++) {
       authority("authority-" + j, j, new AuthorityPart.All());

@@ -47,7 +47,6 @@ class RestoreCommandTest {
             small.keys(replica),
             "--data=" + dir.resolve(replica + "-new"),
             "--from=" + dir.resolve(copy),
-            "--registrar-file-lost",
             "--without=replica-2,replica-3,replica-4");
     return small.command(status, Stream.concat(words, Stream.of(options)).toArray());
   }

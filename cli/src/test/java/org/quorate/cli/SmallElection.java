@@ -26,7 +26,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
+import org.quorate.base.Json;
+import org.quorate.base.Require;
 import org.quorate.base.testing.Eventually;
+import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.AuthorityKeyring;
@@ -34,8 +37,12 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.Health;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 
@@ -145,20 +152,32 @@ final class SmallElection {
     command(0, "election", "assemble");
   }
 
-  /** And on to running nodes, which wait for a late start. */
+  /** And on to running nodes, which have missed the opening. */
   void signAndStart() throws IOException {
     sign();
     start("a1", "a2", "a3", "r1", "r2", "r3", "r4");
   }
 
-  /** Takes the nodes that are not running, such as {@code replica-4}. */
-  void startLate(String... absent) {
-    for (String replica : List.of("r1", "r2", "r3")) {
-      List<Object> words =
-          new ArrayList<>(List.of("replica", "start-late", keys(replica), "--yes"));
-      Stream.of(absent).forEach(node -> words.add("--without=" + node));
-      command(0, words.toArray());
+  /** Waits until a board that missed its opening has begun its log, which it does by itself. */
+  void startLate() throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(election);
+    try (Network network = HttpNetwork.client(1)) {
+      Eventually.holds(
+          "a quorum of replicas have begun",
+          () ->
+              new BoardQuery(manifest, network)
+                      .ask(Request.get("/status"), SmallElection::begun, 3, Duration.ofSeconds(5))
+                      .size()
+                  >= 3);
     }
+  }
+
+  private static ReplicaStatus begun(Response reply) {
+    ReplicaStatus status = Json.read(reply.body(), ReplicaStatus.class);
+    Require.that(
+        status.votes() && status.serves() && status.state() != Health.State.JOINING,
+        "it still waits");
+    return status;
   }
 
   String id() throws IOException {

@@ -75,8 +75,7 @@ class WhileVotingTest {
   @Test
   void codesAreReplacedAddedAndRevokedAndTheResultSaysSo() throws Exception {
     List<String> codes = setUp("spare_codes = 3");
-    assertHolds("quorate replica start-late", small.command(1, "status"));
-    assertHolds("quorate replica start-late", small.vote(1, codes.get(0)));
+
     small.startLate();
     small.awaitStatus("Open until");
     small.vote(0, codes.get(0));

@@ -50,6 +50,9 @@ public final class SigningRecord {
       byte[] title = draft.definition().title().getBytes(StandardCharsets.UTF_8);
       new HexFields(KIND).put("draft", hash).put("title", title).writeSecret(file);
     }
+    if (noted.isEmpty()) {
+      NotYetNote.writeBesideKeys(keyFile, draft.definition());
+    }
     return noted.isEmpty();
   }
 

@@ -191,6 +191,10 @@ public final class Counter implements AutoCloseable {
 
   public void addTo(Routes routes, Metrics metrics, Supplier<Health> healthChecks) {
     later.addTo(routes);
+    if (clock.instant().isBefore(self.definition().opens())) {
+      counterFiles.orHalt(counterFiles.notYet()::votingIsYetToOpen);
+    }
+    memory.head().ifPresent(counterFiles::noteHead);
     routes.get("/status", _ -> Response.json(status().and(healthChecks.get())).now());
     routes.get("/result", _ -> result().now());
     routes.get("/checkpoint", _ -> headOr(Response.busy(POLL, NO_HEAD)).now());
@@ -361,6 +365,7 @@ public final class Counter implements AutoCloseable {
       checkpointScrubs.done();
     }
     CertifiedLog log = countRound();
+    counterFiles.noteHead(log.head());
     addUncountedLeaves(log);
     counterFiles.orHalt(() -> memory.raise(log.head()));
     lastEntries.keep(ledger, log);

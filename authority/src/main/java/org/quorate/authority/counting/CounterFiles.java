@@ -57,6 +57,7 @@ public final class CounterFiles {
   private final @Nullable Path besideKeys;
   private final Consumer<Throwable> onFatal;
   private final Optional<RevocationsHead> revocations;
+  private final NotYetNotes notYet;
   private final CheckpointFile sums;
   private final DiskWatch disk = new DiskWatch();
 
@@ -68,12 +69,24 @@ public final class CounterFiles {
     this.besideKeys = besideKeys;
     this.onFatal = onFatal;
     sums = new CheckpointFile(self, checkpointFile());
+    notYet = new NotYetNotes(self.definition(), folder.path(), besideKeys);
     revocations =
         Optional.ofNullable(besideKeys).map(keys -> new RevocationsHead(self.manifest(), keys));
   }
 
   Path folder() {
     return folder.path();
+  }
+
+  NotYetNotes notYet() {
+    return notYet;
+  }
+
+  /** Call it before a head is saved. */
+  void noteHead(SignedHead head) {
+    if (head.size() > 1) {
+      orHalt(notYet::logHasBegun);
+    }
   }
 
   DiskWatch disk() {

@@ -57,7 +57,7 @@ public final class Erasure {
         AuthorityKeyring.erase(keyFile);
       }
       counterFiles.deleteCheckpoint();
-      new JournalRoutes(self, folder.path()).delete();
+      new JournalRoutes(self, counterFiles).delete();
     }
   }
 

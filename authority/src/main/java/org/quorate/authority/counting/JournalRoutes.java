@@ -2,7 +2,6 @@ package org.quorate.authority.counting;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -12,16 +11,21 @@ import java.util.stream.IntStream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Overloaded;
 import org.quorate.base.Require;
+import org.quorate.election.NotYetNote;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
 import org.quorate.protocol.journal.JournalAuthor;
+import org.quorate.protocol.journal.JournalReply;
 import org.quorate.protocol.journal.JournalRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A counter's service to the registrars. A store that is full or fails never stops the counter. */
+/**
+ * Serves the registrars' journals, and what they show of the log. A store that is full or fails
+ * never stops the counter.
+ */
 public final class JournalRoutes implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JournalRoutes.class);
   private static final Duration RETRY = Duration.ofSeconds(5);
@@ -29,17 +33,19 @@ public final class JournalRoutes implements AutoCloseable {
   private final Authority self;
   private final Set<Pin> replicas;
   private final List<JournalStore> stores;
+  private final NotYetNotes notYet;
 
   /** It opens no file until it is asked. */
-  public JournalRoutes(Authority self, Path data) {
+  public JournalRoutes(Authority self, CounterFiles files) {
     this.self = self;
+    notYet = files.notYet();
     replicas =
         self.definition().replicas().stream()
             .map(replica -> Pin.of(replica.pin()))
             .collect(Collectors.toSet());
     stores =
         IntStream.rangeClosed(1, self.definition().registrars())
-            .mapToObj(k -> new JournalStore(self.manifest(), data, k))
+            .mapToObj(k -> new JournalStore(self.manifest(), files.folder(), k))
             .toList();
   }
 
@@ -48,6 +54,28 @@ public final class JournalRoutes implements AutoCloseable {
         JournalRequest.PATH,
         request ->
             CompletableFuture.supplyAsync(() -> answer(request), Thread::startVirtualThread));
+    routes.get(
+        NotYetNote.NO_LOG_PATH,
+        _ -> CompletableFuture.supplyAsync(this::showNoLog, Thread::startVirtualThread));
+  }
+
+  private Response showNoLog() {
+    try {
+      noteAmendments(stores);
+      return notYet.showNoLog();
+    } catch (UncheckedIOException e) {
+      return Response.busy(RETRY, "this authority cannot read the register's journal just now");
+    }
+  }
+
+  private void noteAmendments(List<JournalStore> some) {
+    try {
+      if (some.stream().anyMatch(JournalStore::hasAmendments)) {
+        notYet.amendmentIsStored();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Response answer(Request request) {
@@ -60,7 +88,13 @@ public final class JournalRoutes implements AutoCloseable {
               self.number(),
               replicas.contains(request.caller().pin()),
               request.body());
-      return Response.ok(stores.get(registrar - 1).answer(asked).encode());
+      JournalStore store = stores.get(registrar - 1);
+      JournalReply reply = store.answer(asked);
+      noteAmendments(List.of(store));
+      Response answer = Response.ok(reply.encode());
+      return notYet.showsNoAmendment()
+          ? answer.withHeader(NotYetNote.NO_AMENDMENT_HEADER, "1")
+          : answer;
     } catch (IllegalArgumentException e) {
       return Response.text(422, String.valueOf(e.getMessage()));
     } catch (Overloaded | UncheckedIOException e) {

@@ -54,7 +54,8 @@ final class LaterDeadlines {
   }
 
   void addTo(Routes routes) {
-    routes.get(SignatureList.PATH, _ -> (closed ? CLOSED : list()).now());
+    routes.get(SignatureList.PATH, _ -> (closed ? CLOSED : list(logsDeadline)).now());
+    routes.get(SignatureList.EVERY, _ -> list(self.definition().closes()).now());
     routes.post(
         SignatureList.PATH,
         post ->
@@ -110,10 +111,10 @@ final class LaterDeadlines {
   }
 
   /** All, since it may be the only counter that a signer reached. A long list loses its start. */
-  private Response list() {
-    List<ExtensionSignature> backed = held().backedAfter(logsDeadline);
+  private Response list(Instant after) {
+    List<ExtensionSignature> backed = held().backedAfter(after);
     Stream<ExtensionSignature> others =
-        held().after(logsDeadline).stream().filter(one -> !backed.contains(one));
+        held().after(after).stream().filter(one -> !backed.contains(one));
     return SignatureList.encode(Stream.concat(others, backed.stream()).toList());
   }
 

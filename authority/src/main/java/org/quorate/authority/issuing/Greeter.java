@@ -57,7 +57,7 @@ record Greeter(
 
   private Response greeting(int member, boolean reading) {
     Ticket ticket =
-        Ticket.issue(self.manifest(), self.number(), self.secrets(), member, door.arrival());
+        Ticket.issue(self.manifest(), self.number(), self.secrets(), member, arrival(member));
     Response reply =
         Response.ok(new Greeting(ticket, peers.namedTo(self.number()), hours.extension()).encode())
             .withHeader("cache-control", "no-store");
@@ -68,6 +68,16 @@ record Greeter(
       reply = reply.withHeader(Greeting.HOURS_GAP_HEADER, Integer.toString(gap));
     }
     return reading && Sockets.areShort() ? reply.thenClose() : reply;
+  }
+
+  /**
+   * A new code that was asked for in time may reach its member after the deadline, and her old one
+   * is then revoked. So a spare may start throughout the grace period.
+   */
+  private long arrival(int member) {
+    return member >= self.definition().members() && hours.phase() == VotingHours.Phase.GRACE
+        ? hours.closes().toEpochMilli() - 1
+        : door.arrival();
   }
 
   /** It checks the proof, or one lying replica could spoil her hello. */

@@ -45,6 +45,9 @@ final class JournalTerm {
 
     int open;
 
+    /** Whether it gets nothing until the term's first transaction is stored. */
+    boolean waits;
+
     Follower(int authority, long next) {
       this.authority = authority;
       this.next = next;
@@ -63,6 +66,8 @@ final class JournalTerm {
   private boolean leftOneOut;
 
   /**
+   * Sends nothing yet.
+   *
    * @param size that of the adopted chain
    * @param grants the replies to the claim, by authority
    */
@@ -76,9 +81,13 @@ final class JournalTerm {
     this.claim = claim;
     this.chain = chain;
     this.size = size;
+    long witnesses = grants.values().stream().filter(JournalReply::isWitness).count();
+    boolean witnessesSuffice = witnesses >= JournalKeeper.quorum(calls.definition());
     for (int j = 1; j <= calls.authorities(); j++) {
       JournalReply grant = grants.get(j);
       followers.add(new Follower(j, 1 + (grant == null ? size : Math.min(size, grant.size()))));
+      // An emptied store may have forgotten a later term, so it must not help to begin this one.
+      followers.getLast().waits = witnessesSuffice && (grant == null || !grant.isWitness());
     }
   }
 
@@ -112,13 +121,22 @@ final class JournalTerm {
       take(late);
     }
     for (Follower follower : followers) {
-      if (follower.open < MOST_OPEN) {
+      if (follower.open < MOST_OPEN && !follower.waits) {
         send(follower);
       }
     }
     int quorum = JournalKeeper.quorum(calls.definition());
     run(() -> holders() >= quorum, calls.patience());
-    return holders() >= quorum;
+    if (holders() < quorum) {
+      return false;
+    }
+    for (Follower follower : followers) {
+      if (follower.waits) {
+        follower.waits = false;
+        send(follower);
+      }
+    }
+    return true;
   }
 
   /** Goes on with those that lack some of the chain, for so long at most. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ import org.quorate.tlog.Hash;
  *   <li>It writes only in a term that it has claimed itself, and that a quorum of witnesses has
  *       granted. It also waits a little for the rest.
  *   <li>It adopts the newest chain that any of them shows, and stores one transaction of its own
- *       before it trusts that chain.
+ *       before it trusts that chain. Only then does it refill the authorities that are empty.
  *   <li>The cache gets a transaction only once a quorum has stored it.
  *   <li>After an append that failed, the term is over.
  * </ol>
@@ -86,12 +87,11 @@ public final class JournalWriter implements AutoCloseable {
   /** An empty authority is refilled by a new claim, which a liar must not force more often. */
   private static final Duration BETWEEN_REFILLS = Duration.ofSeconds(10);
 
-  private static final SecureRandom RANDOM = new SecureRandom();
-
   private final JournalKey key;
   private final JournalCalls calls;
   private final JournalCache cache;
   private final InstantSource clock;
+  private final RandomGenerator random;
   private final int quorum;
 
   /** What follows the cache in this writer's chain, and is not yet known to be stored. */
@@ -115,13 +115,29 @@ public final class JournalWriter implements AutoCloseable {
       JournalCache cache,
       InstantSource clock,
       Duration patience) {
-    JournalKey own = new JournalKey(manifest, registrar, secret);
-    this.key = own;
+    this(
+        new JournalKey(manifest, registrar, secret),
+        network,
+        cache,
+        clock,
+        new SecureRandom(),
+        patience);
+  }
+
+  JournalWriter(
+      JournalKey key,
+      Network network,
+      JournalCache cache,
+      InstantSource clock,
+      RandomGenerator random,
+      Duration patience) {
+    this.key = key;
+    this.random = random;
     this.calls =
-        new JournalCalls(own.author(), network, (request, j) -> request.sign(own, j), patience);
+        new JournalCalls(key.author(), network, (request, j) -> request.sign(key, j), patience);
     this.cache = cache;
     this.clock = clock;
-    this.quorum = JournalKeeper.quorum(manifest.definition());
+    this.quorum = JournalKeeper.quorum(calls.definition());
   }
 
   /** Brings the cache up to date. It claims a term only if the authorities disagree. */
@@ -220,7 +236,7 @@ public final class JournalWriter implements AutoCloseable {
     cacheEnd().ifPresent(end -> highestTerm = Math.max(highestTerm, end.term()));
     for (int tries = 1; ; tries++) {
       long second = Math.max(clock.instant().getEpochSecond(), (highestTerm >> RANDOM_BITS) + 1);
-      long wanted = (second << RANDOM_BITS) | RANDOM.nextInt(1 << RANDOM_BITS);
+      long wanted = (second << RANDOM_BITS) | random.nextInt(1 << RANDOM_BITS);
       highestTerm = wanted;
       TermClaim claim = TermClaim.sign(key, wanted);
       SortedMap<Integer, JournalReply> grants =
@@ -272,13 +288,20 @@ public final class JournalWriter implements AutoCloseable {
       requireAllBut(without, grants.keySet());
     } else if (isBehindCache(end)) {
       throw new JournalLost("The authorities lack changes that this register has.");
-    } else if (!isEnough(grants.values())
-        && !(cache.size() == 0 && rest.get().stream().allMatch(Transaction::isEmpty))) {
+    } else if (!isEnough(grants.values()) && !hasNotBegun(grants.values(), rest.get())) {
       throw new JournalLost(
           "Only %d of the authorities that answered have the register's journal, and %d must."
               .formatted(witnesses(grants.values()), quorum));
     }
     return rest.get();
+  }
+
+  /** A few witnesses of nothing may be all that a first claim reached, or may only be behind. */
+  private boolean hasNotBegun(Collection<JournalReply> grants, List<Transaction> chain)
+      throws IOException {
+    return cache.size() == 0
+        && chain.stream().allMatch(Transaction::isEmpty)
+        && (witnesses(grants) == 0 || grants.size() == calls.authorities());
   }
 
   private boolean isBehindCache(Optional<TransactionHeader> end) throws IOException {

@@ -16,6 +16,9 @@ public final class SignatureList {
   /** Counters and workers answer a GET with their list, and take a POST of one signature. */
   public static final String PATH = "/extension/signatures";
 
+  /** Counters answer a GET with those on deadlines that their log has reached, too. */
+  public static final String EVERY = "/extension/every-signature";
+
   /** Counters and workers take a POST of a whole extension. */
   public static final String WHOLE = "/extension";
 

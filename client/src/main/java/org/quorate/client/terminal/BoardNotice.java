@@ -20,7 +20,7 @@ import org.quorate.protocol.line.CastingLimits;
 public final class BoardNotice {
   private static final Duration PATIENCE = Duration.ofMillis(CastingLimits.GIVE_UP);
 
-  /** A late start that was given a moment ago takes less than this to show. */
+  /** A board that has just started late takes less than this to begin its log. */
   private static final Duration SECOND_LOOK = Duration.ofSeconds(1);
 
   /** It says nothing of whether she has voted. */
@@ -30,8 +30,7 @@ public final class BoardNotice {
     public NotRunning() {
       super(
           "the board is not running, so it can neither take a ballot nor show one: its replicas began late with no log,"
-              + " or on copied folders. Tell the organiser. If the board has never run, each replica's"
-              + " operator runs `quorate replica start-late`.");
+              + " or on copied folders. Tell the organiser.");
     }
   }
 

@@ -42,10 +42,10 @@ final class Backups {
           Thread.sleep(3000);
           e.voters.arriving(false);
           e.expectRefusal("status --election election", "joining");
-          e.require(exporting("stale"));
+
           e.expectRefusal(restoring(quorum.getFirst(), "refused", "stale"), "entries");
           e.require("mirror election --replicas --saved --out fresh");
-          e.require(exporting("fresh"));
+
           e.require(
               e.replicas().stream().map(r -> restoring(r, "new", "fresh")).toArray(String[]::new));
           e.kill(e.replicas());
@@ -109,13 +109,8 @@ final class Backups {
     return both(e.replicas(), e.authorities(1, 2, 3, 4, 5));
   }
 
-  /** The registrar's step before a restore. */
-  static String exporting(String mirror) {
-    return "roll export --election election --secret roll.secret --out amendments --from " + mirror;
-  }
-
   private static String restoring(Machine replica, String folder, String mirror) {
-    return "replica restore%s --data %s/%s --from %s --amendments amendments"
+    return "replica restore%s --data %s/%s --from %s "
         .formatted(replica.own(), replica, folder, mirror);
   }
 }

@@ -106,8 +106,8 @@ final class DiskFaults {
     e.require("mirror election --replicas --out backup");
     runEmpty(e, e.replicas(), "lost");
     e.each(e.replicas(), machine -> machine.moveDataTo("empty"));
-    e.require(Backups.exporting("backup"));
-    String stopped = " --amendments amendments --without replica-1,replica-2,replica-3,replica-4";
+
+    String stopped = " --without replica-1,replica-2,replica-3,replica-4";
     e.require(
         e.replicas().stream()
             .map(
@@ -132,7 +132,9 @@ final class DiskFaults {
           }
           Thread.sleep(5000);
           e.expectRefusal("status --election election", "joining");
-          e.expectRefusal("replica start-late --yes" + some.getFirst().own(), "entries");
+          Machine first = some.getFirst();
+          e.expectRefusal(
+              "replica restore --yes%s --data %s/refused".formatted(first.own(), first), "entries");
           e.kill(some);
         });
   }

@@ -87,7 +87,7 @@ final class GreedyLiars {
     succeeds(e, "mirror election --replicas --saved --out saved");
     succeeds(
         e,
-        "replica restore%s --data replica-1/new --from saved --registrar-file-lost --without %s"
+        "replica restore%s --data replica-1/new --from saved --without registrar,%s"
             .formatted(
                 e.replicas(1).getFirst().own(),
                 "replica-2,replica-5,replica-8,replica-10,authority-2,authority-4,authority-6"));

@@ -96,7 +96,6 @@ class LiveCommandsTest {
     Object[] restore = {
       "replica",
       "restore",
-      "--registrar-file-lost",
       "--election",
       election,
       "--keys",

@@ -48,7 +48,6 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
-import org.quorate.replica.worker.LateStart;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Receipt;
 
@@ -122,12 +121,13 @@ class ForkTest {
                   moved,
                   Set.of(beyond.address(), beyond.peerAddress())));
       Path data = folder.resolve("side-" + honest + "-replica-" + replica);
-      keep(
+      ReplicaNode node =
           ReplicaNode.start(
               new ReplicaNode.Config(
                   election.folder(), keys, data, ReplicaPart.WHOLE, Clock.systemUTC(), null),
-              new StandInAuthorities(side, manifest.definition())));
-      new LateStart(manifest, replica, side).grant();
+              new StandInAuthorities(side, manifest.definition()));
+      keep(node);
+      node.beginLog();
     }
   }
 

@@ -12,8 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.quorate.base.Require;
-import org.quorate.client.orders.AmendmentList;
-import org.quorate.client.orders.LogMarks;
+import org.quorate.client.orders.AmendmentGroup;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.client.posting.LookUps;
 import org.quorate.client.reading.LastEntries;
@@ -33,6 +32,14 @@ import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
+import org.quorate.protocol.journal.Contents;
+import org.quorate.protocol.journal.JournalKeeper;
+import org.quorate.protocol.journal.JournalKey;
+import org.quorate.protocol.journal.JournalReply;
+import org.quorate.protocol.journal.JournalRequest;
+import org.quorate.protocol.journal.TermClaim;
+import org.quorate.protocol.journal.Transaction;
+import org.quorate.protocol.journal.TransactionHeader;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchAck;
@@ -199,26 +206,7 @@ final class BoardDecoders extends Samples {
             manifest.definition().with(Term.REGISTRARS, 1),
             List.of(election.secrets(1), election.secrets(2), election.secrets(3)));
     MemberKey registrar = amendable.key(amendable.manifest().definition().registrarIndex(1));
-    canonical(
-        "amendment-list",
-        new AmendmentList(
-            1,
-            Optional.of(new TreeHead(9, Merkle.EMPTY)),
-            List.of(7L),
-            List.of(new AmendmentList.Signed(new Amendment(1, 6), true, noise(64)))),
-        list -> list.encode(amendable.manifest(), registrar),
-        input -> AmendmentList.decode(amendable.manifest(), amendable, input));
-    canonical(
-        "amendment-list-3",
-        new AmendmentList(
-            1,
-            Optional.empty(),
-            List.of(
-                new AmendmentList.Signed(
-                    new Amendment(Amendment.NONE, 6), false, noise(64), Optional.empty(), true))),
-        list -> list.encode(amendable.manifest(), registrar),
-        input -> AmendmentList.decode(amendable.manifest(), amendable, input));
-    canonical("log-mark", 7L, mark -> LogMarks.encode(mark).body(), LogMarks::decode);
+    journal(amendable, registrar);
     canonical("tail", new Tail(7, List.of(noise(40), noise(3))), Tail::encode, Tail::decode);
     canonical(
         "standing",
@@ -242,5 +230,39 @@ final class BoardDecoders extends Samples {
                 0)
             .encode(),
         Feed::decode);
+  }
+
+  private void journal(Rehearsal amendable, MemberKey registrar) {
+    JournalKey key = new JournalKey(amendable.manifest(), registrar, noise(32));
+    byte[] entry = new Amendment(1, 6).encode(List.of(noise(64)));
+    Contents contents = new Contents(List.of(entry), List.of(new Amendment(2, 7, true)), noise(9));
+    Transaction first = Transaction.sign(key, 5, 1, TransactionHeader.START, Contents.NONE);
+    Transaction second = Transaction.sign(key, 5, 2, first.header().hash(), contents);
+    TermClaim claim = TermClaim.sign(key, 5);
+    add("journal-transaction", second.encode(), input -> Transaction.claimed(input).open(key));
+    add(
+        "journal-append",
+        new JournalRequest.Append(claim, List.of(first, second)).sign(key, 2),
+        input -> JournalRequest.decode(key.author(), 2, false, input));
+    add(
+        "journal-read",
+        JournalRequest.unsigned(1, new JournalRequest.Read(3)),
+        input -> JournalRequest.decode(key.author(), 2, true, input));
+    canonical(
+        "journal-reply",
+        new JournalReply(
+            JournalReply.Result.GAP,
+            true,
+            Optional.of(claim),
+            Optional.of(second.header()),
+            List.of(first)),
+        JournalReply::encode,
+        input -> JournalReply.decode(key.author(), input));
+    add("journal-record", first.encode(), input -> new JournalKeeper(1 << 20).replay(input, 0));
+    canonical(
+        "amendment-group",
+        List.of(entry, entry),
+        entries -> AmendmentGroup.request(entries).body(),
+        AmendmentGroup::decode);
   }
 }

@@ -69,9 +69,8 @@ record Shortfalls(Definition definition, List<Node> authorities, List<Node> repl
       problems.add(whyNoOrder());
       if (isVouchedFor(State.JOINING)) {
         problems.add(
-            "Replicas began late with no log, or on copied folders. If the board has never run, each"
-                + " one's operator runs `quorate replica start-late`. If its data is lost or old, see"
-                + " `quorate replica restore`.");
+            "Replicas began late with no log, or on copied folders. Start every node. If that"
+                + " does not help, each replica's operator runs `quorate replica restore`.");
       }
     }
     int threshold = definition.threshold();

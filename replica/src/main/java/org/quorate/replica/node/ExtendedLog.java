@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
 import org.quorate.client.reading.CertifiedLog;
@@ -28,7 +29,7 @@ import org.quorate.tlog.TreeHead;
  */
 final class ExtendedLog {
   private final TailRules rules;
-  private final CertifiedLog certified;
+
   private final Frontier tree;
   private final List<byte[]> tail = new ArrayList<>();
 
@@ -40,12 +41,11 @@ final class ExtendedLog {
 
   ExtendedLog(TailRules rules) throws IOException {
     this.rules = rules;
-    certified = rules.log();
-    tree = certified.frontier();
+    tree = rules.frontier();
   }
 
-  CertifiedLog certified() {
-    return certified;
+  Optional<CertifiedLog> certified() {
+    return rules.log();
   }
 
   List<byte[]> tail() {
@@ -71,6 +71,10 @@ final class ExtendedLog {
     return new CredentialStates(closed, now.voted(), now.revoked(), now.activated());
   }
 
+  Instant deadline() throws IOException {
+    return rule().deadline();
+  }
+
   private LogRule rule() throws IOException {
     if (loaded == null) {
       loaded = rules.rule();
@@ -85,9 +89,9 @@ final class ExtendedLog {
 
   /** Tells whether this log is that head's, or extends it. */
   boolean holds(TreeHead head) throws IOException {
-    long past = head.size() - certified.size();
+    long past = head.size() - rules.size();
     return head.size() <= size()
-        && head.root().equals(past > 0 ? roots.get((int) past - 1) : certified.root(head.size()));
+        && head.root().equals(past > 0 ? roots.get((int) past - 1) : rules.root(head.size()));
   }
 
   /**

@@ -2,7 +2,6 @@ package org.quorate.replica.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,12 +14,12 @@ import org.quorate.base.Futures;
 import org.quorate.base.Overloaded;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.BoardProbe;
-import org.quorate.client.orders.LogMarks;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.consensus.Timing;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
+import org.quorate.net.Network;
 import org.quorate.net.NodeFault;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -38,13 +37,13 @@ import org.quorate.replica.sequencer.StartPermit;
 import org.quorate.replica.sequencer.StretchMessage;
 import org.quorate.replica.sequencer.TlogHeads;
 import org.quorate.replica.sequencer.Witnesses;
-import org.quorate.replica.worker.LateStart;
 import org.quorate.replica.worker.Ordering;
 import org.quorate.replica.worker.PeerPorts;
 import org.quorate.replica.worker.PeerProtocol;
 import org.quorate.replica.worker.Replica;
 import org.quorate.replica.worker.SequencerPaths;
 import org.quorate.replica.worker.SharedCall;
+import org.quorate.replica.worker.Worker;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
 import org.slf4j.LoggerFactory;
@@ -78,7 +77,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final StretchesUnderWay stretchesUnderWay = new StretchesUnderWay();
   private final WillingAuthorities willing = new WillingAuthorities();
   private final Sequencer sequencer;
-  private final long firstMark = new SecureRandom().nextLong(1L << 62);
+
   private final SharedCall<Long> sizePoll;
   private final SequencerProbe probe;
 
@@ -117,7 +116,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
             replica.onFatal());
     if (sequencer.status().joining()) {
       LoggerFactory.getLogger(LocalSequencer.class)
-          .warn("replica {} is joining: {}", peers.self(), LateStart.JOINING.cause());
+          .warn("replica {} is joining: {}", peers.self(), Worker.JOINING.cause());
     }
 
     probe = new SequencerProbe(replica, sequencer::orders, sequencer::understands);
@@ -230,7 +229,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                 PeerProtocol.FEED,
                 2,
                 (_, asked) -> feed(asked[0], asked[1]).thenApply(this::answer))));
-    routes.get(paths.of(SequencerPaths.MARK), own(_ -> mark().thenApply(LogMarks::encode)));
+
     routes.get(paths.of(PeerProtocol.STATUS), own(_ -> status().thenApply(Response::json)));
     routes.post(
         SequencerPaths.WILLING,
@@ -241,13 +240,6 @@ final class LocalSequencer implements Ordering, AutoCloseable {
                 (_, call) ->
                     willing((int) call[0], call[1], new WillingSpans.Span(call[2], call[3]))
                         .thenApply(spans -> Response.text(200, spans.text())))));
-    routes.post(
-        paths.of(PeerProtocol.START),
-        own(
-            _ -> {
-              permit.grant();
-              return DONE.now();
-            }));
     routes.get(
         paths.of(SequencerPaths.STANDING), _ -> Response.ok(sequencer.standing().encode()).now());
     routes.get(
@@ -271,6 +263,15 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   /** The sequencer is not ready until this poll has run. */
   WitnessPoll witnessPoll(Manifest manifest, Directory network, Map<Endpoint, Handler> local) {
     return new WitnessPoll(manifest, network, peers, local, witnesses, sequencer::isUnderWay);
+  }
+
+  MissedOpening missedOpening(Definition definition, Network network) {
+    return new MissedOpening(
+        definition, network, () -> !permit.isGranted() && sequencer.committedSize() <= 1, permit);
+  }
+
+  void beginLog() {
+    permit.grant();
   }
 
   /** What it has yet to store if every member votes. */
@@ -301,7 +302,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
           Health.joining(
               "it was restored, and a quorum goes on without that. Start it on an empty folder");
       case DAMAGED -> Health.damaged("its disk has lost history that no peer has sent yet");
-      case JOINING -> LateStart.JOINING;
+      case JOINING -> Worker.JOINING;
       case BEHIND_A_WITNESS -> lacks(Objects.requireNonNull(facts.lacking()));
       case AWAITING_AUTHORITIES ->
           Health.of(
@@ -345,11 +346,6 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   @Override
   public CompletableFuture<Sequencer.Status> status() {
     return CompletableFuture.completedFuture(sequencer.status());
-  }
-
-  @Override
-  public CompletableFuture<Long> mark() {
-    return CompletableFuture.completedFuture(firstMark + sequencer.committedSize());
   }
 
   @Override

@@ -31,9 +31,15 @@ import org.quorate.tlog.TreeHead;
 final class OldBoard {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  /** What a node has past the copy may be amendments, which her newest list would put back. */
-  private static final String OLD_LIST =
-      " If a registrar's list is from a backup, have her export one from her newest file.";
+  /** A node has seen a log that the copy does not hold. */
+  static final class HeadNotHeld extends IllegalArgumentException {
+    final transient TreeHead head;
+
+    HeadNotHeld(TreeHead head, String message) {
+      super(message);
+      this.head = head;
+    }
+  }
 
   private final Definition definition;
   private final SequencerPaths paths;
@@ -108,7 +114,7 @@ final class OldBoard {
     for (var one : standings.entrySet()) {
       TreeHead committed = one.getValue().committed();
       if (survey.believes(one.getKey()) && !copy.holds(committed)) {
-        throw lacks(one.getKey(), committed.size());
+        throw new HeadNotHeld(committed, lacks(one.getKey(), committed.size()));
       }
     }
     for (var one : workersClaim.entrySet()) {
@@ -117,16 +123,16 @@ final class OldBoard {
       SequencerStanding its = standings.get(one.getKey());
       long held = its == null ? copied : Math.max(copied, its.committed().size());
       if (survey.believes(one.getKey()) && one.getValue() > held) {
-        throw lacks(one.getKey(), one.getValue());
+        throw new IllegalArgumentException(lacks(one.getKey(), one.getValue()));
       }
     }
     for (var one : standings.entrySet()) {
       TreeHead shown = one.getValue().witnessed();
       if (survey.believes(one.getKey()) && !copy.holds(shown)) {
-        throw new IllegalArgumentException(
+        throw new HeadNotHeld(
+            shown,
             "%s says that it has been shown a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from a mirror or from a replica that is down. If the nodes that are down saved no such log, it lies: name it in --disbelieve."
-                    .formatted(one.getKey(), shown.size(), copied)
-                + OLD_LIST);
+                .formatted(one.getKey(), shown.size(), copied));
       }
     }
     requireNewRounds(standings);
@@ -157,10 +163,10 @@ final class OldBoard {
   /** Going on from an older head would drop receipted ballots, and be a fork for every counter. */
   private void requireHeld(String node, SignedHead head) throws IOException {
     if (!copy.holds(head.head())) {
-      throw new IllegalArgumentException(
+      throw new HeadNotHeld(
+          head.head(),
           "%s knows a certified log of %d entries, which this copy of %d does not hold. Restoring it would lose ballots that have receipts. If the board still has a quorum, start this replica on an empty folder instead. If not, use a newer copy: `quorate mirror --replicas --saved` reads any replica that still runs."
-                  .formatted(node, head.size(), copied)
-              + OLD_LIST);
+              .formatted(node, head.size(), copied));
     }
   }
 
@@ -173,11 +179,9 @@ final class OldBoard {
     }
   }
 
-  private IllegalArgumentException lacks(String node, long size) {
-    return new IllegalArgumentException(
-        "%s says that it has committed a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from `quorate mirror --replicas --saved`. If that gets no more from it, they are lost or it lies: name it in --disbelieve."
-                .formatted(node, size, copied)
-            + OLD_LIST);
+  private String lacks(String node, long size) {
+    return "%s says that it has committed a log of %d entries, which this copy of %d does not hold. They may have receipts. Use a newer copy, from `quorate mirror --replicas --saved`. If that gets no more from it, they are lost or it lies: name it in --disbelieve."
+        .formatted(node, size, copied);
   }
 
   /** Votes of an earlier run in the same rounds would let one liar split the restored board. */

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import org.quorate.base.ByteReader;
 import org.quorate.base.Json;
 import org.quorate.client.health.BoardProbe;
-import org.quorate.client.orders.LogMarks;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
@@ -104,11 +103,6 @@ final class RemoteSequencer implements Ordering {
   public CompletableFuture<Sequencer.Status> status() {
     return call(Request.get(paths.of(PeerProtocol.STATUS)))
         .thenApply(json -> Json.read(json, Sequencer.Status.class));
-  }
-
-  @Override
-  public CompletableFuture<Long> mark() {
-    return call(Request.get(paths.of(SequencerPaths.MARK))).thenApply(LogMarks::decode);
   }
 
   @Override

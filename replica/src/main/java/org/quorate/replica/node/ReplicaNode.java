@@ -98,6 +98,8 @@ public final class ReplicaNode implements AutoCloseable {
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
 
+  private @Nullable LocalSequencer ownSequencer;
+
   private ReplicaNode() {}
 
   /** Returns once it listens. It catches up by itself, and answers voters only when it has. */
@@ -193,6 +195,7 @@ public final class ReplicaNode implements AutoCloseable {
       storage = both(storage, sequencer::trouble);
       toCome.add(() -> sequencer.bytesToCome(manifest.definition().members()));
       ordering = sequencer;
+      ownSequencer = sequencer;
       witnesses = own(sequencer.witnessPoll(manifest, network, ownWorkers));
     } else {
       contact.followSequencer();
@@ -253,6 +256,19 @@ public final class ReplicaNode implements AutoCloseable {
                     contact.watching(address, routes))));
     if (witnesses != null) {
       witnesses.start();
+    }
+    if (ownSequencer != null) {
+      own(ownSequencer.missedOpening(manifest.definition(), network)).ask();
+    }
+  }
+
+  /**
+   * Lets its sequencer, if it has one, begin the log without asking the authorities. Only for the
+   * program that has just made the election, as a drill has: after lost disks it begins a second.
+   */
+  public void beginLog() {
+    if (ownSequencer != null) {
+      ownSequencer.beginLog();
     }
   }
 

@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
@@ -46,13 +48,15 @@ public final class ReplicaRestore {
   private static final int THREADS = 4;
 
   /**
-   * What a replica is restored from. All replicas need the same copy, amendments and era.
+   * What a replica is restored from. All replicas need the same copy and era.
    *
    * @param election the election's folder
+   * @param copy null for a board that has taken no ballot
    * @param era raises the round that the board goes on from, above an earlier restore's
+   * @param say is told what the restored log gains and lacks
    */
   public record Order(
-      Path election, int replica, PublicRecord copy, RegistrarsLists amendments, int era) {
+      Path election, int replica, @Nullable PublicRecord copy, int era, Consumer<String> say) {
     public Order {
       Require.that(
           era >= 0 && era <= RestoredLog.MAX_ERA, "the era is from 0 to " + RestoredLog.MAX_ERA);
@@ -100,29 +104,17 @@ public final class ReplicaRestore {
       if (!cutShort) {
         requireEmpty(folder.path());
       }
-      CertifiedLog certified = new HeadTracker(order.copy(), manifest, _ -> {}).refresh();
-      TailRules rules = new TailRules(manifest, order.election(), certified);
-      ExtendedLog log = new ExtendedLog(rules);
-      log.append(Tail.in(order.copy(), certified.size()));
-      List<byte[]> kept = survey.entriesAfter(log.frontier());
-      log.append(kept);
-      if (!kept.isEmpty()) {
-        order
-            .amendments()
-            .say()
-            .accept(
-                "Entries that the copy lacked, and that a counter had kept: %d."
-                    .formatted(kept.size()));
+      Optional<CertifiedLog> certified = Optional.empty();
+      List<byte[]> tail = List.of();
+      if (order.copy() != null) {
+        certified = Optional.of(new HeadTracker(order.copy(), manifest, _ -> {}).refresh());
+        tail = Tail.in(order.copy(), certified.get().size());
       }
-      long copied = log.size();
-      var lists =
-          order
-              .amendments()
-              .complete(log, rules, kept.isEmpty() ? certified.head().head() : log.head());
+      TailRules rules = new TailRules(manifest, order.election(), certified);
+      RestorePlan plan = RestorePlan.make(rules, tail, self, order.era(), survey);
+      plan.notes().forEach(order.say());
+      ExtendedLog log = plan.log();
       long round = RestoredLog.round(log.size(), order.era());
-      OldBoard old = new OldBoard(manifest, self, survey, log, copied, round);
-      var standings = old.check();
-      order.amendments().requireNewest(lists, manifest.definition(), survey);
       RestoreNote note = new RestoreNote(order.election(), manifest, self, survey);
       if (withSequencer) {
         note.requireLater(log.size(), order.era());
@@ -134,7 +126,7 @@ public final class ReplicaRestore {
               part, manifest.definition().replica(self), book.workers(self).size());
       announce.accept(
           "Retiring your old folder, if its sequencer runs. That stays so even if this stops or fails: then run it again.");
-      old.retireOwn(standings, withSequencer);
+      plan.old().retireOwn(plan.standings(), withSequencer);
       if (book.hasNotices()) {
         PendingFile.replace(folder.resolve(Directory.FILE), book.encode());
       }
@@ -185,11 +177,16 @@ public final class ReplicaRestore {
             batches.forEach(batch -> task.advance(batch.entries().size()));
           };
       // Batches follow the bundles, wherever the certified head lies, so equal logs restore alike.
-      CertifiedLog certified = log.certified();
-      long whole = certified.size() / Tile.WIDTH * Tile.WIDTH;
-      certified.read(0, whole, THREADS, one -> store(one.start(), one.entries()), inOrder);
+      long whole = 0;
       List<byte[]> rest = new ArrayList<>();
-      certified.read(whole, certified.size(), 1, Entries::entries, rest::addAll);
+      if (log.certified().isPresent()) {
+        CertifiedLog certified = log.certified().get();
+        whole = certified.size() / Tile.WIDTH * Tile.WIDTH;
+        certified.read(0, whole, THREADS, one -> store(one.start(), one.entries()), inOrder);
+        certified.read(whole, certified.size(), 1, Entries::entries, rest::addAll);
+      } else {
+        rest.add(manifest.encode());
+      }
       rest.addAll(log.tail());
       for (int at = 0; at < rest.size(); at += Tile.WIDTH) {
         inOrder.accept(store(whole + at, rest.subList(at, Math.min(rest.size(), at + Tile.WIDTH))));
@@ -200,7 +197,9 @@ public final class ReplicaRestore {
       }
     }
     for (Map.Entry<Integer, BundleFiles> worker : bundles.entrySet()) {
-      worker.getValue().writeHead(log.certified().head());
+      if (log.certified().isPresent()) {
+        worker.getValue().writeHead(log.certified().get().head());
+      }
       try (BatchStore store =
           new BatchStore(staging.resolve(ReplicaNode.workerFolder(worker.getKey())))) {
         store.put(lastBundle);

@@ -83,7 +83,7 @@ public final class TailCopy {
   private TreeHead update(Path folder, Runs offered) throws IOException {
     try (PublicRecord copy = PublicRecord.folder(folder)) {
       CertifiedLog log = new HeadTracker(copy, manifest, _ -> {}).refresh();
-      TailRules rules = new TailRules(manifest, folder, log);
+      TailRules rules = new TailRules(manifest, folder, Optional.of(log));
       Run longest = new Run(folder.resolve(Tail.FILE).toString(), new ExtendedLog(rules));
       longest.log().append(Tail.in(copy, log.size()));
       for (Run run : offered.under(rules)) {

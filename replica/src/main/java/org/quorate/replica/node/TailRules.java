@@ -3,6 +3,7 @@ package org.quorate.replica.node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.quorate.election.Progress;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
+import org.quorate.tlog.Frontier;
+import org.quorate.tlog.Hash;
+import org.quorate.tlog.Merkle;
 
 /**
  * What is needed to judge entries that follow a certified log. The roll and the log are read only
@@ -23,13 +27,18 @@ final class TailRules {
 
   private final Manifest manifest;
   private final Path election;
-  private final CertifiedLog log;
+  private final Optional<CertifiedLog> log;
   private final BitSet voted = new BitSet();
   private final SortedMap<Long, LogEvent> others = new TreeMap<>();
   private @Nullable ElectionFolder files;
 
-  /** {@code election} is a folder with the roll and the tables. */
-  TailRules(Manifest manifest, Path election, CertifiedLog log) {
+  /**
+   * Reads nothing yet.
+   *
+   * @param election a folder with the roll and the tables
+   * @param log empty if the entries follow the manifest alone
+   */
+  TailRules(Manifest manifest, Path election, Optional<CertifiedLog> log) {
     this.manifest = manifest;
     this.election = election;
     this.log = log;
@@ -39,13 +48,35 @@ final class TailRules {
     return manifest;
   }
 
-  CertifiedLog log() {
+  Optional<CertifiedLog> log() {
     return log;
+  }
+
+  /** The size of the log that the entries follow. */
+  long size() {
+    return log.map(CertifiedLog::size).orElse(1L);
+  }
+
+  /** A new tree that stands at the end of that log. */
+  Frontier frontier() throws IOException {
+    if (log.isPresent()) {
+      return log.get().frontier();
+    }
+    Frontier tree = new Frontier();
+    tree.append(Merkle.leaf(manifest.encode()));
+    return tree;
+  }
+
+  /** The root that it had at a size up to its own. */
+  Hash root(long size) throws IOException {
+    return log.isPresent() ? log.get().root(size) : frontier().root();
   }
 
   synchronized ElectionFolder files() throws IOException {
     if (files == null) {
-      log.read(1, log.size(), THREADS, entries -> entries, this::note);
+      if (log.isPresent()) {
+        log.get().read(1, size(), THREADS, entries -> entries, this::note);
+      }
       files = ElectionFolder.openAndCheck(election, Progress.NONE);
     }
     return files;
@@ -66,6 +97,6 @@ final class TailRules {
 
   /** A new copy of the log's rule, as it stands at the certified head. */
   synchronized LogRule rule() throws IOException {
-    return LogRule.restore(LogRule.Limits.of(files().definition()), log.size(), voted, others);
+    return LogRule.restore(LogRule.Limits.of(files().definition()), size(), voted, others);
   }
 }

@@ -10,7 +10,7 @@ public enum ReplicaState {
   RESTORED_ALONE,
   /** Its disk shows that it once held more, and peers have not yet sent that back. */
   DAMAGED,
-  /** Its folder is new or a copy, so it waits to be shown the log, or for a late start. */
+  /** Its folder is new or a copy, so it waits to be shown the log, or that none has begun. */
   JOINING,
   /** A witness has saved a head that its log lacks, though it has caught up with a quorum. */
   BEHIND_A_WITNESS,

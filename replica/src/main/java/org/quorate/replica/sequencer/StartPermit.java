@@ -6,7 +6,7 @@ import java.time.InstantSource;
 /**
  * Whether this process may vote for the board's first block. One that began after voting opened
  * cannot tell an election that never started from one whose disks were lost, so it may not, unless
- * its operator says so. The permit lives in memory alone. Thread-safe.
+ * the authorities show that no log has begun. The permit lives in memory alone. Thread-safe.
  */
 public final class StartPermit {
   private final Instant opens;
@@ -19,12 +19,12 @@ public final class StartPermit {
     this.granted = clock.instant().isBefore(opens);
   }
 
-  /** The operator's late start. */
+  /** Call it once it is known that no log has begun. */
   public void grant() {
     granted = true;
   }
 
-  boolean isGranted() {
+  public boolean isGranted() {
     return granted;
   }
 

@@ -13,13 +13,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.orders.LogMarks;
-import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.LastEntries;
 import org.quorate.client.reading.SavedRecord;
 import org.quorate.net.Endpoint;
@@ -33,12 +32,13 @@ import org.quorate.tlog.Frontier;
 import org.quorate.tlog.SignedHead;
 
 /**
- * Asks every worker and counter for the highest head that it has saved, before an operator begins a
- * log or goes on from a copy. A node that does not answer may be the one that remembers more, so
- * the survey fails unless the operator has named it.
+ * Asks every worker and counter for the highest head that it has saved, before an operator restores
+ * the board. A node that does not answer may be the one that remembers more, so the survey fails
+ * unless the operator has named it.
  */
 public final class HeadSurvey {
   private static final Duration BETWEEN_TRIES = Duration.ofSeconds(3);
+  private static final String REGISTRAR = "registrar";
   private static final Duration RETRY = Duration.ofMillis(200);
 
   /** Throws to refuse what the operator is about to do. */
@@ -76,7 +76,7 @@ public final class HeadSurvey {
     this.network = network;
     this.without = Set.copyOf(without);
     this.patience = patience;
-    requireNodes(without);
+    requireNodes(without.stream().filter(name -> !name.equals(REGISTRAR)).toList());
   }
 
   /** Names the replicas whose word on what they have committed is not to be heeded. */
@@ -101,10 +101,7 @@ public final class HeadSurvey {
   private Map<Endpoint, String> processes() {
     Definition definition = manifest.definition();
     AddressBook book = Directory.books(network, definition).get();
-    Map<Endpoint, String> all = new LinkedHashMap<>();
-    for (int j = 1; j <= definition.authorities().size(); j++) {
-      all.put(Endpoints.counter(definition, j), "authority-" + j);
-    }
+    Map<Endpoint, String> all = counters();
     for (int r = 1; r <= definition.replicas().size(); r++) {
       for (Endpoint worker : book.publicPorts(r)) {
         all.put(worker, "replica-" + r);
@@ -113,13 +110,33 @@ public final class HeadSurvey {
     return all;
   }
 
+  private Map<Endpoint, String> counters() {
+    Map<Endpoint, String> all = new LinkedHashMap<>();
+    for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
+      all.put(Endpoints.counter(manifest.definition(), j), "authority-" + j);
+    }
+    return all;
+  }
+
   public Network network() {
     return network;
   }
 
-  /** The {@link LogMarks} of the replicas that answer. */
-  public List<Long> marks() throws IOException {
-    return LogMarks.ask(new BoardQuery(manifest, network), patience);
+  /** Whether the operator lets a restore go on though the register's journal may be lost. */
+  public boolean goesWithoutRegistrar() {
+    return without.contains(REGISTRAR);
+  }
+
+  /**
+   * Asks each counter until it answers, and throws as {@link #run} does.
+   *
+   * @param isAnswer takes the authority's number and its reply
+   */
+  public void askCounters(Supplier<Request> question, BiPredicate<Integer, Response> isAnswer)
+      throws IOException {
+    Map<Endpoint, String> counters = counters();
+    List<String> names = List.copyOf(counters.values());
+    ask(() -> counters, question, (node, reply) -> isAnswer.test(names.indexOf(node) + 1, reply));
   }
 
   /** The entries that counters have kept, and prove to follow this log. */

@@ -3,7 +3,6 @@ package org.quorate.replica.worker;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.quorate.client.health.BoardProbe;
-import org.quorate.client.orders.LogMarks;
 import org.quorate.client.orders.WillingSpans;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
@@ -33,9 +32,6 @@ public interface Ordering {
   void syncsTake(long ms);
 
   CompletableFuture<Sequencer.Status> status();
-
-  /** See {@link LogMarks}. */
-  CompletableFuture<Long> mark();
 
   /** A size of this replica's log that holds every entry with a receipt. See {@code SizePoll}. */
   CompletableFuture<Long> confirmedSize();

@@ -35,9 +35,6 @@ public final class SequencerPaths {
   /** Worker to its sequencer: the milliseconds that a sync of its slow disk takes. */
   public static final String DISK = "/own/1/disk/";
 
-  /** Worker to its sequencer: the answer is its mark. */
-  public static final String MARK = "/own/1/mark";
-
   /** A header of a feed: the round of the latest restore, or 0. */
   public static final String RESTORED = "restored-round";
 

@@ -21,7 +21,7 @@
  *
  * <pre>
  * state       it votes  it takes ballots  it leaves for
- * joining     no        no                starting, on the operator's late start; abstaining, once a
+ * joining     no        no                starting, if no log has begun; abstaining, once a
  *                                         quorum of peers that are not joining has reported
  * damaged     no        no                starting, once peers have sent back what the disk lost
  * starting    no        no                abstaining, once it has reached what a quorum reports afresh

@@ -11,7 +11,6 @@ import org.quorate.client.reading.SavedRecord;
 import org.quorate.election.Progress;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.replica.node.RegistrarsLists;
 import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.replica.node.TailCopy;
 import org.quorate.replica.worker.HeadSurvey;
@@ -35,10 +34,10 @@ record SimRestore(SimElection election, SimLinks links, Path folder) {
       try (PublicRecord from = PublicRecord.at(copy.toString());
           Network own = links.new Host(one.replica, one.publicPort().pin())) {
         Path notes = election.copyManifest(folder.resolve("election-" + one.replica));
-        var lists = new RegistrarsLists(List.of(), false, _ -> {});
+
         var _ =
             ReplicaRestore.run(
-                new ReplicaRestore.Order(notes, one.replica, from, lists, 0),
+                new ReplicaRestore.Order(notes, one.replica, from, 0, _ -> {}),
                 one.part(),
                 dataOf(one),
                 new HeadSurvey(manifest, own, List.of(), Duration.ofSeconds(10)),

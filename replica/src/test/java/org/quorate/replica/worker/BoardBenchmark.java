@@ -173,11 +173,9 @@ public final class BoardBenchmark {
                 null,
                 CORES,
                 Fatal::stop);
-        var _ =
-            ReplicaNode.start(
-                config, new StandInAuthorities(network, election.folder().definition()));
+        ReplicaNode.start(config, new StandInAuthorities(network, election.folder().definition()))
+            .beginLog();
       }
-      new LateStart(election.folder().manifest(), replica, networks.getLast().getFirst()).grant();
     }
   }
 

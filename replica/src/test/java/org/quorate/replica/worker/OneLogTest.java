@@ -19,13 +19,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.orders.AmendmentPost;
+import org.quorate.client.orders.AmendmentGroup;
 import org.quorate.client.orders.ClosingOrder;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.client.reading.Proven;
-import org.quorate.net.HttpNetwork;
-import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.encoding.Label;
@@ -57,30 +55,21 @@ class OneLogTest {
     }
   }
 
-  private static void startLate(TestBoard board, int replica) throws Exception {
-    try (Network own = HttpNetwork.node(board.election.replicaKeys(replica).tls(), 1)) {
-      LateStart start = new LateStart(board.manifest, replica, own);
-      assertTrue(start.isNeeded());
-      LateStart.requireNoLog(board.survey());
-      start.grant();
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void aBoardThatLostItsDisksGivesNoReceiptAndSaysWhatToRun(int version) throws Exception {
     try (TestBoard board = new TestBoard(folder, 1, e -> e.version(version)).startAll()) {
       List<byte[]> ballots = board.ballots(0, 3);
       board.cast(ballots, 1, 1);
-      assertTrue(
-          assertThrows(IllegalStateException.class, () -> LateStart.requireNoLog(board.survey()))
-              .getMessage()
-              .contains("entries already"));
+      RestoreSteps steps = new RestoreSteps(board, 1, folder);
+      Exception refusal =
+          assertThrows(IllegalArgumentException.class, () -> steps.restoreWithNoCopy(1));
+      assertTrue(refusal.getMessage().contains("knows a certified log"), refusal.getMessage());
       restartEmpty(board);
       Request again = Request.post("/ballots", ballots.get(2));
       TestBoard.eventually(
           "it names the command",
-          () -> board.send(1, 1, again).join().text().contains("quorate replica start-late"));
+          () -> board.send(1, 1, again).join().text().contains("quorate replica restore"));
       // StartTest shows that joining replicas stay so, however long they run.
       for (int replica = 1; replica <= 4; replica++) {
         assertTrue(board.isJoining(replica));
@@ -99,7 +88,8 @@ class OneLogTest {
       assertEquals(200, board.ask(1, 1, order).status());
       restartEmpty(board);
       for (int replica = 1; replica <= 3; replica++) {
-        startLate(board, replica);
+        assertTrue(board.isJoining(replica));
+        board.beginSecondLog(replica);
       }
       assertEquals(List.of(1L), board.cast(ballots.subList(2, 3), 1, 1));
       assertEquals(409, board.ask(1, 1, order).status());
@@ -133,6 +123,11 @@ class OneLogTest {
     }
   }
 
+  private static boolean isLogged(BoardQuery board, byte[] amendment) throws IOException {
+    var outcomes = new AmendmentGroup(board, List.of(amendment)).post(TestBoard.PATIENCE);
+    return outcomes.getFirst().kind() == AmendmentGroup.Kind.LOGGED;
+  }
+
   private static boolean allHave(TestBoard board, long size) {
     return IntStream.rangeClosed(1, 4)
         .mapToObj(replica -> board.ask(replica, 1, Request.get("/checkpoint")).body())
@@ -162,16 +157,14 @@ class OneLogTest {
       assertEquals(422, board.ask(1, 1, Request.post("/amendments", forged)).status());
 
       board.cast(board.ballots(1, 2), 1, 1);
-      assertFalse(
-          new AmendmentPost(query, board.election.amendment(1, spare)).send(TestBoard.PATIENCE));
+      assertFalse(isLogged(query, board.election.amendment(1, spare)));
       byte[] replacement = board.election.amendment(0, spare);
-      assertTrue(new AmendmentPost(query, replacement).send(TestBoard.PATIENCE));
-      assertFalse(
-          new AmendmentPost(query, board.election.amendment(NONE, spare)).send(TestBoard.PATIENCE));
+      assertTrue(isLogged(query, replacement));
+      assertFalse(isLogged(query, board.election.amendment(NONE, spare)));
 
       board.stop(1);
       board.start(1, Clock.systemUTC());
-      assertTrue(new AmendmentPost(query, replacement).send(TestBoard.PATIENCE));
+      assertTrue(isLogged(query, replacement));
       Response revoked = board.ask(1, 1, Request.post("/ballots", board.ballot(0)));
       assertEquals(403, revoked.status());
       assertArrayEquals(replacement, Proven.decode(revoked.body()).entry());

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.base.PendingFile;
@@ -18,7 +20,6 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.replica.node.RegistrarsLists;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.replica.node.ReplicaRestore;
 import org.quorate.replica.node.TailCopy;
@@ -28,7 +29,10 @@ import org.quorate.tlog.TreeHead;
 
 /** The operators' steps in restoring a {@link TestBoard}. */
 record RestoreSteps(TestBoard board, int workers, Path folder, Duration patience) {
-  private static final RegistrarsLists NO_REGISTRAR = new RegistrarsLists(List.of(), true, _ -> {});
+  /** What the counters hold of the register, and who hears what the restore puts back. */
+  private record Journals(UnaryOperator<Network> stores, Consumer<String> say) {}
+
+  private static final Journals NO_REGISTRAR = new Journals(null, _ -> {});
 
   RestoreSteps(TestBoard board, int workers, Path folder) {
     this(board, workers, folder, TestBoard.PATIENCE);
@@ -81,11 +85,26 @@ record RestoreSteps(TestBoard board, int workers, Path folder, Duration patience
         1, ReplicaPart.WHOLE, folder.resolve("spare"), url, NO_REGISTRAR, 0, List.of(), 1, 2, 3, 4);
   }
 
-  /** Restores a spare folder of replica 1, with the registrar's lists. */
-  TreeHead restoreWith(Path mirror, RegistrarsLists lists, int... without) throws IOException {
+  /** Restores a spare folder of replica 1, on a network that stands in for the authorities. */
+  TreeHead restoreWith(
+      Path mirror, UnaryOperator<Network> journals, Consumer<String> say, int... without)
+      throws IOException {
     Path spare = folder.resolve("spare");
     return restore(
-        1, ReplicaPart.SEQUENCER, spare, mirror.toString(), lists, 0, List.of(), without);
+        1,
+        ReplicaPart.SEQUENCER,
+        spare,
+        mirror.toString(),
+        new Journals(journals, say),
+        0,
+        List.of(),
+        without);
+  }
+
+  /** Restores a spare folder of this replica to the manifest alone. */
+  TreeHead restoreWithNoCopy(int replica) throws IOException {
+    return restore(
+        replica, ReplicaPart.SEQUENCER, folder.resolve("spare"), null, NO_REGISTRAR, 0, List.of());
   }
 
   /** As if the replica's operator had to fetch the election folder again. */
@@ -115,23 +134,33 @@ record RestoreSteps(TestBoard board, int workers, Path folder, Duration patience
       ReplicaPart part,
       Path data,
       String mirror,
-      RegistrarsLists lists,
+      Journals journals,
       int era,
       List<String> disbelieved,
       int... without)
       throws IOException {
     List<String> absent =
-        Stream.concat(
-                IntStream.rangeClosed(1, 7).mapToObj(j -> "authority-" + j),
-                IntStream.of(without).mapToObj(r -> "replica-" + r))
-            .toList();
-    try (PublicRecord copy = PublicRecord.at(mirror);
+        new ArrayList<>(
+            Stream.concat(
+                    IntStream.rangeClosed(1, 7).mapToObj(j -> "authority-" + j),
+                    IntStream.of(without).mapToObj(r -> "replica-" + r))
+                .toList());
+    if (journals.stores() == null) {
+      absent.add("registrar");
+    }
+    try (PublicRecord copy = mirror == null ? null : PublicRecord.at(mirror);
         Network own = HttpNetwork.node(board.election.replicaKeys(replica).tls(), 1)) {
       return ReplicaRestore.run(
-          new ReplicaRestore.Order(board.election.folder().dir(), replica, copy, lists, era),
+          new ReplicaRestore.Order(
+              board.election.folder().dir(), replica, copy, era, journals.say()),
           part,
           data,
-          new HeadSurvey(board.manifest, asking(own), absent, patience).disbelieving(disbelieved),
+          new HeadSurvey(
+                  board.manifest,
+                  asking(journals.stores() == null ? own : journals.stores().apply(own)),
+                  absent,
+                  patience)
+              .disbelieving(disbelieved),
           Progress.NONE,
           _ -> {});
     }

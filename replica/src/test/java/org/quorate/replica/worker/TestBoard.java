@@ -27,6 +27,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.quorate.base.Futures;
+import org.quorate.base.Json;
 import org.quorate.base.testing.Eventually;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
@@ -43,12 +45,14 @@ import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
+import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.tlog.EntryBundle;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.Tile;
@@ -250,8 +254,13 @@ final class TestBoard implements AutoCloseable {
             config, hasStandIns ? new StandInAuthorities(network, manifest.definition()) : network);
     running.put(data(replica, part), new Running(node, network));
     if (first && part == SEQUENCER) {
-      new LateStart(manifest, replica, network).grant();
+      node.beginLog();
     }
+  }
+
+  /** As if every authority had lost all that it knew, and the operators had restored no copy. */
+  void beginSecondLog(int replica) {
+    running.get(data(replica, SEQUENCER)).node().beginLog();
   }
 
   /** No authority runs beside this board, so all are named, with any replicas given. */
@@ -266,7 +275,13 @@ final class TestBoard implements AutoCloseable {
 
   boolean isJoining(int replica) throws IOException {
     try (Network own = HttpNetwork.node(election.replicaKeys(replica).tls(), 1)) {
-      return new LateStart(manifest, replica, own).isNeeded();
+      Definition.Replica node = manifest.definition().replica(replica);
+      Request status = Request.get(new SequencerPaths(manifest).of(PeerProtocol.STATUS));
+      Response reply =
+          Futures.awaitIo(
+              own.send(new Endpoint(node.sequencer(), Pin.of(node.pin())), status, PATIENCE),
+              PATIENCE);
+      return Json.read(reply.body(), Sequencer.Status.class).joining();
     }
   }
 

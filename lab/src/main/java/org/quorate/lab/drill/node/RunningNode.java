@@ -32,7 +32,6 @@ import org.quorate.net.Wire;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
-import org.quorate.replica.worker.LateStart;
 
 /**
  * The same authority or replica as operators run, behind a network that can be cut, slowed or made
@@ -106,7 +105,7 @@ public final class RunningNode {
     // A drill's election is open before its nodes run. The mark outlasts a wiped data folder.
     Path startedOnce = Path.of(data + ".started");
     if (sequences && !Files.exists(startedOnce)) {
-      new LateStart(folder.manifest(), spec.owner().number(), network).grant();
+      node.beginLog();
       Files.createFile(startedOnce);
     }
     return node;

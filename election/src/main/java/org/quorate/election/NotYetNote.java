@@ -1,0 +1,67 @@
+package org.quorate.election;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import org.quorate.base.PendingFile;
+import org.quorate.protocol.definition.Definition;
+
+/**
+ * An authority's note that something has not happened yet. It is written at a time when that is
+ * certain, and deleted at the first sign that it has. So a lost disk loses the note, and an
+ * authority that remembers nothing does not say that nothing has happened.
+ */
+public final class NotYetNote {
+  /**
+   * A counter answers a GET with 200 if it has a note of no log, 409 if it knows better, or 404.
+   */
+  public static final String NO_LOG_PATH = "/no-log";
+
+  /** A header of a counter's replies about a journal, while it has a note of no amendment. */
+  public static final String NO_AMENDMENT_HEADER = "no-amendment";
+
+  private final String kind;
+  private final Path folder;
+  private final Path file;
+
+  private NotYetNote(String kind, Path folder, Definition definition) {
+    this.kind = kind;
+    this.folder = folder;
+    file = folder.resolve(kind + "-" + HexFormat.of().formatHex(definition.hash(), 0, 8));
+  }
+
+  /** That the log has no entry after the manifest. */
+  public static NotYetNote ofLog(Path folder, Definition definition) {
+    return new NotYetNote("no-log", folder, definition);
+  }
+
+  /** That this authority has stored no amendment for a registrar. */
+  public static NotYetNote ofAmendment(Path folder, Definition definition) {
+    return new NotYetNote("no-amendment", folder, definition);
+  }
+
+  /** Writes both, for an authority that is about to sign the manifest for the first time. */
+  public static void writeBesideKeys(Path keyFile, Definition definition) throws IOException {
+    Path folder = PendingFile.createFolder(SigningRecord.folder(keyFile));
+    ofLog(folder, definition).write();
+    ofAmendment(folder, definition).write();
+  }
+
+  public void write() throws IOException {
+    PendingFile.replace(file, ("quorate/" + kind + "/1\n").getBytes(US_ASCII));
+  }
+
+  /** A note that could not have been deleted shows nothing. */
+  public boolean stands() {
+    return Files.isRegularFile(file) && Files.isWritable(folder);
+  }
+
+  public void delete() throws IOException {
+    if (stands() && Files.deleteIfExists(file)) {
+      PendingFile.syncFolder(folder);
+    }
+  }
+}
