@@ -7,6 +7,7 @@ const ELECTIONS = [
   { name: "version-2-release-0.4.0", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [5, 7] },
   { name: "version-2-release-0.5.0", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [4, 6] },
   { name: "version-3", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [12, 12, 10, 14, 0, 15] },
+  { name: "version-3-release-0.6.0", members: [1, 2, 3, 4, 5, 13], yes: [5] },
 ];
 
 for (const { name, members, yes } of ELECTIONS) {

@@ -12,16 +12,18 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.function.Executable;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.client.journal.JournalReader;
+import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.lab.fixture.LocalElection;
@@ -33,8 +35,7 @@ import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Term;
-import org.quorate.protocol.entries.Amendment;
-import org.quorate.protocol.journal.Transaction;
+import org.quorate.protocol.journal.JournalAuthor;
 
 /**
  * An election whose codes are out, on a {@link MemoryBoard}. Member i is Mi, "Member i", at
@@ -190,17 +191,23 @@ public final class OpenRoll {
 
   /** The entries that a restore gets from the authorities. */
   List<byte[]> stored() throws IOException {
-    int last = manifest.definition().registrars();
-    Map<Amendment, byte[]> listed = new LinkedHashMap<>();
-    try (Register register = desk(last).open()) {
-      TransactionRows rows = new TransactionRows(register.file.tables());
-      for (long number = 1; number <= rows.totals().transactions(); number++) {
-        Transaction one = Transaction.claimed(rows.bytes(number));
-        one.refused().forEach(listed::remove);
-        one.entries().forEach(entry -> listed.putIfAbsent(Amendment.claimed(entry), entry));
+    JournalReader reader =
+        new JournalReader(
+            JournalAuthor.of(
+                manifest, ElectionFolder.open(election), manifest.definition().registrars()),
+            network,
+            Duration.ofMinutes(1));
+    for (int j = 1; j <= AUTHORITIES; j++) {
+      var answer =
+          network.send(
+              Endpoints.counter(manifest.definition(), j),
+              reader.question(),
+              Duration.ofMinutes(1));
+      if (answer.state() == Future.State.SUCCESS) {
+        assertTrue(reader.take(j, answer.resultNow()));
       }
     }
-    return List.copyOf(listed.values());
+    return reader.amendments();
   }
 
   /** The board loses its disks, and is restored with no help from the registrar. */
