@@ -165,7 +165,9 @@ public final class MailMerge {
   }
 
   /** From now on no code goes to an address that the register has corrected. */
-  public void follow(CorrectedAddresses corrected) {
+  public void follow(CorrectedAddresses corrected) throws IOException {
+    // A register that cannot be read must show before anything is sent.
+    var _ = corrected.changes();
     corrections = corrected;
   }
 

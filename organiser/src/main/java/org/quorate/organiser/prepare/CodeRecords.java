@@ -25,7 +25,7 @@ final class CodeRecords {
   private final Manifest manifest;
   private final Map<Path, Read> logs = new HashMap<>();
 
-  CodeRecords(OfficeFolder folder, HelpDesk desk) throws IOException {
+  CodeRecords(OfficeFolder folder, HelpDesk desk) {
     this.folder = folder;
     this.desk = desk;
     manifest = desk.board().manifest();

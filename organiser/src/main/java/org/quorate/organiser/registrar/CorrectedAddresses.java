@@ -28,9 +28,8 @@ public final class CorrectedAddresses {
   private Map<String, Object> readAt = Map.of();
   private Changes changes = new Changes(Map.of(), new BitSet(), new BitSet(), new BitSet());
 
-  public CorrectedAddresses(HelpDesk desk) throws IOException {
+  public CorrectedAddresses(HelpDesk desk) {
     turns = desk.turns();
-    var _ = changes();
   }
 
   public synchronized Changes changes() throws IOException {

@@ -101,7 +101,7 @@ final class OfficeDesk implements AutoCloseable {
                     definition.title(),
                     definition.wordings().getFirst().questions().getFirst(),
                     definition.members()));
-    for (int j = 1; j <= 2; j++) {
+    for (int j = 1; j <= OpenRoll.AUTHORITIES; j++) {
       text.append("[[authority]]\nname = \"A%d\"\naddress = \"127.0.0.1:710%1$d\"\n".formatted(j));
     }
     return text.toString();
@@ -113,12 +113,11 @@ final class OfficeDesk implements AutoCloseable {
     opened.push(folder::close);
     DeskBook book = new DeskBook(folder.secret, () -> roll.now);
     opened.push(book::close);
-    desk =
-        HelpDesk.of(folder.election, folder.secret, roll.board, Duration.ofMinutes(1), _ -> {})
-            .withClock(() -> roll.now);
-    StaffPages pages =
-        new StaffPages(
-            book, new BookBackup(folder.secret, () -> roll.now, _ -> {}), () -> roll.now);
+    desk = roll.desk(folder.secret);
+    BookJournal journal = new BookJournal(folder.secret, () -> roll.now, _ -> {});
+    journal.use(desk);
+    opened.push(journal::level);
+    StaffPages pages = new StaffPages(book, journal, () -> roll.now);
     MailServer smtp = new MailServer(relay.address(), "vote@example.org", null, null);
     OrganiserSteps.HelpDeskOpener opener =
         messages -> {
