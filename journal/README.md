@@ -159,6 +159,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [operators-in-one-command](operators-in-one-command.md) | From an invitation to a running node; named units and containers |
 | [member-lists](member-lists.md) | Telling members from footers and twins, and never dropping a row |
 | [time-zones](time-zones.md) | Shipping zone rules that are newer than the JDK's |
+| [who-has-a-code](who-has-a-code.md) | How the desk knows whose code has gone out, and that two spellings are one person |
 | [sending-mail](sending-mail.md) | Mail that is never sent twice, and servers that refuse or limit it |
 | [mail-and-letter-words](mail-and-letter-words.md) | What mails and letters say, in which language, and how the postal address is found |
 | [new-user-trial](new-user-trial.md) | What went wrong when the docs were followed from the start |

@@ -637,6 +637,16 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
 | [B2000](B2000.md) | The copy of the secret that the manual asked for gives every member's code | fixed |
+| [B2040](B2040.md) | The desk deletes the only copy of codes that were never sent | fixed |
+| [B2041](B2041.md) | Reminders go to members with no code, and a second one goes to nobody | fixed |
+| [B2042](B2042.md) | The desk's log is untrue | fixed |
+| [B2043](B2043.md) | A late member breaks the page of codes | fixed |
+| [B2044](B2044.md) | Another mark in her name gets one person two codes | fixed |
+| [B2045](B2045.md) | The organiser's pages miss what has changed since the codes were made | fixed |
+| [B2046](B2046.md) | Behind a proxy that ends TLS, the desk refuses every form | fixed |
+| [B2047](B2047.md) | The desk cannot start while the portal is down, and a second tab spoils a sign-in | fixed |
+| [B2048](B2048.md) | The portal takes another client's token, and fails with usual providers | fixed |
+| [B2049](B2049.md) | One name's tries count for another | fixed |
 | [B2070](B2070.md) | The sender's full mailbox or spent quota changes an address unannounced, or revokes a code | fixed |
 | [B2071](B2071.md) | A fault in the sender's domain is blamed on every member | fixed |
 | [B2072](B2072.md) | A TLS port given as smtp:// hangs in silence | fixed |

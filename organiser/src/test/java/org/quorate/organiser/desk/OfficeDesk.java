@@ -89,7 +89,7 @@ final class OfficeDesk implements AutoCloseable {
             questions = ["%s"]
             members = %d
             time_zone = "UTC"
-            opens = "2030-05-01 09:00"
+            opens = "2020-05-01 09:00"
             closes = "2030-05-14 20:00"
             allow_fewer_replicas = true
             [[replica]]
