@@ -2,10 +2,12 @@ package org.quorate.organiser.registrar;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.organiser.members.MailAddress;
@@ -113,10 +115,11 @@ public final class MemberSearch {
   /** It gives a reading up once it has read {@code effort} members for it. */
   Found in(RegisterTables tables, int most, int effort) throws IOException {
     Set<Holder> found = new LinkedHashSet<>();
+    Map<String, Boolean> isCommon = new HashMap<>();
     boolean hasMore = false;
     for (List<String> reading : Stream.concat(wanted.stream(), cut.stream()).toList()) {
       if (!hasMore) {
-        Found some = with(tables, terms(reading), most, effort);
+        Found some = with(tables, terms(reading), isCommon, most, effort);
         found.addAll(some.members);
         hasMore = found.size() > most || (some.hasMore && wanted.contains(reading));
       }
@@ -124,13 +127,17 @@ public final class MemberSearch {
     return new Found(found.stream().limit(most).toList(), hasMore);
   }
 
-  private Found with(RegisterTables tables, List<String> all, int most, int effort)
+  private Found with(
+      RegisterTables tables, List<String> all, Map<String, Boolean> isCommon, int most, int effort)
       throws IOException {
     // The index walks the whole list of each term, which for "road" is millions long. So it is
     // first asked for the other terms alone. Every candidate is checked anyway.
     List<String> rare = new ArrayList<>();
     for (String term : all) {
-      if (all.size() == 1 || !tables.isCommon(term)) {
+      if (all.size() > 1 && !isCommon.containsKey(term)) {
+        isCommon.put(term, tables.isCommon(term));
+      }
+      if (!isCommon.getOrDefault(term, false)) {
         rare.add(term);
       }
     }
