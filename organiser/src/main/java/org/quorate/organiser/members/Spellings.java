@@ -23,6 +23,17 @@ public final class Spellings {
 
   private static final int MOST_WORDS = 8;
 
+  /** Those of them that {@link TypedWords} keeps inside a word, as in Saʿid. */
+  private static final class KeptMarks {
+    static final List<String> ALL =
+        APOSTROPHE_LETTERS
+            .chars()
+            .mapToObj(mark -> TypedWords.of(Character.toString(mark)))
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+  }
+
   private Spellings() {}
 
   /** With a plain apostrophe for each mark that people type for one. */
@@ -68,6 +79,25 @@ public final class Spellings {
           word.length() <= LONGEST_WORD && isLetters(word) && at < word.length();
           at++) {
         readings.add(with(words, w, w + 1, List.of(word.substring(0, at), word.substring(at))));
+      }
+    }
+    return readings;
+  }
+
+  /** These words with a mark that counts as a letter put in, at each place. None for an address. */
+  public static List<List<String>> marked(List<String> words) {
+    List<List<String>> readings = new ArrayList<>();
+    String text = String.join(" ", words);
+    if (words.size() <= MOST_WORDS
+        && words.stream().allMatch(word -> isLetters(word) && word.length() <= LONGEST_WORD)) {
+      for (String mark : KeptMarks.ALL) {
+        for (int at = 0; !words.isEmpty() && at <= text.length(); at++) {
+          readings.add(List.of((text.substring(0, at) + mark + text.substring(at)).split(" ")));
+          if (text.startsWith(" ", at)) {
+            readings.add(
+                List.of((text.substring(0, at) + mark + text.substring(at + 1)).split(" ")));
+          }
+        }
       }
     }
     return readings;

@@ -49,7 +49,8 @@ public final class MemberSearch {
     if (email.isEmpty()) {
       readings.addAll(Spellings.withEachApostrophe(query));
       readings.addAll(Spellings.closedUp(Spellings.parts(query)));
-      Spellings.cut(Spellings.parts(query))
+      List<String> parts = Spellings.parts(query);
+      Stream.concat(Spellings.cut(parts).stream(), Spellings.marked(parts).stream())
           .forEach(words -> cut.add(SearchWords.ofQuery(words, wholeWords)));
     }
     readings.forEach(words -> wanted.add(SearchWords.ofQuery(words, wholeWords)));

@@ -78,6 +78,7 @@ class MemberSearchTest {
           Di O´Dale    | O'Dale    | true  | true
           Di O´Dale    | odale     | true  | true
           Di ODale     | O Dale    | true  | true
+          ʿAli Said    | ali said  | true  | true
           Alan Davies  | ada       | false | false
           Di Tisdale   | dale      | false | false
           Léa Lebœuf   | Leboeuf   | true  | true

@@ -46,9 +46,6 @@ class SpellingsTest {
     for (String stored : MARKS) {
       roll.correct(Holder.named("M1", "Sean O" + stored + "Dale", ""));
       for (String typed : MARKS) {
-        if (stored.equals("ʿ") && !typed.matches("['’‘´`′ʼʻʿ＇]")) {
-          continue; // The index has this one as a letter, so only an apostrophe stands for it.
-        }
         String name = "O" + typed + "DALE, Sean";
         String pair = "\"" + stored + "\" typed as \"" + typed + "\"";
         assertTrue(desk.lookUp(name).getFirst().startsWith("\"M1\""), pair);
