@@ -18,6 +18,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [review-of-version-3](review-of-version-3.md) | What a second model read and tried in version 3, and what it found |
 | [hidden-parts-from-a-seed](hidden-parts-from-a-seed.md) | A cheaper way to the hidden parts, which keeps blame and deniability, and is not built |
 | [finding-the-counts](finding-the-counts.md) | Two searches for the counts in a point, and why nobody waits for a table |
+| [no-new-old-ballots](no-new-old-ballots.md) | Why versions 1 and 2 are only counted, and how their verifier is tested with no prover |
 | [standby-pads](standby-pads.md) | Why a standby slot has three pads, and what they cost at set-up |
 | [second-elections](second-elections.md) | Why setting an election up twice must not reuse its standby masks |
 | [question-kinds](question-kinds.md) | Abstentions and options as bits, and how each is decided |

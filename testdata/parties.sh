@@ -46,6 +46,26 @@ vote() {
     --data "members/$1/${3:-state}" --answers "$2" --receipt "members/$1/${3:-receipt}.tlog-proof"
 }
 
+# post_saved MEMBER   Her device holds a ballot that release 0.6.0 made, and posts it.
+post_saved() {
+  local file
+  for file in "$here/saved-ballots/$1"/*; do
+    install -D -m 600 "$file" "members/$1/state/$(<id)/${file##*/}/ballot"
+  done
+  timeout 180 "$quorate" vote --election election --id "$(<id)" --code-file "members/$1/code" \
+    --data "members/$1/state" --receipt "members/$1/receipt.tlog-proof"
+}
+
+# begins_no_ballot MEMBER ANSWERS   She is told so, and the nodes and `status` say it too.
+begins_no_ballot() {
+  local said log
+  said=$(exits_with 1 vote "$@" 2>&1)
+  grep -q "can begin no ballot.*0\.6\.0" <<<"$said"
+  said=$("$quorate" status --election election 2>&1) || true
+  grep -q "can begin no ballot" <<<"$said"
+  for log in {authority-2,replica-3}/node.log; do grep -q "can begin no ballot" "$log"; done
+}
+
 # Prints the first code in its input.
 first_code() { grep -oE '([0-9A-Z]{5}-){7}[0-9A-Z]{5}' | sed -n 1p; }
 

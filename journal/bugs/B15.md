@@ -1,6 +1,6 @@
 # B15: Load, or a pause of a second, puts honest authorities on standby
 
-State: fixed in version 3; partly fixed in versions 1 and 2
+State: fixed in version 3; versions 1 and 2 make no new ballots
 
 - **Found by:** a model, reading the project's own journal, and as the review of casting
 - **How it showed:** With seven authorities on one core, 15% to 33% of ballots had a standby slot. In the simulator one pause of 700 ms gave 479.
@@ -12,3 +12,4 @@ State: fixed in version 3; partly fixed in versions 1 and 2
 - **Tried and failed:** Shorter limits, in `one-core`: 2.5 s gave 15,439 slots and the last answer at 155 s, and 5 s gave 3,561 and 213 s, against 777 and 105 s. The review of casting built a gate that waits: it gave no slots, but three liars cut a burst from 72% of capacity to 18%, and the planned peak needs 34%.
 - **Version 3:** A missing mask becomes an escrow slot, which is as secret as a fresh one, so leaving a slow authority out breaks no promise. See [lingering](../lingering.md). `LingeringTest.anAuthorityThatStaysSlowerThanTheLineHoldsUpNoOtherSealer` is this case, and passes.
 - **See also:** [What old formats keep](../what-old-formats-keep.md).
+- **Ended:** [The casting of versions 1 and 2 was deleted](../no-new-old-ballots.md), and with it the rule and the tests of version 2 that this page names.

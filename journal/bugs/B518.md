@@ -1,6 +1,6 @@
 # B518: Behind a proxy, a killed authority holds members 5 s longer
 
-State: fixed in version 3; open in elections of versions 1 and 2
+State: fixed in version 3; versions 1 and 2 make no new ballots
 
 - **Found by:** a model, as an operator with the shipped HAProxy recipe
 - **How it showed:** In 0.5.0 a vote took 5 s longer when the killed authority was behind the proxy than when it had none.
@@ -9,3 +9,4 @@ State: fixed in version 3; open in elections of versions 1 and 2
 - **Considered, and not built:** Counting a closed connection as death. In versions 1 and 2, load could then put an honest authority on standby, which is [B15](B15.md).
 - **Fix:** A sealer of version 3 [lingers](../lingering.md) for a missing note, whatever became of its authority. Elections of versions 1 and 2 keep the wait.
 - **Cost:** None of its own.
+- **Ended:** [The casting of versions 1 and 2 was deleted](../no-new-old-ballots.md), and with it the rule and the tests of version 2 that this page names.

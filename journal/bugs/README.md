@@ -21,7 +21,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B12](B12.md) | Two copies of the registrar's file give two members one code | fixed |
 | [B13](B13.md) | After a failed write of `--out`, members are left with no code | fixed |
 | [B14](B14.md) | A counter takes a second of silence for "no other log" | fixed as far as any rule can; the rest is a limit |
-| [B15](B15.md) | Load, or a pause of a second, puts honest authorities on standby | fixed in version 3; partly fixed in versions 1 and 2 |
+| [B15](B15.md) | Load, or a pause of a second, puts honest authorities on standby | fixed in version 3; versions 1 and 2 make no new ballots |
 | [B16](B16.md) | An extension puts healthy authorities on standby | fixed |
 | [B17](B17.md) | Back shows the next person her answers and a live Cast | fixed |
 | [B18](B18.md) | A corrected `--email` is ignored | fixed |
@@ -337,7 +337,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B515](B515.md) | Slow disks nearly stop the board | fixed |
 | [B516](B516.md) | A bad block across two tiles of a counter's leaves stops it at every start | fixed |
 | [B517](B517.md) | Members ask three dead authorities for help before a live one | fixed |
-| [B518](B518.md) | Behind a proxy, a killed authority holds members 5 s longer | fixed in version 3; open in elections of versions 1 and 2 |
+| [B518](B518.md) | Behind a proxy, a killed authority holds members 5 s longer | fixed in version 3; versions 1 and 2 make no new ballots |
 | [B530](B530.md) | On a long link she leaves live replicas just before they answer | fixed |
 | [B555](B555.md) | A press of Cast just after Review is ignored with nothing shown | fixed |
 | [B556](B556.md) | The terminal does not say that a closed board has lost her receipted ballot | fixed |

@@ -3,9 +3,9 @@ import { test } from "node:test";
 import { agreedReport, HOME, scratch, succeed, verifier } from "./programs.ts";
 
 const ELECTIONS = [
-  { name: "version-2", members: [1, 2, 3, 5, 6, 7, 101, 102], yes: [5, 3, 5] },
-  { name: "version-2-release-0.4.0", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [5, 7] },
-  { name: "version-2-release-0.5.0", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [4, 6] },
+  { name: "version-2", members: [1, 2, 3, 5, 6, 7, 101], yes: [5, 2, 4] },
+  { name: "version-2-release-0.4.0", members: [1, 2, 3, 4, 5, 6, 7, 8], yes: [5, 7] },
+  { name: "version-2-release-0.5.0", members: [1, 2, 3, 4, 5, 6, 7, 8], yes: [4, 6] },
   { name: "version-3", members: [1, 2, 3, 4, 5, 6, 7, 8, 9], yes: [12, 12, 10, 14, 0, 15] },
 ];
 

@@ -28,7 +28,6 @@ import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.QuestionRule;
-import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Wording;
@@ -78,8 +77,6 @@ public final class MakeVectors {
           List.of(new Sections.Band(0, 1, 3, 1, false), new Sections.Band(1, 7, 3, 1, false)),
           0);
 
-  private final boolean first;
-  private final boolean tables;
   private final TestElection parties;
   private final Rehearsal election;
   private final Manifest manifest;
@@ -87,23 +84,19 @@ public final class MakeVectors {
   private final List<byte[]> log = new ArrayList<>();
   private final List<byte[]> ballots = new ArrayList<>();
 
-  private MakeVectors(int version, Path scratch) throws IOException {
-    first = version == 1;
-    tables = Scheme.of(version) == Scheme.STANDBY;
-    parties = new TestElection(plan(version).create(scratch));
+  private MakeVectors(Path scratch) throws IOException {
+
+    parties = new TestElection(plan().create(scratch));
     Definition plain = parties.manifest.definition();
     Definition definition =
-        first
-            ? plain
-            : plain
-                .with(Term.QUORUM, 3)
-                .with(Term.REGISTRARS, 1)
-                .with(Term.SPARES, 2)
-                .with(Term.OWN_REPLICAS, List.of(1, 2, 0, 4, 0));
+        plain
+            .with(Term.QUORUM, 3)
+            .with(Term.REGISTRARS, 1)
+            .with(Term.SPARES, 2)
+            .with(Term.OWN_REPLICAS, List.of(1, 2, 0, 4, 0));
     List<AuthoritySecrets> secrets =
         IntStream.rangeClosed(1, 5).mapToObj(parties::secrets).toList();
-    Rehearsal honest = Rehearsal.of(definition, secrets);
-    election = tables ? honest.withTable(5, new byte[32 * definition.rollSize()]) : honest;
+    election = Rehearsal.of(definition, secrets);
     manifest = election.manifest();
   }
 
@@ -112,28 +105,27 @@ public final class MakeVectors {
       new TermVectors(Path.of(args[1])).write(Path.of(args[2]));
       return;
     }
-    int version = Integer.parseInt(args[0]);
-    Path out = Path.of(args[2]);
-    if (version >= 3) {
-      writeJson(out.resolve("sessions.json"), SessionVector.make());
+    if (!args[0].equals("3")) {
+      throw new IllegalArgumentException("only the vectors 3 and 3-terms can be made again");
     }
-    new MakeVectors(version, Path.of(args[1])).write(out);
+    Path out = Path.of(args[2]);
+    writeJson(out.resolve("sessions.json"), SessionVector.make());
+    new MakeVectors(Path.of(args[1])).write(out);
   }
 
-  private static LocalElection.Builder plan(int version) {
+  private static LocalElection.Builder plan() {
     List<String> questions = List.of("Accounts?", "Merge?", "Chair", "Directors");
     LocalElection.Builder plan =
         LocalElection.offline(5, 4)
-            .version(version)
+            .version(3)
             .title("Vectors")
             .questions(questions)
             .members(MEMBERS)
             .answersPerLane(3)
             .opens(Instant.parse("2030-05-01T09:00:00Z"))
-            .closes(CLOSES);
-    if (version >= 3) {
-      plan = plan.spares(2).sections(SECTIONS);
-    }
+            .closes(CLOSES)
+            .spares(2)
+            .sections(SECTIONS);
     List<String> three = List.of("A", "B", "C");
     List<String> four = List.of("A", "B", "C", "D");
     Wording french =
@@ -142,53 +134,34 @@ public final class MakeVectors {
             "Vecteurs",
             List.of("Comptes ?", "Fusion ?", "Présidence", "Conseil"),
             List.of(List.of(), List.of(), three, four));
-    return version == 1
-        ? plan
-        : plan.languages(new Languages("en", List.of(french)))
-            .rules(
-                List.of(
-                    QuestionRule.PLAIN,
-                    QuestionRule.yesOrNo(true, Majority.atLeast(2, 3)),
-                    QuestionRule.among(three, 1, Majority.MORE_THAN_HALF),
-                    QuestionRule.among(four, 3, Majority.PLURALITY)));
+    return plan.languages(new Languages("en", List.of(french)))
+        .rules(
+            List.of(
+                QuestionRule.PLAIN,
+                QuestionRule.yesOrNo(true, Majority.atLeast(2, 3)),
+                QuestionRule.among(three, 1, Majority.MORE_THAN_HALF),
+                QuestionRule.among(four, 3, Majority.PLURALITY)));
   }
 
   private void write(Path out) throws IOException {
     setUp();
     String code = election.credential(2).code(manifest);
-    String answers = first ? "yes,no,no,yes" : "yes,abstain,2,1+4";
+    String answers = "yes,abstain,2,1+4";
     String keyRandom = HexFormat.of().formatHex(Entropy.bytes(128));
-    // Her coefficients, a nonce for each bit that is sent, and six more scalars.
-    int scalars = 2 * manifest.parameters().lanes() + (first ? 4 : 12) + 6;
-    String commitRandom =
-        tables
-            ? HexFormat.of().formatHex(Entropy.bytes(64 * scalars))
-            : SessionVector.commitRandom(manifest.parameters().shape(2), true);
+    String commitRandom = SessionVector.commitRandom(manifest.parameters().shape(2), true);
     cast(new VectorSession(manifest, code, 1, keyRandom, commitRandom), answers);
-    vote(0, first ? "no,no,yes,yes" : "no,yes,2,1+2+3");
-    if (!first) {
-      amendAndExtend();
-    }
-    vote(first ? 1 : MEMBERS, first ? "yes,no,yes,yes" : "yes,no,abstain,abstain");
-    if (!tables) {
-      vote(3, "yes,yes", 1);
-      vote(4, "no,yes");
-    }
+    vote(0, "no,yes,2,1+2+3");
+    amendAndExtend();
+    vote(MEMBERS, "yes,no,abstain,abstain");
+    vote(3, "yes,yes", 1);
+    vote(4, "no,yes");
     close();
     count();
     record(out.resolve("record"));
 
     // From the ballots above, and not from any tally.
-    List<Long> yes =
-        first ? List.of(2L, 0L, 2L, 3L) : List.of(2L, 1L, 1L, 0L, 2L, 0L, 2L, 1L, 1L, 1L, 1L);
-    String decisions =
-        first
-            ? "carried;lost;carried;carried"
-            : "carried;lost;lost,carried,lost;carried,tied,tied,tied";
-    if (!tables) {
-      yes = List.of(9L, 15L, 1L, 0L, 2L, 0L, 2L, 1L, 1L, 1L, 1L);
-      decisions = "carried;carried;lost,carried,lost;carried,tied,tied,tied";
-    }
+    List<Long> yes = List.of(9L, 15L, 1L, 0L, 2L, 0L, 2L, 1L, 1L, 1L, 1L);
+    String decisions = "carried;carried;lost,carried,lost;carried,tied,tied,tied";
     Vectors vectors =
         new Vectors(
             manifest.idHex(),
@@ -214,9 +187,6 @@ public final class MakeVectors {
     put("definition", manifest.definition().encode());
     put("draft", manifest.draft().encode());
     put("roll_proof", election.rollProof(2).encode());
-    if (tables) {
-      put("standby_proofs", election.standbyProofs(2, List.of(4, 5)).encode());
-    }
     for (int j = 1; j <= 5; j++) {
       put("secrets_" + j, election.secrets(j).encode());
     }
@@ -239,7 +209,7 @@ public final class MakeVectors {
             answers,
             ticket,
             (request, reply, step, j, bytes) ->
-                put(reply, withoutSecondNote(step, channel.ask(step, j, put(request, bytes)))));
+                put(reply, channel.ask(step, j, put(request, bytes))));
     add(put("ballot", ballot));
     Parameters parameters = manifest.parameters();
     Delivery opened =
@@ -256,18 +226,6 @@ public final class MakeVectors {
     byte[] unwrapped = session.key.wrapping(manifest, job, 3, note).unwrap(note);
     put("mask_reply", MaskNote.decode(parameters, unwrapped).mask());
     put("commit_mismatch", new CommitReply.Mismatch(channel.sealerSecret()).encode());
-  }
-
-  /**
-   * In versions 1 and 2, the sealer fails to bring authority 2's note, so that she must fetch it.
-   */
-  private byte[] withoutSecondNote(CastingRequest.Step step, byte[] reply) {
-    if (step != CastingRequest.Step.OPEN || !tables) {
-      return reply;
-    }
-    Delivery delivery = Delivery.decode(manifest.parameters(), step, reply);
-    delivery.notes().remove(2);
-    return delivery.encode();
   }
 
   private void vote(int member, String answers, Integer... absent) {
@@ -304,15 +262,13 @@ public final class MakeVectors {
             Close.ordered(manifest, parties.election.officerKeys().signing(), CLOSES, head)
                 .encode(manifest));
     put("not_cast", NotCastVector.of(ordered));
-    Close close = new Close.Version1(null);
-    if (!first) {
-      List<CloseSignature> signatures =
-          IntStream.rangeClosed(2, 4)
-              .mapToObj(j -> CloseSignature.sign(manifest, j, election.secrets(j), EXTENDED, head))
-              .toList();
-      put("close_signature", signatures.getFirst().encode());
-      close = Close.scheduled(manifest, signatures);
-    }
+
+    List<CloseSignature> signatures =
+        IntStream.rangeClosed(2, 4)
+            .mapToObj(j -> CloseSignature.sign(manifest, j, election.secrets(j), EXTENDED, head))
+            .toList();
+    put("close_signature", signatures.getFirst().encode());
+    Close close = Close.scheduled(manifest, signatures);
     log.add(put("scheduled_close", close.encode(manifest)));
   }
 
@@ -338,9 +294,6 @@ public final class MakeVectors {
   private void record(Path folder) throws IOException {
     parties.write(folder, manifest, log, 1, 2, 3);
     TestElection.put(folder.resolve("roll"), column("roll", election.roll()));
-    for (int j = 1; j <= manifest.parameters().tables(); j++) {
-      TestElection.put(folder.resolve("tables/" + j), column("table", election.table(j)));
-    }
     MerkleTree tree = TestElection.tree(log);
     SignedHead head = parties.signHead(manifest, tree.head(3), 1, 2, 4);
     put("receipt", new Receipt(1, tree.inclusion(1, 3), head).encode());

@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.quorate.group.Entropy;
-import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fixture.memory.RehearsalChannel;
 import org.quorate.lab.fixture.memory.Tape;
@@ -33,7 +32,7 @@ record SessionVector(
     String keyRandom,
     String commitRandom,
     Map<String, String> formats) {
-  private static final BallotLayout QUESTIONS = CoercionTrial.EVERY_KIND;
+  private static final BallotLayout QUESTIONS = Rehearsal.EVERY_KIND;
 
   /** Sessions with no escrow slot, one and three, and two in an election with sections. */
   static List<SessionVector> make() {

@@ -105,9 +105,7 @@ final class TestElection {
   }
 
   private List<byte[]> cast(List<MemberKey> keys, List<boolean[]> answers, Set<Integer> absent) {
-    LocalCaster.Outage outage =
-        new LocalCaster.Outage(absent, member -> election.folder().standbyProofs(member, absent));
-    return new LocalCaster(manifest, election.folder(), allSecrets()).cast(keys, answers, outage);
+    return new LocalCaster(manifest, election.folder(), allSecrets()).cast(keys, answers, absent);
   }
 
   /** The manifest and the ballots. */

@@ -24,12 +24,8 @@ import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.standby.StandbyVoter;
 
-/**
- * A session from fixed random bytes. In versions 1 and 2, authority 1 seals and relays for 3, she
- * asks 2 herself, 4 is on standby, and 5 has a wrong table.
- */
+/** A session from fixed random bytes. */
 final class VectorSession {
   static final Set<Integer> AWAY = Set.of(4, 5);
 
@@ -73,7 +69,7 @@ final class VectorSession {
   private byte[] response(String answers, Ticket ticket, Authorities authorities) {
     Parameters parameters = manifest.parameters();
     int sealer = session.sealer();
-    List<Integer> wanted = voter instanceof StandbyVoter ? List.of(1, 2, 3) : session.missing();
+    List<Integer> wanted = session.missing();
     OpenRequest open = new OpenRequest(1, new MaskOrder(wanted, key.wrapKey()), ticket);
     byte[] reply =
         authorities.ask(
@@ -85,14 +81,6 @@ final class VectorSession {
     Delivery opened = Delivery.decode(parameters, CastingRequest.Step.OPEN, reply);
     var _ = step(voter::takeOpen, opened.openReply());
     take(opened);
-    if (voter instanceof StandbyVoter standby) {
-      byte[] mask =
-          step(standby::requestMasks, Map.of(2, new MaskOrder(List.of(2), key.wrapKey()))).get(2);
-      reply = authorities.ask("mask_request", "mask_delivery", CastingRequest.Step.MASK, 2, mask);
-      take(Delivery.decode(parameters, CastingRequest.Step.MASK, reply));
-      session.wantStandby(AWAY);
-      var _ = step(standby::takeStandby, opened.standby());
-    }
     byte[] commit =
         step(voter::commit, AnswerText.parse(parameters.shape(session.member()).layout(), answers));
     reply =

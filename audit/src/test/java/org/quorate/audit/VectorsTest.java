@@ -3,6 +3,7 @@ package org.quorate.audit;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.ByteWriter;
 import org.quorate.base.Json;
 import org.quorate.client.reading.NotCast;
 import org.quorate.client.reading.PublicRecord;
@@ -29,7 +29,6 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.QuestionCount;
-import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.CloseHold;
@@ -51,11 +50,8 @@ import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.PublicFiles;
 import org.quorate.protocol.roll.RollProof;
-import org.quorate.protocol.roll.StandbyProofs;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.scheme.TallyScheme;
-import org.quorate.protocol.standby.StandbyCommitReply;
-import org.quorate.protocol.standby.StandbySealReply;
 import org.quorate.protocol.standby.StandbyTable;
 import org.quorate.protocol.tally.PrivateSums;
 import org.quorate.protocol.tally.PublicSums;
@@ -119,7 +115,7 @@ class VectorsTest {
       assertArrayEquals(
           files.standbyEntry(4, 2),
           StandbyTable.entries(definition, 4, secrets(4), 2, files.rollKey(2)));
-      same("standby_proofs", StandbyProofs.decode(vectors.bytes("standby_proofs")).encode());
+
     } else {
       assertArrayEquals(
           manifest.escrowKey(4).point().encode(),
@@ -128,7 +124,13 @@ class VectorsTest {
   }
 
   @Test
-  void theSameRandomBytesGiveTheSameRequestsAndBallot() {
+  void theSameRandomBytesGiveTheSameRequestsAndBallotInVersion3Alone() {
+    if (version < 3) {
+      assertThrows(
+          IllegalStateException.class,
+          () -> new VectorSession(manifest, vectors.code(), 1, vectors.keyRandom(), ""));
+      return;
+    }
     byte[] ballot =
         new VectorSession(manifest, vectors.code(), 1, vectors.keyRandom(), vectors.commitRandom())
             .cast(
@@ -153,27 +155,17 @@ class VectorsTest {
     Parameters p = manifest.parameters();
     same("open_reply", OpenReply.decode(p.shape(2), vectors.bytes("open_reply")).encode());
     same("mask_reply", MaskReply.decode(p.shape(2), vectors.bytes("mask_reply")).encode());
-    boolean escrow = p.scheme() == Scheme.ESCROW;
-    for (String format : List.of("commit_reply", "commit_mismatch")) {
-      byte[] reply = vectors.bytes(format);
+    if (version == 3) {
+      for (String format : List.of("commit_reply", "commit_mismatch")) {
+        same(format, EscrowCommitReply.decode(p.shape(2), 2, vectors.bytes(format)).encode());
+      }
       same(
-          format,
-          (escrow
-                  ? EscrowCommitReply.decode(p.shape(2), 2, reply)
-                  : StandbyCommitReply.decode(reply))
-              .encode());
-    }
-    byte[] sealed = vectors.bytes("seal_reply");
-    same(
-        "seal_reply",
-        (escrow
-                ? EscrowSealReply.decode(p.shape(2), true, sealed)
-                : StandbySealReply.decode(p, sealed))
-            .encode());
-    same(
-        "open_delivery",
-        Delivery.decode(p, CastingRequest.Step.OPEN, vectors.bytes("open_delivery")).encode());
-    if (!escrow) {
+          "seal_reply",
+          EscrowSealReply.decode(p.shape(2), true, vectors.bytes("seal_reply")).encode());
+      same(
+          "open_delivery",
+          Delivery.decode(p, CastingRequest.Step.OPEN, vectors.bytes("open_delivery")).encode());
+    } else {
       same(
           "mask_delivery",
           Delivery.decode(p, CastingRequest.Step.MASK, vectors.bytes("mask_delivery")).encode());
@@ -271,10 +263,7 @@ class VectorsTest {
   /** A signature's nonce is new every time. */
   private void sameButSignature(String format, byte[] bytes) {
     byte[] frozen = vectors.bytes(format);
-    ByteWriter expected = new ByteWriter().raw(Arrays.copyOf(frozen, frozen.length - 64));
-    if (format.equals("commit_request") && vectors.formats().containsKey("table_proof")) {
-      expected.raw(vectors.bytes("table_proof"));
-    }
-    assertArrayEquals(expected.bytes(), Arrays.copyOf(bytes, bytes.length - 64), format);
+    assertArrayEquals(
+        Arrays.copyOf(frozen, frozen.length - 64), Arrays.copyOf(bytes, bytes.length - 64), format);
   }
 }

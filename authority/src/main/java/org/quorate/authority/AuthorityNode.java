@@ -299,6 +299,9 @@ public final class AuthorityNode implements AutoCloseable {
         }
       }
     }
+    if (!self.definition().makesBallots()) {
+      LOG.warn(self.definition().whyNoBallots());
+    }
     LOG.info(
         "authority {} is serving at {} ({})",
         self.number(),

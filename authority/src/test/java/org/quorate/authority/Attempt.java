@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Entropy;
@@ -28,9 +27,7 @@ import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.MemberKey;
-import org.quorate.protocol.roll.StandbyProofs;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.standby.StandbyVoter;
 
 /** One casting session from the voter's side, a message at a time. */
 public final class Attempt {
@@ -85,13 +82,6 @@ public final class Attempt {
 
   public Map<Integer, MaskNote> takeFetched(byte[] reply) {
     return unwrap(Delivery.decode(parameters, CastingRequest.Step.MASK, reply));
-  }
-
-  /** Fills these authorities' slots from their tables. */
-  public void goWithout(StandbyProofs proofs) {
-    session.wantStandby(
-        proofs.items().stream().map(StandbyProofs.Item::authority).collect(Collectors.toSet()));
-    var _ = only(((StandbyVoter) voter).takeStandby(in(proofs.encode())));
   }
 
   public byte[] commitRequest(byte[] opened) {

@@ -57,6 +57,9 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Manifest manifest = manifest();
+    if (!manifest.definition().makesBallots()) {
+      System.err.println(manifest.definition().whyNoBallots());
+    }
     try (Network network = VotingSite.network(HttpNetwork.knocking(), manifest, place)) {
       ClusterStatus found = new StatusProbe(manifest, network).ask(Instant.now());
       ClusterStatus status = allUp ? found.needingAllUp() : found;

@@ -6,7 +6,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,7 +18,6 @@ import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.roll.PublicFiles;
 import org.quorate.protocol.roll.RollProof;
-import org.quorate.protocol.roll.StandbyProofs;
 
 /**
  * The public files of an election whose manifest is signed. Every roll key and table entry that it
@@ -248,15 +246,6 @@ public final class ElectionFolder implements PublicFiles {
 
   public RollProof rollProof(int member) {
     return new RollProof(member, rollKey(member), roll().path(member));
-  }
-
-  public StandbyProofs standbyProofs(int member, Collection<Integer> authorities) {
-    return new StandbyProofs(
-        member,
-        authorities.stream()
-            .sorted()
-            .map(j -> new StandbyProofs.Item(j, standbyEntry(j, member), table(j).path(member)))
-            .toList());
   }
 
   /** The path of one of {@link #fileNames()}. Any other name is refused. */

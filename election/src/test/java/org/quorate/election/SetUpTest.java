@@ -81,7 +81,6 @@ class SetUpTest {
           StandbyTable.entriesFromCredentials(definition, 2, List.of(key)),
           folder.standbyEntry(2, member));
       folder.rollProof(member).verify(folder.manifest(), member);
-      folder.standbyProofs(member, List.of(3, 1)).verify(folder.manifest(), member);
     }
     assertEquals(3, elsewhere.authorityKeys(3).numberIn(definition));
     assertEquals(4, elsewhere.replicaKeys(4).numberIn(definition));

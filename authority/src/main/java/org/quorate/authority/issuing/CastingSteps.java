@@ -62,7 +62,7 @@ final class CastingSteps implements AutoCloseable {
   private record Ready(Job.Signed job, Authentic authentic) {}
 
   private final Authority self;
-  private final Deliveries deliveries;
+
   private final Doorway door;
   private final AuthorityLinks peers;
   private final PostDesk posts;
@@ -77,7 +77,6 @@ final class CastingSteps implements AutoCloseable {
 
   CastingSteps(
       Authority self,
-      Deliveries deliveries,
       Doorway door,
       AuthorityLinks peers,
       PostDesk posts,
@@ -87,7 +86,7 @@ final class CastingSteps implements AutoCloseable {
       RateLimit forgeries,
       LongSupplier nanos) {
     this.self = self;
-    this.deliveries = deliveries;
+
     this.door = door;
     this.peers = peers;
     this.posts = posts;
@@ -222,21 +221,17 @@ final class CastingSteps implements AutoCloseable {
               Order.Kind.SESSION,
               entrant.waiting(),
               () -> session.ended() && !session.isForgotten(),
-              (notes, leftOut) -> deliver(entrant, opened, notes, leftOut)));
+              (notes, _) -> deliver(entrant, opened, notes)));
     }
   }
 
   /** If the {@link SnapshotGuard} has dropped her session meanwhile, she gets another. */
-  private void deliver(
-      Entrant entrant,
-      Sealer.Opened opened,
-      SortedMap<Integer, byte[]> notes,
-      List<Integer> leftOut) {
+  private void deliver(Entrant entrant, Sealer.Opened opened, SortedMap<Integer, byte[]> notes) {
     if (opened.session().isForgotten()) {
       sessions.releaseIfEnded(opened.session());
       door.enterAgain(entrant);
     } else {
-      deliveries.deliver(entrant, opened, notes, leftOut);
+      entrant.waiting().answer(Response.ok(new Delivery(opened.reply().encode(), notes).encode()));
     }
   }
 
@@ -249,7 +244,7 @@ final class CastingSteps implements AutoCloseable {
         Order.Kind.FETCH,
         job.waiting(),
         () -> false,
-        (notes, _) -> job.waiting().answer(Response.ok(new Delivery(NONE, notes, NONE).encode())));
+        (notes, _) -> job.waiting().answer(Response.ok(new Delivery(NONE, notes).encode())));
   }
 
   private void issueAll(List<Part> parts) {

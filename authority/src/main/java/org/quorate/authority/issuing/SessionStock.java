@@ -35,7 +35,10 @@ final class SessionStock implements AutoCloseable {
     long heap = Runtime.getRuntime().maxMemory();
     rule = StockRule.of(self.parameters(), servers, heap);
     metrics.gauge("quorate.booth.prepared", "Sessions prepared and unused", sealer::prepared);
-    thread = Thread.ofPlatform().daemon().name("cast-stock").start(this::refill);
+    thread = Thread.ofPlatform().daemon().name("cast-stock").unstarted(this::refill);
+    if (self.definition().makesBallots()) {
+      thread.start();
+    }
   }
 
   Sealer sealer() {

@@ -58,7 +58,7 @@ class ManySectionsTest {
                 MemberKey.derive(
                     manifest, List.of(election.credentials().credential(entries.size()))),
                 List.of(new boolean[manifest.parameters().answers()]),
-                new LocalCaster.Outage(absent, _ -> null)));
+                absent));
       }
       var verifier = BallotScheme.of(manifest).verifier(election.folder());
       var ballots = verifier.verify(entries).stream().map(Result::value).toList();

@@ -14,27 +14,18 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.line.Detector.PeerLink;
 import org.quorate.authority.line.escrow.LingerRule;
-import org.quorate.base.testing.KnownBug;
 
 /** Server 4/2 is the third of authority 4. The detector is authority 1's. */
-@ParameterizedClass
-@ValueSource(ints = {2, 3})
 final class DetectorTest {
-  private final Detector<String> detector;
-  private final int silent;
+  private final Detector<String> detector =
+      new Detector<>(1, 7, 4, 4, new LingerRule(4, 4).limits(), new SplittableRandom(1));
+  private final int silent = LingerRule.LONG;
   private long now;
-
-  DetectorTest(int version) {
-    detector =
-        new Detector<>(1, 7, 4, 4, RelayFixture.ruleOf(version).limits(), new SplittableRandom(1));
-    silent = version == 2 ? SILENT : LingerRule.LONG;
-  }
 
   @Test
   void anAuthorityIsNamedOnceItIsFarBehindTheOthers() {
@@ -59,14 +50,6 @@ final class DetectorTest {
   @ValueSource(booleans = {true, false})
   void aServerThatFailsEveryFrameIsNamedAtOnceOnlyIfItIsDown(boolean down) {
     assertEquals(down ? 0 : silent, (double) timeToNameAFailingServer(down), 200.0);
-  }
-
-  /** A proxy takes each connection and closes it, so the dead server behind it is never "down". */
-  @Test
-  @KnownBug(id = "B518", failsWith = "members wait")
-  void version2NamesADeadServerBehindAProxyAsSoonAsVersion3() {
-    long wait = new DetectorTest(2).timeToNameAFailingServer(false);
-    assertFalse(wait > LingerRule.LONG + 200, "members wait " + wait + " ms");
   }
 
   private long timeToNameAFailingServer(boolean down) {
@@ -149,8 +132,8 @@ final class DetectorTest {
   /** Authority 7 fails every frame for ten seconds. */
   @Test
   void itsProbesAndLinksDoNotGrowWithTheServers() {
-    List<String> few = new DetectorTest(3).probedAmong(64);
-    List<String> many = new DetectorTest(3).probedAmong(512);
+    List<String> few = new DetectorTest().probedAmong(64);
+    List<String> many = new DetectorTest().probedAmong(512);
     assertEquals(few.size(), many.size());
     assertEquals(Set.copyOf(few).size(), Set.copyOf(many).size());
   }

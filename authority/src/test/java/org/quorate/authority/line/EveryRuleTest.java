@@ -4,16 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** What the relay does under the rule of any version. */
-@ParameterizedClass
-@ValueSource(ints = {2, 3})
+/** What the relay does whatever its rule of delivery. */
 final class EveryRuleTest extends RelayFixture {
-  EveryRuleTest(int version) {
-    super(ruleOf(version));
-  }
 
   @Test
   void theGateIsFreedAtTheFourthMaskButSheWaitsForAll() {

@@ -20,10 +20,6 @@ final class LingerRuleTest extends RelayFixture {
   /** A probe's gap and two ticks, by which the measure of lateness lags. */
   private static final int LAG = 200;
 
-  LingerRuleTest() {
-    super(new LingerRule(4, 4));
-  }
-
   @ParameterizedTest
   @CsvSource({"false, " + SHORT, "true, " + LONG})
   void sheWaitsOneLingerForTheLastNotes(boolean hadLine, int linger) {

@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import org.quorate.authority.line.escrow.LingerRule;
-import org.quorate.authority.line.standby.WitnessRule;
 import org.quorate.protocol.masking.RelayFrame;
 
 /** The relay is authority 1's. Each authority has one server, whose address is its number. */
@@ -24,14 +23,11 @@ abstract class RelayFixture implements Relay.Effects<Integer, String> {
   int masked;
   long now;
 
-  RelayFixture(DeliveryRule rule) {
+  RelayFixture() {
+    DeliveryRule rule = new LingerRule(4, 4);
     detector = new Detector<>(1, 7, 4, 4, rule.limits(), new SplittableRandom(1));
     relay = new Relay<>(detector, 7, 4, rule, this);
     ALL.forEach(j -> detector.setServers(j, List.of(j)));
-  }
-
-  static DeliveryRule ruleOf(int version) {
-    return version == 2 ? new WitnessRule(4, 4) : new LingerRule(4, 4);
   }
 
   @Override

@@ -1,44 +1,15 @@
 package org.quorate.authority.line;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.quorate.protocol.line.CastingLimits.SILENT;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quorate.authority.line.standby.WitnessRule;
+import org.quorate.authority.line.escrow.LingerRule;
 import org.quorate.protocol.masking.RelayFrame;
 
-/** The relay, under the rule of versions 1 and 2. */
+/** The relay's links, under fetches, trials and servers that answer only probes. */
 final class RelayTest extends RelayFixture {
-  RelayTest() {
-    super(new WitnessRule(4, 4));
-  }
-
-  @Test
-  void aSilentAuthorityIsLeftOutIfFourNotesNameIt() {
-    order();
-    pass(SILENT / 3 + 300, j -> j != 7, j -> j <= 4 ? List.of(7) : List.of());
-    assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of(7))), delivered);
-  }
-
-  @Test
-  void withThreeItIsOnlyMissing() {
-    order();
-    pass(SILENT + 1_400, j -> j != 7, j -> j <= 3 ? List.of(7) : List.of());
-    assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
-  }
-
-  @Test
-  void aNoteThatMayBeKeptBackIsNoWitness() {
-    detector.gaveBadMask(6, 0);
-    detector.gaveBadMask(7, 0);
-    order();
-    answer(
-        _ -> true,
-        j -> j <= 3 ? List.of(6, 7) : j == 4 ? List.of(6) : j == 6 ? List.of(7) : List.of());
-    assertEquals(List.of(new Delivered(List.of(1, 2, 3, 4, 5, 7), List.of(6))), delivered);
-  }
 
   @Test
   void fetchesCannotCrowdALinkThoughTheirMembersLeave() {
@@ -78,21 +49,21 @@ final class RelayTest extends RelayFixture {
   }
 
   @Test
-  void anAuthorityWhoseManyServersAnswerOnlyProbesIsAsFarBehindAsItsOldestOrder() {
+  void anAuthorityWhoseManyServersAnswerOnlyProbesDoesNotHoldHer() {
     detector.setServers(7, IntStream.range(100, 220).boxed().toList());
     order();
-    for (; now < SILENT + 2_400; now += 50) {
+    for (; now < LingerRule.LONG + 2_400; now += 50) {
       answer(j -> j != 7, _ -> List.of());
       answerProbes();
       relay.tick(false, now);
     }
-    assertEquals(List.of(7), detector.reported());
+
     assertEquals(List.of(new Delivered(ALL.subList(0, 6), List.of())), delivered);
   }
 
   @Test
   void refusingProbesAndThenHoldingHerOrderDelaysHerOnlyOnce() {
-    for (; now < SILENT - 500; now += 50) {
+    for (; now < LingerRule.LONG - 500; now += 50) {
       answer(j -> j != 7, _ -> List.of());
       List.copyOf(sent).forEach(frame -> relay.failed(frame, false));
       sent.clear();

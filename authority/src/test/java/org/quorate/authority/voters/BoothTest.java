@@ -175,7 +175,7 @@ class BoothTest extends ClientFixture {
   void theCloseIsProvenByTheBoardWhenAuthoritiesRefuseOrAreGone(boolean early, @TempDir Path folder)
       throws IOException {
     Parties closed =
-        early ? parties : new Parties(folder, version(), Instant.parse("2020-01-01T00:00:00Z"));
+        early ? parties : new Parties(folder, 3, Instant.parse("2020-01-01T00:00:00Z"));
     try (Cluster nodes = new Cluster(closed, capacity());
         VotingClient late = new VotingClient(closed.manifest, nodes.from(0), 1)) {
       nodes.board.close();

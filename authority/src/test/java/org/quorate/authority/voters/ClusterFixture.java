@@ -21,7 +21,6 @@ import org.quorate.net.Response;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Parameters;
-import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.scheme.BallotScheme;
@@ -36,7 +35,7 @@ abstract class ClusterFixture {
 
   @BeforeAll
   void makeElection(@TempDir Path folder) throws IOException {
-    parties = new Parties(folder, version());
+    parties = new Parties(folder, Definition.VERSION);
     parameters = parties.parameters;
   }
 
@@ -48,10 +47,6 @@ abstract class ClusterFixture {
   @AfterEach
   void stopCluster() {
     cluster.close();
-  }
-
-  int version() {
-    return Definition.VERSION;
   }
 
   CastingServer.Capacity capacity() {
@@ -99,10 +94,9 @@ abstract class ClusterFixture {
         .collect(Collectors.toSet());
   }
 
-  /** The slots that stand in for missing masks in this version. */
+  /** The slots that stand in for missing masks. */
   Set<Integer> absent(byte[] ballot) {
-    return slots(
-        ballot, parameters.scheme() == Scheme.ESCROW ? Slot.Kind.ESCROW : Slot.Kind.STANDBY);
+    return slots(ballot, Slot.Kind.ESCROW);
   }
 
   void assertAllFresh(byte[] ballot) {

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
@@ -35,6 +36,8 @@ import org.quorate.client.member.Observer;
 import org.quorate.client.member.Observer.Delay;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.posting.LookUps;
+import org.quorate.group.Entropy;
+import org.quorate.group.Point;
 import org.quorate.lab.fixture.memory.EscrowCoalition;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -42,13 +45,19 @@ import org.quorate.net.Hold;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.line.Waiting;
 import org.quorate.protocol.masking.AuthoritySecrets;
+import org.quorate.protocol.masking.CastingRequest;
+import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.protocol.masking.UnwrapKey;
+import org.quorate.protocol.masking.WrapKey;
+import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.protocol.scheme.BallotScheme;
 
 /** A member at home: what she sends at which moment, and what she does when her sealer fails. */
@@ -277,16 +286,33 @@ class HomeTest extends ClientFixture {
         VotingClient devices = new VotingClient(old.manifest, nodes.from(0), 1)) {
       nodes.conduct = Cluster.without(Set.of(1, 2, 3));
       nodes.runClock();
-      Prepared second = devices.prepare(old.credential(0), new boolean[3]).join();
-      Verdict phone = devices.vote(old.credential(0), Parties.answers()).join();
+      byte[] saved = old.savedBallot(new boolean[3]);
+      Verdict phone = devices.post(0, old.savedBallot(Parties.answers()), 2).join();
       byte[] first = assertInstanceOf(Verdict.Receipt.class, phone).ballot();
 
-      byte[] saved = assertInstanceOf(Prepared.Ballot.class, second).bytes();
-      assertInstanceOf(Verdict.AlreadyVoted.class, devices.post(0, second).join());
       assertInstanceOf(Verdict.AlreadyVoted.class, devices.post(0, saved, 1).join());
       assertEquals(1, nodes.distinctBallots(), "the second ballot never left her device");
       assertInstanceOf(Verdict.Receipt.class, devices.post(0, first, 1).join());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void noServerOfAnOldElectionGivesAMaskOrASession(int version, @TempDir Path folder)
+      throws IOException {
+    Parties old = new Parties(folder, version);
+    WrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst().wrapKey();
+    MemberMessage.Draft commit =
+        CastingRequest.draft(
+            old.key(0), CastingRequest.Step.COMMIT, 1, Point.BASE.encode(), new byte[0]);
+    byte[] request = MemberMessage.all(old.manifest, Label.REQUEST, List.of(commit)).getFirst();
+    try (Cluster nodes = new Cluster(old, capacity())) {
+      Response refusal = nodes.handle(1, Request.post("/commit", request)).join();
+      assertEquals(422, refusal.status());
+      assertTrue(refusal.text().contains("can begin no ballot"), refusal.text());
+    }
+    MaskJob job = new MaskJob(0, 1, Point.BASE.encode(), key);
+    assertThrows(IllegalArgumentException.class, () -> old.note(2, job, List.of(), mask -> mask));
   }
 
   @Test
@@ -297,9 +323,8 @@ class HomeTest extends ClientFixture {
       Cluster.Conduct threeDown = Cluster.without(Set.of(1, 2, 3));
       nodes.conduct = threeDown;
       nodes.runClock();
-      Prepared laptop = devices.prepare(old.credential(0), new boolean[3]).join();
-      Prepared phone = devices.prepare(old.credential(0), Parties.answers()).join();
-      byte[] second = assertInstanceOf(Prepared.Ballot.class, laptop).bytes();
+      byte[] second = old.savedBallot(new boolean[3]);
+      byte[] phone = old.savedBallot(Parties.answers());
 
       // The laptop's link is down for its first post, and comes back once the phone has voted.
       CompletableFuture<Boolean> linkDown = new CompletableFuture<>();
@@ -318,7 +343,7 @@ class HomeTest extends ClientFixture {
           };
       CompletableFuture<Verdict> late = devices.atHome(link).post(0, second, 1);
       linkDown.join();
-      assertInstanceOf(Verdict.Receipt.class, devices.post(0, phone).join());
+      assertInstanceOf(Verdict.Receipt.class, devices.post(0, phone, 2).join());
       linkUp.complete(true);
 
       assertInstanceOf(Verdict.AlreadyVoted.class, late.join());

@@ -5,8 +5,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.quorate.authority.identity.Authority;
@@ -18,6 +18,7 @@ import org.quorate.election.SetUp;
 import org.quorate.group.Group;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.lab.fixture.memory.OldBallots;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
@@ -34,13 +35,11 @@ import org.quorate.tlog.HeadSigner;
 
 /**
  * An election of seven authorities and seven replicas, with all their secrets. Authority j is at
- * {@code aJ:1} and replica r at {@code rR:1}. Authority 7 has a second server. In versions 1 and 2,
- * authority 2's table is wrong for two members.
+ * {@code aJ:1} and replica r at {@code rR:1}. Authority 7 has a second server.
  */
 final class Parties {
   static final int MEMBERS = 200;
-  static final int WRONG_ENTRY = MEMBERS - 1;
-  static final int UNDECODABLE_ENTRY = MEMBERS - 2;
+
   static final List<Integer> ALL = List.of(1, 2, 3, 4, 5, 6, 7);
   static final Instant OPENS = Instant.parse("2090-01-01T00:00:00Z");
   static final Instant CLOSES = OPENS.plus(Duration.ofDays(1));
@@ -99,6 +98,12 @@ final class Parties {
     return MemberKey.derive(manifest, List.of(credential(member))).getFirst();
   }
 
+  /** What an older release saved for member 0, while three authorities were down. */
+  byte[] savedBallot(boolean[] answers) {
+    return new OldBallots(manifest, folder, ALL.stream().map(this::secrets).toList())
+        .honest(key(0), answers, Set.of(1, 2, 3));
+  }
+
   AuthoritySecrets secrets(int authority) {
     return authorities.get(authority - 1).secrets();
   }
@@ -125,11 +130,6 @@ final class Parties {
       return roll;
     }
     AuthoritySecrets secrets = election.authorityKeys(column).secrets();
-    byte[] table = StandbyTable.entries(definition, column, secrets, 0, roll);
-    if (column == 2) {
-      System.arraycopy(table, 0, table, 32 * WRONG_ENTRY, 32);
-      Arrays.fill(table, 32 * UNDECODABLE_ENTRY, 32 * UNDECODABLE_ENTRY + 32, (byte) 0xff);
-    }
-    return table;
+    return StandbyTable.entries(definition, column, secrets, 0, roll);
   }
 }

@@ -97,7 +97,6 @@ class RelayTest extends ClusterFixture {
       Attempt voter = attempt(3);
       byte[] reply = voter.ask("/open", voter.openRequest(new MaskOrder(Parties.ALL, key), null));
       assertEquals(Map.of(), voter.takeOpen(reply));
-      assertEquals(0, delivery(reply).standby().length);
     }
     Attempt honest = attempt(4);
     assertAllFresh(honest.finishFrom(open(honest)));

@@ -194,8 +194,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
           plain(ask, Event.HELLOS, Request.get("/hello/" + member + (lookUp ? "/look-up" : "")));
       case Ask.Open open ->
           sessions
-              .computeIfAbsent(
-                  open.session(), _ -> CastingRules.of(parts.manifest()).session().apply(parts))
+              .computeIfAbsent(open.session(), _ -> new SessionSteps(parts))
               .open(key(open.ahead()), ask.to.number(), open);
       case Ask.Fetch fetch -> session(fetch.session()).fetch(ask.to.number(), fetch);
       case Ask.Commit commit -> session(commit.session()).commit(commit);

@@ -38,7 +38,7 @@ import org.quorate.protocol.scheme.BallotScheme;
  * The cryptography of one session: for each step, the request and the check of its reply. Its keys
  * and notes serve one commit.
  */
-sealed class SessionSteps permits StandbySteps {
+final class SessionSteps {
   /** A request that is ready to send, and how to read a 200 to it. */
   record Exchange(Request request, Function<byte[], CompletableFuture<Answer>> read) {}
 
@@ -56,7 +56,7 @@ sealed class SessionSteps permits StandbySteps {
 
   private final Parameters parameters;
   private final BallotScheme scheme;
-  final VoterArithmetic curve;
+  private final VoterArithmetic curve;
   private final ClientTotals totals;
   private volatile @Nullable VoterSession session;
   private volatile @Nullable Exchange opening;
@@ -127,7 +127,7 @@ sealed class SessionSteps permits StandbySteps {
   private CompletableFuture<Answer> fetched(UnwrapKey unwrap, List<Integer> wanted, byte[] reply) {
     Delivery delivery = delivery(CastingRequest.Step.MASK, reply);
     delivery.notes().keySet().retainAll(wanted);
-    return masks(unwrap, delivery, Set.of());
+    return masks(unwrap, delivery);
   }
 
   CompletableFuture<Exchange> commit(Ask.Commit commit) {
@@ -180,17 +180,10 @@ sealed class SessionSteps permits StandbySteps {
   private CompletableFuture<Answer> opened(UnwrapKey unwrap, byte[] reply) {
     opening = null;
     Delivery delivery = delivery(CastingRequest.Step.OPEN, reply);
-    return step(curve.takeOpen, delivery.openReply())
-        .thenCompose(_ -> takeFixedSlots(delivery))
-        .thenCompose(fixed -> masks(unwrap, delivery, fixed));
+    return step(curve.takeOpen, delivery.openReply()).thenCompose(_ -> masks(unwrap, delivery));
   }
 
-  /** Gives the slots that the sealer has fixed as not fresh. From version 3 it fixes none. */
-  CompletableFuture<Set<Integer>> takeFixedSlots(Delivery delivery) {
-    return completedFuture(Set.of());
-  }
-
-  private CompletableFuture<Answer> masks(UnwrapKey unwrap, Delivery delivery, Set<Integer> fixed) {
+  private CompletableFuture<Answer> masks(UnwrapKey unwrap, Delivery delivery) {
     return step(curve.unwrap, new Voter.Wrapped(unwrap, delivery.notes()))
         .thenCompose(
             notes -> {
@@ -215,7 +208,7 @@ sealed class SessionSteps permits StandbySteps {
                         blame.forEach(one -> liars.add(one.authority()));
                         totals.add(Event.LIES_CAUGHT, liars.size());
                         reports.keySet().removeAll(liars);
-                        return new Answer.Masks(reports, liars, unopened, fixed);
+                        return new Answer.Masks(reports, liars, unopened, Set.of());
                       });
             });
   }
@@ -228,7 +221,7 @@ sealed class SessionSteps permits StandbySteps {
     }
   }
 
-  final VoterSession session() {
+  VoterSession session() {
     return Objects.requireNonNull(session);
   }
 
@@ -236,7 +229,7 @@ sealed class SessionSteps permits StandbySteps {
     return Request.post(ahead ? "/ahead" + path : path, body);
   }
 
-  final <I, O> CompletableFuture<O> step(Operation<Voter.In<I>, Step<O>> operation, I input) {
+  private <I, O> CompletableFuture<O> step(Operation<Voter.In<I>, Step<O>> operation, I input) {
     VoterSession live = session();
     if (ended) {
       live.end();

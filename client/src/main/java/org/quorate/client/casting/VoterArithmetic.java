@@ -10,7 +10,6 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.quorate.base.Batcher;
 import org.quorate.base.Futures;
 import org.quorate.client.member.Answer;
@@ -27,7 +26,6 @@ import org.quorate.protocol.masking.Voter.In;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
-import org.quorate.protocol.standby.StandbyVoter;
 
 /** The voters' curve arithmetic, batched across all who are at the same step. */
 final class VoterArithmetic implements AutoCloseable {
@@ -101,9 +99,6 @@ final class VoterArithmetic implements AutoCloseable {
   final Operation<In<Map<Integer, byte[]>>, Step<List<Blame>>> takeMasks;
   final Operation<In<Map<Integer, MaskOrder>>, Step<Map<Integer, byte[]>>> requestMasks;
 
-  /** Only versions 1 and 2 have this step. */
-  final @Nullable Operation<In<byte[]>, Step<List<Integer>>> takeStandby;
-
   final Operation<In<boolean[]>, Step<byte[]>> commit;
   final Operation<In<byte[]>, Step<byte[]>> respond;
   final Operation<In<byte[]>, Step<byte[]>> finish;
@@ -120,7 +115,7 @@ final class VoterArithmetic implements AutoCloseable {
     judge = new Operation<>(checks -> checks.stream().map(Supplier::get).toList());
     verify = new Operation<>(VoterArithmetic::verifyAll);
     requestMasks = new Operation<>(voter::requestMasks);
-    takeStandby = voter instanceof StandbyVoter old ? new Operation<>(old::takeStandby) : null;
+
     takeMasks = new Operation<>(voter::takeMasks);
     finish = new Operation<>(voter::finish);
     commit = new Operation<>(voter::commit);

@@ -212,8 +212,14 @@ public final class TerminalVote {
       awaitPost(member, client.post(member, hers, client.anyReplica()));
     } else if (saved != null) {
       judgeOnBoard(member, saved, file);
-    } else {
+    } else if (definition.makesBallots()) {
       vote(credential, answers, folder);
+    } else {
+      lookUp(member);
+      if (!evidence.endsVisit()) {
+        throw new IllegalStateException(
+            "no ballot was cast. Tell the organiser: " + definition.whyNoBallots());
+      }
     }
   }
 

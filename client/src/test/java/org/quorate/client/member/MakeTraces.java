@@ -10,7 +10,7 @@ import org.quorate.protocol.line.CastingLimits;
 
 /** Writes the files of testdata/traces into the folder that its argument names. */
 final class MakeTraces {
-  /** Each rule for masks has one for each mix of {@link TracedNodes}' faults. */
+  /** There is one for each mix of {@link TracedNodes}' faults, numbered from this number on. */
   private static final int TRACES = 64;
 
   private MakeTraces() {}
@@ -29,8 +29,8 @@ final class MakeTraces {
     }
     Map<String, String> files = new TreeMap<>(Map.of("limits.txt", limits.toString()));
     for (int seed = 0; seed < TRACES; seed++) {
-      files.put(seed + ".trace", Trace.of(seed, false));
-      files.put((TRACES + seed) + ".trace", Trace.of(seed, true));
+
+      files.put((TRACES + seed) + ".trace", Trace.of(seed));
     }
     return files;
   }

@@ -15,7 +15,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.client.member.escrow.EscrowRule;
-import org.quorate.client.member.standby.StandbyRule;
 import org.quorate.protocol.line.Beat;
 
 /**
@@ -43,7 +42,7 @@ final class Trace implements World {
   private final int roundTrip;
   private final long opens;
   private final long votingEnds;
-  private final boolean escrow;
+
   private Errand<?> errand;
   private long now = START;
   private int servers;
@@ -52,17 +51,17 @@ final class Trace implements World {
   private int alarms;
   private int events;
 
-  private Trace(int seed, boolean escrow) {
-    this.escrow = escrow;
+  private Trace(int seed) {
+
     dice = new Random(new Random(seed).nextLong());
     sizes = SIZES.get(seed % SIZES.size());
-    nodes = new TracedNodes(this, dice, seed, escrow);
+    nodes = new TracedNodes(this, dice, seed);
     member = dice.nextInt(1000);
     roundTrip = List.of(0, 0, 150, 3000).get(dice.nextInt(4));
     votingEnds = START + (dice.nextBoolean() ? 20_000 : 10_000_000);
     opens = START + (seed % 4 == 0 ? 3_000 : -500_000);
     servers = 1 + dice.nextInt(2);
-    event("rule", escrow ? "escrow" : "standby");
+    event("rule", "escrow");
     event("sizes", sizes.authorities(), sizes.threshold(), sizes.maxAbsent());
     event("board", sizes.replicas(), sizes.faults());
     event("member", member, roundTrip, votingEnds, deadline(), opens, ballotBytes());
@@ -73,8 +72,8 @@ final class Trace implements World {
             : seed % 7 == 0 ? postThrough(anyCarriers()) : arrive();
   }
 
-  static String of(int seed, boolean escrow) {
-    Trace trace = new Trace(seed, escrow);
+  static String of(int seed) {
+    Trace trace = new Trace(seed);
     trace.wake();
     while (trace.events < MAX_EVENTS && !trace.due.isEmpty()) {
       Due next = trace.due.remove();
@@ -86,7 +85,7 @@ final class Trace implements World {
 
   private BallotMaker arrive() {
     event("arrive");
-    MaskRule rule = escrow ? new EscrowRule(this, member) : new StandbyRule(this, member);
+    MaskRule rule = new EscrowRule(this, member);
     BallotMaker maker = new BallotMaker(this, standing, member, List.of(), rule);
     int wait = 0;
     for (int reviews = dice.nextInt(6); reviews >= 0; reviews--) {

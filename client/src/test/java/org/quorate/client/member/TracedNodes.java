@@ -31,10 +31,8 @@ final class TracedNodes {
   /** Bit i is set if the nodes have the i-th fault. */
   private final int faults;
 
-  private final boolean escrow;
+  TracedNodes(Trace trace, Random dice, int faults) {
 
-  TracedNodes(Trace trace, Random dice, int faults, boolean escrow) {
-    this.escrow = escrow;
     this.trace = trace;
     this.dice = dice;
     this.faults = faults;
@@ -97,8 +95,8 @@ final class TracedNodes {
     return switch (ask.question) {
       case Ask.Hello _ -> greeting(ask.to.number());
       case Ask.Open _ when has(Fault.REFUSALS, 40) -> new Answer.Unrecognised();
-      case Ask.Open open when escrow -> delivered(ask.to.number(), open.without());
-      case Ask.Open open -> opened(ask.to.number(), open.without());
+      case Ask.Open open -> delivered(ask.to.number(), open.without());
+
       case Ask.Fetch _ when has(Fault.REFUSALS, 80) -> new Answer.Failed();
       case Ask.Fetch fetch -> masks(fetch.wanted(), Set.of(), List.of());
       case Ask.Commit _ when has(Fault.LIES, 30) -> new Answer.WrongMasks(some(20));
@@ -126,25 +124,6 @@ final class TracedNodes {
     long time = has(Fault.LIES, 50) ? dice.nextInt(2_000_000) : trace.now();
     return new Answer.Greeted(
         new Ticket(sealer, time, NONE), sorted(some(25)), has(Fault.LINE, 30));
-  }
-
-  private Answer opened(int sealer, Set<Integer> without) {
-    Set<Integer> absent = has(Fault.MISSING_MASKS, 70) ? some(25) : new HashSet<>();
-    if (!has(Fault.LIES, 10)) {
-      absent.remove(sealer);
-    }
-    boolean reported = dice.nextBoolean();
-    Set<Integer> standby = new HashSet<>(has(Fault.LIES, 10) ? some(20) : without);
-    if (reported && dice.nextBoolean()) {
-      standby.addAll(absent);
-    }
-    Set<Integer> delivered = some(100);
-    delivered.removeAll(without);
-    delivered.removeAll(absent);
-    if (has(Fault.SLOWNESS, 40)) {
-      absent.add(sealer);
-    }
-    return masks(delivered, standby, reported ? sorted(absent) : List.of());
   }
 
   private Answer delivered(int sealer, Set<Integer> without) {

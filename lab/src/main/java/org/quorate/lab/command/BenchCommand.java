@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.Locale;
 import org.quorate.group.Group;
 import org.quorate.lab.fixture.memory.Bench;
-import org.quorate.protocol.definition.Definition;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -59,9 +58,6 @@ final class BenchCommand implements Runnable {
       description = "Authorities that give no mask, from 0 to 3. Default: none.")
   int absent;
 
-  @Option(names = "--ballot-version", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  int ballotVersion = Definition.LATEST_VERSION;
-
   @Option(
       names = "--batch",
       paramLabel = "N",
@@ -89,11 +85,7 @@ final class BenchCommand implements Runnable {
       throw new IllegalArgumentException("--seconds must be 0 or more");
     }
     Bench bench =
-        new Bench(
-            new Bench.Election(ballotVersion, abstain, answersPerLane, absent),
-            batch,
-            spoiled,
-            outsider);
+        new Bench(new Bench.Election(abstain, answersPerLane, absent), batch, spoiled, outsider);
     Group.warmUp();
     PrintWriter err = spec.commandLine().getErr();
     err.printf("Measuring the %s back end for about %d s%n", Group.backend(), 2L * seconds);

@@ -19,7 +19,6 @@ import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Answers;
 import org.quorate.lab.fixture.memory.CastingChannel;
 import org.quorate.lab.fixture.memory.Coercer;
-import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.KeyFileTrial;
 import org.quorate.lab.fixture.memory.Program;
 import org.quorate.lab.fixture.memory.Rehearsal;
@@ -71,10 +70,10 @@ final class CoercionCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.printf(
         ROW, "program", "away", "forged", "truth", "lie, 3 keys", "lie, 4 keys", "lie, given k");
-    Rehearsal election = inMemory(CoercionTrial.EVERY_KIND);
+    Rehearsal election = inMemory(Rehearsal.EVERY_KIND);
     boolean held = true;
-    for (Set<Integer> absent : CoercionTrial.OUTAGES) {
-      for (Program program : Program.of(election.manifest().parameters().scheme())) {
+    for (Set<Integer> absent : KeyFileTrial.OUTAGES) {
+      for (Program program : Program.values()) {
         KeyFileTrial trial = KeyFileTrial.run(election, program, absent);
         held &= trial.held();
         out.printf(

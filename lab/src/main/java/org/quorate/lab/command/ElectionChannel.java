@@ -2,7 +2,6 @@ package org.quorate.lab.command;
 
 import java.time.Duration;
 import java.util.Locale;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import org.quorate.client.addresses.AddressBook;
@@ -38,11 +37,6 @@ record ElectionChannel(ElectionFolder election, Network network, int member)
   @Override
   public byte[] ask(CastingRequest.Step step, int authority, byte[] request) {
     return send(authority, Request.post("/" + step.name().toLowerCase(Locale.ROOT), request));
-  }
-
-  @Override
-  public byte[] standby(int whose, Set<Integer> authorities) {
-    return election.standbyProofs(whose, authorities).encode();
   }
 
   /** Empty for an authority that is away or busy. A refusal is the answer to the experiment. */

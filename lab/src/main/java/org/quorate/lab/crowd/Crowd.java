@@ -11,7 +11,6 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.quorate.authority.line.DeliveryRule;
 import org.quorate.authority.line.escrow.LingerRule;
-import org.quorate.authority.line.standby.WitnessRule;
 import org.quorate.client.member.Peer;
 import org.quorate.client.member.World;
 
@@ -47,10 +46,7 @@ final class Crowd {
   private Crowd(Setting setting) {
     this.setting = setting;
     random = new SplittableRandom(setting.seed);
-    rule =
-        has(Variant.VERSION_2)
-            ? new WitnessRule(SIZES.threshold(), NEEDED)
-            : new LingerRule(SIZES.threshold(), NEEDED);
+    rule = new LingerRule(SIZES.threshold(), NEEDED);
   }
 
   static CrowdFigures run(Setting setting) {

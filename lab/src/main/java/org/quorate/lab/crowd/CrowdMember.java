@@ -20,7 +20,6 @@ import org.quorate.client.member.Standing;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.member.World;
 import org.quorate.client.member.escrow.EscrowRule;
-import org.quorate.client.member.standby.StandbyRule;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.line.Beat;
@@ -284,14 +283,7 @@ final class CrowdMember implements World {
   }
 
   private BallotMaker newMaker() {
-    return new BallotMaker(
-        this,
-        standing,
-        member,
-        List.of(),
-        crowd.has(Variant.VERSION_2)
-            ? new StandbyRule(this, member)
-            : new EscrowRule(this, member));
+    return new BallotMaker(this, standing, member, List.of(), new EscrowRule(this, member));
   }
 
   private void ifAwaited(HeldCall call, Runnable arrival) {
@@ -387,8 +379,7 @@ final class CrowdMember implements World {
     }
     knownBook = answer.equals(HeldCall.FAILED) ? knownBook : crowd.book();
     if (ask.question instanceof Ask.Open open && answer instanceof Answer.Masks masks) {
-      absentFrom.put(
-          open.session(), crowd.has(Variant.VERSION_2) ? masks.standby() : missing(masks));
+      absentFrom.put(open.session(), missing(masks));
     } else if (ask.question instanceof Ask.Fetch fetch && answer instanceof Answer.Masks masks) {
       absentFrom.computeIfPresent(
           fetch.session(),

@@ -2,8 +2,7 @@ package org.quorate.lab.crowd;
 
 /** A departure from the product, made in the simulator's own parts. */
 public enum Variant {
-  /** The election has version 2, so a missing mask needs witnesses and a standby slot. */
-  VERSION_2,
+
   /** She opens her session as she arrives, and not at review. */
   OPENS_ON_ARRIVAL,
   /** An escrow slot costs its sealer no CPU. */

@@ -20,10 +20,9 @@ import org.quorate.protocol.line.CastingLimits;
 /** What must hold of the line under load, faults and lies. All times are virtual. */
 @Tag("simulator")
 final class OrElseTest {
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void withNothingFailingABallotCostsOneOfEverything(int version) {
-    CrowdFigures run = Runs.run(version, Runs.withThreeLiars(AuthorityLie.NONE));
+  @Test
+  void withNothingFailingABallotCostsOneOfEverything() {
+    CrowdFigures run = Crowd.run(Runs.withThreeLiars(AuthorityLie.NONE));
     assertEquals(0, run.lost());
     assertEquals(run.receipts(), run.count(Count.CONNECTIONS));
     assertEquals(run.receipts(), run.count(Count.OPENS));
@@ -42,24 +41,13 @@ final class OrElseTest {
   void threeLiarsAndHerSlowLinkCostHerNoHonestMaskAndAFewMinutesAtMost(AuthorityLie lie) {
     Setting setting = Runs.withThreeLiars(lie);
     setting.deviceLag = 100;
-    CrowdFigures run = Runs.run(2, setting);
-    assertEquals(0, run.lost());
-    assertEquals(0, run.count(Count.HEALTHY_ABSENT_SLOTS));
-    assertAtMost(180_000, run.waited("all", 1));
-  }
-
-  @ParameterizedTest
-  @EnumSource(AuthorityLie.class)
-  void inVersion3TheyPutNoHonestSlotInEscrow(AuthorityLie lie) {
-    Setting setting = Runs.withThreeLiars(lie);
-    setting.deviceLag = 100;
     CrowdFigures run = Crowd.run(setting);
     assertEquals(0, run.lost());
     assertEquals(0, run.count(Count.HEALTHY_ABSENT_SLOTS));
     long fetches =
         switch (lie) {
           // Three members in seven meet such a lie, and each then needs three helpers at most.
-          case SHUNS_ONE, DROPS_NOTES, FORCES_STANDBY -> 9L * run.members() / 7;
+          case SHUNS_ONE, DROPS_NOTES -> 9L * run.members() / 7;
           // Four notes soon name these liars.
           case BAD_MASKS, SOME_BAD_MASKS, EMPTY_NOTES, TAKES_TURNS, SPARES_TRIALS ->
               run.members() / 10;
@@ -72,8 +60,8 @@ final class OrElseTest {
   @ParameterizedTest
   @EnumSource(names = {"BAD_MASKS", "EMPTY_NOTES", "BAD_SEALS", "HOLDS_COMMITS", "HOLDS_RESPONDS"})
   void aCrudeLieCostsLittleWait(AuthorityLie lie) {
-    assertAtMost(400, Runs.run(2, Runs.withThreeLiars(lie)).waited("all", 0.99));
-    assertAtMost(400, Runs.run(3, Runs.withThreeLiars(lie)).waited("all", 0.99));
+
+    assertAtMost(400, Crowd.run(Runs.withThreeLiars(lie)).waited("all", 0.99));
   }
 
   @ParameterizedTest
@@ -94,8 +82,8 @@ final class OrElseTest {
   @Test
   void trialOrdersSpareMembersTheSearchForWithheldNotes() {
     Setting untried = Runs.withThreeLiars(AuthorityLie.EMPTY_NOTES).with(Variant.NO_TRIALS);
-    assertAtLeast(1, Runs.run(2, untried).perBallot(Count.FETCHES));
-    CrowdFigures tried = Runs.run(2, Runs.withThreeLiars(AuthorityLie.EMPTY_NOTES));
+    assertAtLeast(1, Crowd.run(untried).perBallot(Count.FETCHES));
+    CrowdFigures tried = Crowd.run(Runs.withThreeLiars(AuthorityLie.EMPTY_NOTES));
     // A few members open before the first trial.
     assertAtMost(tried.members() / 20, tried.count(Count.FETCHES));
   }
@@ -105,21 +93,11 @@ final class OrElseTest {
     assertAtMost(3_000, Crowd.run(Runs.withThreeLiars(AuthorityLie.HOLDS_POSTS)).waited("all", 1));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void noLoadLeavesAMaskOutThoughSpeedsDiffer(int version) {
-    CrowdFigures run = Runs.run(version, Runs.storm(2, 12).at(0, Scenarios::makeUnequal));
+  @Test
+  void noLoadLeavesAMaskOutThoughSpeedsDiffer() {
+    CrowdFigures run = Crowd.run(Runs.storm(2, 12).at(0, Scenarios::makeUnequal));
     assertAtLeast(0.6, run.shareOfCapacity(2, 12));
     assertEquals(0, run.count(Count.ABSENT_SLOTS));
-  }
-
-  @Test
-  void aServerThatStallsInABacklogIsWaitedFor() {
-    Setting setting =
-        Runs.storm(2, 8)
-            .at(5, crowd -> crowd.harm(7, machine -> machine.pauses++))
-            .at(6, crowd -> crowd.harm(7, machine -> machine.pauses--));
-    assertEquals(0, Runs.run(2, setting).count(Count.ABSENT_SLOTS));
   }
 
   @Test
@@ -128,8 +106,8 @@ final class OrElseTest {
     late.at(
         0, crowd -> IntStream.of(5, 6, 7).forEach(j -> crowd.tell(j, AuthorityLie.JUST_IN_TIME)));
     // Their first answers come after 7 s, and so every receipt does.
-    CrowdFigures healthy = Runs.run(2, Runs.storm(1.5, 17));
-    CrowdFigures lied = Runs.run(2, late);
+    CrowdFigures healthy = Crowd.run(Runs.storm(1.5, 17));
+    CrowdFigures lied = Crowd.run(late);
     for (int until : new int[] {7, 17}) {
       assertAtLeast(0.95 * healthy.shareOfCapacity(2, until), lied.shareOfCapacity(9, until + 7));
     }

@@ -44,19 +44,6 @@ final class PlantedLoopsTest {
   /** Both runs accept every connection, as 0.3.0 did. Otherwise strangers never fill the loops. */
   @Test
   void framesThatShareLoopsWithStrangers() {
-    assertFinds(
-        Variant.SHARES_LOOPS,
-        () ->
-            Runs.storm(3, 25)
-                .at(0, Scenarios::makeUnequal)
-                .with(Variant.ACCEPTS_ALL)
-                .with(Variant.VERSION_2),
-        PlantedLoopsTest::keepsUpWithEveryMask);
-  }
-
-  /** These are the speeds that version 2 draws. The same seed gives version 3 slower machines. */
-  @Test
-  void framesThatShareLoopsWithStrangersInVersion3() {
     Consumer<Crowd> unequal =
         crowd -> {
           var speeds = List.of(1.08, 0.64, 1.41, 1.47, 1.07, 0.92, 0.75).iterator();

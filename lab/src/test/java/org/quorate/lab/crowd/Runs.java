@@ -17,11 +17,6 @@ final class Runs {
     assertTrue(actual >= least, actual + " is under " + least);
   }
 
-  /** The same run, by the rules of version 2 or 3. */
-  static CrowdFigures run(int version, Setting setting) {
-    return Crowd.run(version == 2 ? setting.with(Variant.VERSION_2) : setting);
-  }
-
   static Setting small() {
     return new Setting().small();
   }

@@ -13,7 +13,6 @@ import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.Authenticator;
 import org.quorate.protocol.masking.CastingRequest;
-import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
@@ -29,14 +28,13 @@ import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.masking.WrapKey;
-import org.quorate.protocol.standby.StandbyCommitReply;
-import org.quorate.protocol.standby.StandbySealReply;
-import org.quorate.protocol.standby.StandbyVoter;
+import org.quorate.protocol.scheme.BallotScheme;
 
 /** The decoders of a casting session's messages. */
 final class CastingDecoders extends Samples {
   CastingDecoders() {
-    StandbyVoter voter = new StandbyVoter(manifest);
+    super(3);
+    Voter voter = BallotScheme.of(manifest).voter();
     VoterSession session = voter.begin(election.key(2), 1);
     List<LocalAuthority> authorities =
         IntStream.rangeClosed(1, 3)
@@ -69,7 +67,6 @@ final class CastingDecoders extends Samples {
     byte[] commit = step(voter::commit, session, new boolean[3]);
     byte[] committed = sealer.commit(List.of(opened.session()), List.of(commit)).getFirst();
     byte[] respond = step(voter::respond, session, committed);
-    byte[] sealed = sealer.respond(List.of(opened.session()), List.of(respond)).getFirst();
 
     Authenticator authenticator = new Authenticator(manifest, 1, election);
     Decode request =
@@ -112,7 +109,7 @@ final class CastingDecoders extends Samples {
         input -> MaskNote.decode(parameters, input));
     canonical(
         "delivery",
-        new Delivery(opened.reply().encode(), new TreeMap<>(Map.of(1, mask, 3, mask)), new byte[3]),
+        new Delivery(opened.reply().encode(), new TreeMap<>(Map.of(1, mask, 3, mask))),
         Delivery::encode,
         input -> Delivery.decode(parameters, CastingRequest.Step.OPEN, input));
     canonical(
@@ -125,16 +122,6 @@ final class CastingDecoders extends Samples {
         MaskReply.decode(parameters.allPapers(), mask),
         MaskReply::encode,
         input -> MaskReply.decode(parameters.allPapers(), input));
-    canonical(
-        "commit-reply",
-        StandbyCommitReply.decode(committed),
-        CommitReply::encode,
-        input -> StandbyCommitReply.decode(input));
-    canonical(
-        "seal-reply",
-        StandbySealReply.decode(parameters, sealed),
-        StandbySealReply::encode,
-        input -> StandbySealReply.decode(parameters, input));
   }
 
   private static <I, O> O step(

@@ -22,7 +22,6 @@ import org.quorate.election.Card;
 import org.quorate.election.OperatorHold;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
-import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.net.HeldAnswer;
 import org.quorate.net.Hold;
@@ -49,7 +48,6 @@ import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.RollProof;
-import org.quorate.protocol.roll.StandbyProofs;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.sums.StandbyOpening;
 import org.quorate.protocol.standby.sums.StandbyPrivateSums;
@@ -227,14 +225,10 @@ final class Decoders extends Samples {
         "roll-proof",
         election.rollProof(1).encode(),
         input -> RollProof.decode(input).verify(manifest, 1));
-    add(
-        "standby-proofs",
-        election.standbyProofs(1, List.of(1, 3)).encode(),
-        input -> StandbyProofs.decode(input).verify(manifest, 1));
   }
 
   private void questions() {
-    BallotLayout layout = CoercionTrial.EVERY_KIND;
+    BallotLayout layout = Rehearsal.EVERY_KIND;
     Rehearsal mixed = Rehearsal.create(new Parameters(3, 2, layout, 5, 5, 2), random);
     Definition plain = mixed.manifest().definition();
     Wording own = plain.wordings().getFirst();

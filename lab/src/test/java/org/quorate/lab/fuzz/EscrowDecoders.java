@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import org.quorate.base.ByteWriter;
-import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.Program;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fixture.memory.RehearsalChannel;
@@ -33,7 +32,7 @@ final class EscrowDecoders extends Samples {
 
   EscrowDecoders() {
     Rehearsal current =
-        Rehearsal.create(new Parameters(3, 2, CoercionTrial.EVERY_KIND, 5, 5, 3), random);
+        Rehearsal.create(new Parameters(3, 2, Rehearsal.EVERY_KIND, 5, 5, 3), random);
     session(current, "escrow-0-", Set.of());
     session(current, "escrow-1-", Set.of(2));
   }

@@ -16,11 +16,21 @@ import org.quorate.protocol.definition.Parameters;
 abstract class Samples {
   final List<Target> targets = new ArrayList<>();
   final Random random = new Random(1);
-  final Rehearsal election =
-      Rehearsal.create(new Parameters(3, 2, BallotLayout.plain(3), 2, 5, 2), random);
-  final Manifest manifest = election.manifest();
-  final Parameters parameters = manifest.parameters();
-  final byte[] ballot = election.ballot(1, new boolean[] {true, false, true});
+  final Rehearsal election;
+  final Manifest manifest;
+  final Parameters parameters;
+  final byte[] ballot;
+
+  Samples() {
+    this(2);
+  }
+
+  Samples(int version) {
+    election = Rehearsal.create(new Parameters(3, 2, BallotLayout.plain(3), 2, 5, version), random);
+    manifest = election.manifest();
+    parameters = manifest.parameters();
+    ballot = election.ballot(1, new boolean[] {true, false, true});
+  }
 
   void add(String name, byte[] sample, Decode decode) {
     targets.add(new Target(name, sample, decode));

@@ -241,6 +241,19 @@ public record Definition(
     return sections;
   }
 
+  /** Whether members can begin ballots. Those of versions 1 and 2 leak, and are only counted. */
+  public boolean makesBallots() {
+    return Scheme.of(version) == Scheme.ESCROW;
+  }
+
+  /** What a node, `status` and a member are told of an election that makes no ballots. */
+  public String whyNoBallots() {
+    return ("This election has version %d of the ballot, so members can begin no ballot on this"
+            + " release. Receipts, saved ballots, the close and the count still work. To finish"
+            + " the voting, run every node and the site on Quorate 0.6.0.")
+        .formatted(version);
+  }
+
   /** How many standby tables the election has: one for each authority, or none from version 3. */
   public int tables() {
     return Scheme.of(version).tables(authorities.size());

@@ -18,7 +18,7 @@ public enum Format {
   DEFINITION(0x10, "definition", 8192),
   DRAFT(0x11, "draft manifest", 8192),
   ROLL_PROOF(0x12, "roll proof", 1024),
-  STANDBY_PROOFS(0x13, "standby proof", 1024),
+
   EXTENSION_SIGNATURE(0x14, "signature on an extension", 80),
   CLOSE_SIGNATURE(0x15, "signature on a close", 128),
   HOLD(0x16, "hold on the close", 96),

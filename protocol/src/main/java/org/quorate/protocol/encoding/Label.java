@@ -16,10 +16,9 @@ public enum Label {
   STANDBY,
   STANDBY_ENTRY,
   STANDBY_POINT,
-  TABLE_NONCE,
-  TABLE_PROOF,
+
   MASK,
-  SIGMA,
+
   HIDDEN,
   RESIDUE,
   VEIL,

@@ -11,7 +11,7 @@ import org.quorate.protocol.batch.Refusal;
 /**
  * A lie that the voter verified herself. Nobody's word makes one, so she may act on it for good.
  *
- * @param authority the liar's number, or 0 for the replica that she asked
+ * @param authority the liar's number
  */
 public record Blame(int authority, Role role, String cause) {
   /** What the liar was doing. */
@@ -19,9 +19,7 @@ public record Blame(int authority, Role role, String cause) {
     /** Handing out a mask: go without it. */
     MASK,
     /** Sealing: choose another sealer. */
-    SEALER,
-    /** Serving standby entries: ask another replica. */
-    REPLICA
+    SEALER
   }
 
   /**

@@ -8,17 +8,14 @@ import org.quorate.base.ByteWriter;
 import org.quorate.protocol.definition.AuthoritySet;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.Format;
-import org.quorate.protocol.roll.StandbyProofs;
 
 /**
  * The reply to an open or a mask request.
  *
  * @param openReply an encoded {@link OpenReply}; empty in the reply to a mask request
  * @param notes each authority's {@link MaskNote}, wrapped if she asked for that
- * @param standby her encoded {@link StandbyProofs} for exactly the authorities that the session
- *     goes without, or empty
  */
-public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[] standby) {
+public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes) {
   /** Reads the reply to a request of this step. */
   public static Delivery decode(Parameters parameters, CastingRequest.Step step, byte[] bytes) {
     boolean open = step == CastingRequest.Step.OPEN;
@@ -37,19 +34,22 @@ public record Delivery(byte[] openReply, SortedMap<Integer, byte[]> notes, byte[
               if (open && openReply.length == 0) {
                 throw in.malformed("it has no open reply");
               }
-              return new Delivery(openReply, notes, in.raw(in.u16()));
+              if (in.u16() != 0) {
+                throw in.malformed("its last field is not empty");
+              }
+              return new Delivery(openReply, notes);
             });
   }
 
   public byte[] encode() {
     int bytes = notes.values().stream().mapToInt(note -> 3 + note.length).sum();
-    bytes += 5 + openReply.length + standby.length;
+    bytes += 5 + openReply.length;
     ByteWriter out =
         openReply.length == 0
             ? Format.DELIVERY.sized(bytes)
             : Format.OPEN_DELIVERY.sized(bytes).u16(openReply.length).raw(openReply);
     out.u8(notes.size());
     notes.forEach((authority, note) -> out.u8(authority).u16(note.length).raw(note));
-    return out.u16(standby.length).raw(standby).bytes();
+    return out.u16(0).bytes();
   }
 }

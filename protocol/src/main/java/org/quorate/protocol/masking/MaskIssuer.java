@@ -46,7 +46,7 @@ public final class MaskIssuer {
   public List<Result<byte[]>> issue(
       List<MaskJob> jobs, BiFunction<MaskJob, MaskReply, MaskNote> note) {
     return StagedBatch.of(jobs)
-        .decode(MaskIssuer::points, MaskIssuer::asked)
+        .decode(MaskIssuer::points, this::asked)
         .pooled(Asked::points, this::sharedSecrets, this::draw)
         .combine(
             (drawn, sums) ->
@@ -73,7 +73,10 @@ public final class MaskIssuer {
     return key == null ? List.of(job.session()) : List.of(job.session(), key.group());
   }
 
-  private static Asked asked(MaskJob job, List<Point> points) {
+  private Asked asked(MaskJob job, List<Point> points) {
+    if (!manifest.definition().makesBallots()) {
+      throw Refusal.INVALID.because(manifest.definition().whyNoBallots());
+    }
     if (points.stream().anyMatch(Point::isIdentity)) {
       throw Refusal.MALFORMED.because("the session id or the voter's key is the identity");
     }

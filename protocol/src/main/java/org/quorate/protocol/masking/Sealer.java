@@ -9,6 +9,7 @@ import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.batch.StagedBatch;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.Format;
@@ -41,6 +42,7 @@ public abstract class Sealer {
   private final int authority;
 
   private final AuthoritySecrets secrets;
+  private final Definition definition;
   private final Parameters parameters;
   private final Supplier<PreparedStock> emptyStock;
   private final AtomicLong sessionUses = new AtomicLong();
@@ -55,6 +57,7 @@ public abstract class Sealer {
     this.authority = authority;
 
     this.secrets = secrets.requireOf(manifest.definition(), authority);
+    definition = manifest.definition();
     parameters = manifest.parameters();
     emptyStock = () -> new PreparedStock(manifest, random);
     stock = emptyStock.get();
@@ -90,7 +93,7 @@ public abstract class Sealer {
   public List<Result<Opened>> open(List<Authentic> requests) {
     PreparedStock from = stock;
     return StagedBatch.of(requests)
-        .each(authentic -> authentic.expect(Step.OPEN, authority))
+        .each(this::opening)
         .together(
             all -> from.take(all.stream().map(open -> parameters.shape(open.member())).toList()),
             (request, prepared) -> opened(request, prepared, from))
@@ -111,6 +114,13 @@ public abstract class Sealer {
    */
   public final List<Result<byte[]>> test(List<Call> calls) {
     return StagedBatch.of(calls).each(this::tested).results();
+  }
+
+  private CastingRequest opening(Authentic request) {
+    if (!definition.makesBallots()) {
+      throw Refusal.INVALID.because(definition.whyNoBallots());
+    }
+    return request.expect(Step.OPEN, authority);
   }
 
   private byte[] tested(Call call) {

@@ -1,13 +1,11 @@
 package org.quorate.protocol.masking;
 
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.ballot.SessionName;
-import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.batch.Refusal;
 
 /**
@@ -37,7 +35,7 @@ public final class SealerSession {
   private volatile boolean announced;
   private @Nullable BeforeCommit beforeCommit;
   private @Nullable BeforeResponse beforeResponse;
-  private List<Integer> standby = List.of();
+
   private boolean ended;
 
   SealerSession(SessionName name, BeforeCommit secrets, PreparedStock source) {
@@ -53,23 +51,6 @@ public final class SealerSession {
   /** E. */
   public byte[] id() {
     return name.id().clone();
-  }
-
-  /**
-   * In versions 1 and 2, fixes the slots that are not fresh. Call it before she can read a mask, or
-   * a coercer's program could let her masks choose them.
-   */
-  public synchronized void goWithout(Collection<Integer> authorities) {
-    standby = List.copyOf(authorities);
-  }
-
-  /** Refuses a commit that has any other slots than those. */
-  public synchronized void requireSlots(List<Slot> slots) {
-    for (int j = 1; j <= slots.size(); j++) {
-      if (slots.get(j - 1).isFresh() == standby.contains(j)) {
-        throw Refusal.INVALID.because("this session goes without exactly " + standby);
-      }
-    }
   }
 
   public synchronized boolean ended() {

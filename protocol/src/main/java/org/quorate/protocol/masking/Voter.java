@@ -20,7 +20,6 @@ import org.quorate.protocol.masking.VoterSession.Begun;
 import org.quorate.protocol.masking.VoterSession.Gathering;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.roll.MemberMessage;
-import org.quorate.protocol.standby.Choices;
 
 /**
  * The voter's side of casting, with every check and blame rule. Each step takes the last reply and
@@ -53,8 +52,11 @@ public class Voter {
     return begin(key, sealer, Entropy.secure());
   }
 
-  /** Draws her {@link Choices} from the given generator, which must be secure for a real vote. */
+  /** Draws her random choices from the given generator, which must be secure for a real vote. */
   public VoterSession begin(MemberKey key, int sealer, RandomGenerator random) {
+    if (!manifest.definition().makesBallots()) {
+      throw new IllegalStateException(manifest.definition().whyNoBallots());
+    }
     return new VoterSession(manifest.parameters(), key, sealer, random);
   }
 
@@ -121,8 +123,7 @@ public class Voter {
   }
 
   /**
-   * Step 3: from her answers to the commit request. In versions 1 and 2 every slot must be filled.
-   * From version 3, each slot that is not goes into escrow.
+   * Step 3: from her answers to the commit request. Each slot that is not filled goes into escrow.
    */
   public List<Step<byte[]>> commit(List<In<boolean[]>> answers) {
     return steps(answers, sign(prover.commit(answers), Label.REQUEST), Voter::nobody);
@@ -205,7 +206,7 @@ public class Voter {
     return opened;
   }
 
-  protected static List<Blame> nobody(VoterSession session, String cause) {
+  private static List<Blame> nobody(VoterSession session, String cause) {
     return List.of();
   }
 
@@ -214,7 +215,7 @@ public class Voter {
   }
 
   /** Who caused a refusal. */
-  protected interface Culprit {
+  private interface Culprit {
     List<Blame> of(VoterSession session, String cause);
   }
 
@@ -227,7 +228,7 @@ public class Voter {
   }
 
   /** Makes steps of a batch's results, and ends each session in which an authority lied. */
-  protected static <I, T> List<Step<T>> steps(
+  private static <I, T> List<Step<T>> steps(
       List<In<I>> inputs, StagedBatch<T> batch, Culprit culprit) {
     List<Step<T>> steps = new ArrayList<>(inputs.size());
     for (int i = 0; i < inputs.size(); i++) {
@@ -239,7 +240,7 @@ public class Voter {
       }
       List<Blame> blame =
           result.refusal() == Refusal.WRONG_STEP ? List.of() : culprit.of(session, result.cause());
-      if (blame.stream().anyMatch(b -> b.role() != Blame.Role.REPLICA)) {
+      if (!blame.isEmpty()) {
         session.end();
       }
       steps.add(Step.failed(blame, result.cause()));

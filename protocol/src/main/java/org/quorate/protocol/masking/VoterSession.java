@@ -2,10 +2,8 @@ package org.quorate.protocol.masking;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.group.Point;
@@ -48,7 +46,6 @@ public final class VoterSession {
   private final int sealer;
   private final RandomGenerator random;
   private final SortedMap<Integer, Filled> slots = new TreeMap<>();
-  private final Set<Integer> wanted = new TreeSet<>();
 
   /** Null while a step runs, and once the attempt has ended. */
   private @Nullable State state = new Begun();
@@ -79,20 +76,6 @@ public final class VoterSession {
     return missing;
   }
 
-  /**
-   * Names the authorities that she herself saw fail, in place of any named before. Only these can
-   * get a standby or clear slot, whatever a replica sends.
-   *
-   * @throws IllegalArgumentException if there are more than {@link Parameters#maxStandby}
-   */
-  public synchronized void wantStandby(Set<Integer> authorities) {
-    authorities.forEach(parameters::checkAuthority);
-    Parameters.within(
-        authorities.size(), 0, parameters.maxStandby(), "the number of standby slots");
-    wanted.clear();
-    wanted.addAll(authorities);
-  }
-
   /** Abandons the attempt. */
   public synchronized void end() {
     state = null;
@@ -105,10 +88,6 @@ public final class VoterSession {
 
   public RandomGenerator random() {
     return random;
-  }
-
-  public synchronized List<Integer> wanted() {
-    return List.copyOf(wanted);
   }
 
   /** Returns the state and leaves it, for steps that may be repeated. */

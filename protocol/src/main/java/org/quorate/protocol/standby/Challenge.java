@@ -13,7 +13,7 @@ import org.quorate.protocol.encoding.Hashes;
 import org.quorate.protocol.encoding.Label;
 
 /**
- * The proof's challenge, which voter, sealer and verifier each derive from the whole statement.
+ * The proof's challenge, which a verifier derives from the whole statement.
  *
  * @param digest the hash of the election id, session, slots and first move
  * @param weights w, one per authority
@@ -32,15 +32,6 @@ public record Challenge(byte[] digest, Scalar e, List<Scalar> weights) {
         Hashes.expand(digest, 1 + parameters.authorities() - parameters.threshold());
     return new Challenge(
         digest, drawn.getFirst(), manifest.sharing().weights(drawn.subList(1, drawn.size())));
-  }
-
-  /** Returns the sum of w_j times authority j's value. */
-  public Scalar weigh(List<Scalar> perAuthority) {
-    Scalar sum = Scalar.ZERO;
-    for (int j = 0; j < weights.size(); j++) {
-      sum = weights.get(j).multiplyAdd(perAuthority.get(j), sum);
-    }
-    return sum;
   }
 
   /** What the sealer signs: all that the challenge hashed, and the responses. */

@@ -4,25 +4,13 @@ import java.util.List;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
-import org.quorate.protocol.ballot.SessionName;
-import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
-import org.quorate.protocol.encoding.Hashes;
 import org.quorate.protocol.encoding.Label;
-import org.quorate.protocol.masking.HiddenPart;
 import org.quorate.protocol.masking.Mask;
 
-/** The masks, and parts of masks, that only versions 1 and 2 have. */
+/** The masks that only versions 1 and 2 have. */
 public final class StandbyMasks {
   private StandbyMasks() {}
-
-  /** A fresh mask's {@link HiddenPart}, which is sigma_j alone. */
-  public static Mask hidden(
-      Manifest manifest, SessionName name, int authority, byte[] serial, Point shared) {
-    ByteWriter input = name.write(Label.SIGMA.begin().raw(manifest.id()));
-    Scalar sigma = Hashes.scalar(input.u8(authority).raw(serial).raw(shared.encode()));
-    return new Mask(Mask.zero(manifest.parameters().lanes()).values(), sigma);
-  }
 
   /**
    * A standby slot's {@link Pads}.

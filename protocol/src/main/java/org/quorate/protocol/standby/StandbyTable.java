@@ -65,11 +65,6 @@ public final class StandbyTable {
     return commit(definition, authority, i -> keys.get(i).member(), shared.evaluateAndEncode());
   }
 
-  /** The entry that a table should hold for a member whose x_j P_i is this. */
-  static byte[] entry(Definition definition, int authority, int member, Point shared) {
-    return commit(definition, authority, _ -> member, new Point[] {shared});
-  }
-
   /** Signs that this table is the authority's, for this definition and roll. */
   public static byte[] sign(
       Definition definition,

@@ -25,6 +25,7 @@ import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -234,6 +235,16 @@ class EscrowSealerTest {
         trial.isGood(
             3, Sitting.note(3, trial.job(), mask -> Sitting.shifted(mask, 2, Scalar.ONE))));
     assertFalse(trial.isGood(4, Sitting.note(3, trial.job(), mask -> mask)));
+    assertFalse(trial.isGood(3, new byte[0]), "none");
+    UnaryOperator<MaskReply> otherBlinding =
+        m ->
+            new MaskReply(
+                m.serial(), m.mask(), m.rho().add(Scalar.ONE), m.commitment(), m.signature());
+    assertFalse(
+        trial.isGood(3, Sitting.note(3, trial.job(), otherBlinding)), "not the committed one");
+    UnaryOperator<MaskReply> unsigned =
+        m -> new MaskReply(m.serial(), m.mask(), m.rho(), m.commitment(), new byte[64]);
+    assertFalse(trial.isGood(3, Sitting.note(3, trial.job(), unsigned)), "not signed");
   }
 
   private static byte[] withWrongResidue(Sitting sitting, byte[] commit) {

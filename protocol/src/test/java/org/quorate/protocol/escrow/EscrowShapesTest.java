@@ -20,7 +20,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.lab.fixture.memory.Answers;
-import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.protocol.ballot.Ballot;
@@ -48,7 +47,7 @@ class EscrowShapesTest {
   private static final Rehearsal SECTIONS =
       Rehearsal.create(
           Rehearsal.standard(
-              CoercionTrial.EVERY_KIND,
+              Rehearsal.EVERY_KIND,
               new Sections(
                   1,
                   List.of(1, 2, 1),

@@ -22,7 +22,6 @@ import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Answers;
-import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.ballot.VerifiedBallot;
@@ -42,7 +41,7 @@ import org.quorate.protocol.scheme.TallyScheme;
 /** What binds a ballot to its bytes, its member, its questions and its election. */
 class EscrowVerificationTest {
   private static final Rehearsal EVERY_KIND =
-      Rehearsal.create(Rehearsal.standard(3, CoercionTrial.EVERY_KIND, 3), new Random(1));
+      Rehearsal.create(Rehearsal.standard(3, Rehearsal.EVERY_KIND, 3), new Random(1));
   private static final byte[] ENTRY = new Sitting(Sitting.ONE).ballot();
   private static final EscrowBallot BALLOT = EscrowBallot.decode(MANIFEST.parameters(), ENTRY);
 
@@ -58,7 +57,7 @@ class EscrowVerificationTest {
     "1 10 010 000000 1, false"
   })
   void anIllegalBallotIsRefusedThoughTheSealerHelps(String digits, boolean legal) {
-    BallotLayout layout = CoercionTrial.EVERY_KIND;
+    BallotLayout layout = Rehearsal.EVERY_KIND;
     List<Scalar> sent = Sharing.bits(Answers.parse(digits.replace(" ", ""), layout.sent()));
     for (Set<Integer> absent : Sitting.outages()) {
       League league = new League(new Sitting(EVERY_KIND, 1, absent, Entropy.secure()));

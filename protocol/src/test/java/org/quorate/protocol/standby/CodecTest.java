@@ -25,11 +25,7 @@ import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.masking.AuthoritySecrets;
-import org.quorate.protocol.masking.CommitReply;
-import org.quorate.protocol.masking.MaskReply;
-import org.quorate.protocol.masking.OpenReply;
 import org.quorate.protocol.roll.RollProof;
-import org.quorate.protocol.roll.StandbyProofs;
 import org.quorate.protocol.standby.sums.StandbyPrivateSums;
 import org.quorate.protocol.standby.sums.StandbyPublicSums;
 import org.quorate.tlog.Merkle;
@@ -45,12 +41,8 @@ class CodecTest {
   }
 
   static List<Codec> codecs() {
-    Attempt attempt = new Attempt(1);
-    byte[] commit = attempt.commit(Fixtures.answers(1));
-    CommitReply accepted = attempt.sendCommit(commit).value();
-    byte[] response = attempt.respond(accepted).value();
-    StandbySealReply seal = attempt.sendResponse(response).value();
-    List<VerifiedBallot> ballot = List.of(Fixtures.verify(attempt.finish(seal).value()).value());
+    List<VerifiedBallot> ballot =
+        List.of(Fixtures.verify(ELECTION.ballot(1, Fixtures.answers(1))).value());
     AuthoritySecrets secrets = ELECTION.secrets(1);
     StandbyPrivateSums own = new StandbyPrivateSums(MANIFEST, 1, secrets);
     own.add(ballot);
@@ -73,10 +65,6 @@ class CodecTest {
         new Codec("secrets", secrets.encode(), b -> AuthoritySecrets.decode(b).encode()),
         new Codec("roll proof", ELECTION.rollProof(3).encode(), b -> RollProof.decode(b).encode()),
         new Codec(
-            "standby proofs",
-            ELECTION.standbyProofs(3, List.of(1, 2)).encode(),
-            b -> StandbyProofs.decode(b).encode()),
-        new Codec(
             "extension",
             Extension.of(MANIFEST, later).encode(),
             b -> Extension.decode(MANIFEST, b).encode()),
@@ -92,24 +80,6 @@ class CodecTest {
             "close",
             Close.scheduled(MANIFEST, due).encode(MANIFEST),
             b -> Close.decode(MANIFEST, b).encode(MANIFEST)),
-        new Codec(
-            "commit",
-            attempt.decode(commit).body(),
-            b -> CommitRequest.decode(STANDARD, b).encode()),
-        new Codec(
-            "response",
-            attempt.decode(response).body(),
-            b -> RespondRequest.decode(STANDARD, b).encode()),
-        new Codec(
-            "open reply",
-            attempt.opened.reply().encode(),
-            b -> OpenReply.decode(STANDARD.allPapers(), b).encode()),
-        new Codec(
-            "mask reply",
-            attempt.mask(1).encode(),
-            b -> MaskReply.decode(STANDARD.allPapers(), b).encode()),
-        new Codec("commit reply", accepted.encode(), b -> StandbyCommitReply.decode(b).encode()),
-        new Codec("seal reply", seal.encode(), b -> StandbySealReply.decode(STANDARD, b).encode()),
         new Codec(
             "public sums",
             TallyTest.sums(STANDARD, ballot).encode(),

@@ -2,7 +2,6 @@ package org.quorate.protocol.standby;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,7 +19,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Answers;
-import org.quorate.lab.fixture.memory.CoercionTrial;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
@@ -36,7 +34,6 @@ import org.quorate.protocol.definition.Sharing;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.definition.Turnout;
 import org.quorate.protocol.definition.Wording;
-import org.quorate.protocol.masking.Step;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.sums.StandbyOpening;
 import org.quorate.protocol.standby.sums.StandbyPublicSums;
@@ -44,7 +41,7 @@ import org.quorate.protocol.tally.Tally;
 
 class QuestionKindsTest {
   /** Plain; yes, no or abstain; one of three; up to three of five. */
-  private static final BallotLayout LAYOUT = CoercionTrial.EVERY_KIND;
+  private static final BallotLayout LAYOUT = Rehearsal.EVERY_KIND;
 
   private static final Rehearsal ELECTION =
       Rehearsal.create(new Parameters(7, 4, LAYOUT, 5, 30, 2), new Random(1));
@@ -125,16 +122,6 @@ class QuestionKindsTest {
         BallotScheme.of(ELECTION.manifest()).verifier(ELECTION).verify(List.of(entry)).getFirst();
     assertEquals(legal, verdict.ok());
     assertTrue(legal || verdict.cause().contains("too many"));
-  }
-
-  @Test
-  void anHonestClientRefusesIllegalAnswersAndBlamesNobody() {
-    Attempt attempt = new Attempt(ELECTION, 0);
-    boolean[] both = Answers.parse("111000100000", 12);
-    Step<byte[]> step = attempt.step(attempt.voter::commit, both);
-    assertFalse(step.ok());
-    assertTrue(step.cause().contains("question 2"), step.cause());
-    assertEquals(List.of(), step.blame());
   }
 
   @Test

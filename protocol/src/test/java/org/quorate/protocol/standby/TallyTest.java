@@ -21,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Parameters;
@@ -135,6 +136,19 @@ class TallyTest {
     own.add(VERIFIED.subList(1, 12));
     own.add(VERIFIED.subList(1, 2));
     assertThrows(IllegalStateException.class, () -> own.open(SUMS, SIZE, ROOT));
+  }
+
+  @Test
+  void aWrongOrUndecodableTableEntryLeadsToAClearSlotThatCounts() {
+    byte[] undecodable = new byte[32 * STANDARD.members()];
+    Arrays.fill(undecodable, (byte) 0xff);
+    Rehearsal election = ELECTION.withTable(1, undecodable).withTable(3, ELECTION.table(4));
+    List<boolean[]> answers = List.of(Fixtures.answers(1));
+    List<byte[]> ballots = election.ballots(1, answers, Set.of(1, 3, 4));
+    List<Slot> slots = StandbyBallot.decode(STANDARD, ballots.getFirst()).slots();
+    assertEquals(List.of(1, 3), Slot.authorities(slots, Slot.Kind.CLEAR));
+    StandbyPublicSums sums = sums(STANDARD, Fixtures.verified(election, ballots));
+    assertEquals(Fixtures.count(answers), tally(sums, openings(election, ballots)).yes());
   }
 
   @Test

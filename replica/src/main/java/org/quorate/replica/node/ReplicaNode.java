@@ -233,6 +233,9 @@ public final class ReplicaNode implements AutoCloseable {
                   .withHandshakes(HandshakeLimit.SIXTH)
                   .withKnownPeers(sealers),
               publicRoutes));
+      if (!replica.manifest().definition().makesBallots()) {
+        LOG.warn(replica.manifest().definition().whyNoBallots());
+      }
       LOG.info(
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),

@@ -1,7 +1,5 @@
 package org.quorate.replica.worker;
 
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +22,7 @@ import org.quorate.tlog.Tile;
 final class RecordRoutes {
   static final String CONSISTENCY = "/consistency/";
   static final String ENTRIES = "/entries/";
-  static final String STANDBY = "/standby/";
+
   static final String ROLL = "/roll/";
 
   private final Replica replica;
@@ -136,27 +134,5 @@ final class RecordRoutes {
   CompletableFuture<Response> rollKey(Request request) {
     int member = replica.member(PathNumbers.after(ROLL, request, 1)[0]);
     return Response.ok(replica.election().rollProof(member).encode()).now();
-  }
-
-  CompletableFuture<Response> standby(Request request) {
-    long[] numbers = PathNumbers.after(STANDBY, request);
-    int count = replica.manifest().parameters().tables();
-    if (count == 0) {
-      return Response.text(404, "this election has no standby tables").now();
-    }
-    List<Integer> authorities =
-        Arrays.stream(numbers)
-            .skip(1)
-            .filter(j -> j >= 1 && j <= count)
-            .distinct()
-            .mapToObj(j -> (int) j)
-            .toList();
-    if (authorities.isEmpty() || authorities.size() != numbers.length - 1) {
-      throw new IllegalArgumentException(
-          "name a member, then distinct authorities from 1 to " + count);
-    }
-    return Response.ok(
-            replica.election().standbyProofs(replica.member(numbers[0]), authorities).encode())
-        .now();
   }
 }

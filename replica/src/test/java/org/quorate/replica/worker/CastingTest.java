@@ -25,7 +25,6 @@ import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.roll.StandbyProofs;
 import org.quorate.protocol.scheme.BallotScheme;
 
 /** A healthy board. Each test has members of its own. */
@@ -95,23 +94,15 @@ class CastingTest {
         409, board.ask(1, 1, Request.post("/close", board.election.scheduledClose())).status());
     Stream.of("/members/400", "/members/-1", "/members/", "/consistency/0/1", "/tile/x")
         .forEach(path -> assertEquals(400, board.ask(1, 1, Request.get(path)).status(), path));
-    Stream.of(
-            "/tile/entries/999",
-            "/consistency/1/9999",
-            "/tables/../keys",
-            "/tables/1",
-            "/standby/7/1,3")
+    Stream.of("/tile/entries/999", "/consistency/1/9999", "/tables/../keys", "/tables/1")
         .forEach(path -> assertEquals(404, board.ask(1, 1, Request.get(path)).status(), path));
   }
 
   @Test
   void anElectionOfVersion2StillHasItsTablesServed(@TempDir Path folder) throws IOException {
     try (TestBoard old = new TestBoard(folder, 1, election -> election.version(2)).startAll()) {
-      Stream.of("/standby/1/8", "/standby/1/2,2", "/standby/1")
-          .forEach(path -> assertEquals(400, old.ask(1, 1, Request.get(path)).status(), path));
       assertEquals(404, old.ask(1, 1, Request.get("/tables/8")).status());
-      StandbyProofs.decode(old.ask(1, 1, Request.get("/standby/7/1,3")).body())
-          .verify(old.manifest, 7);
+      assertEquals(200, old.ask(1, 1, Request.get("/tables/3")).status());
     }
   }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.quorate.group.Scalar;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
-import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.protocol.ballot.Ballot;
 import org.quorate.protocol.ballot.Responses;
 import org.quorate.protocol.definition.Manifest;
@@ -14,7 +13,6 @@ import org.quorate.protocol.escrow.Shares;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.scheme.BallotScheme;
-import org.quorate.protocol.standby.StandbyBallot;
 
 /** Makes a ballot that decodes but does not verify. A bad proof or share is properly signed. */
 final class Spoiler {
@@ -29,10 +27,7 @@ final class Spoiler {
     MemberKey key = MemberKey.derive(manifest.definition(), List.of(credential)).getFirst();
     Ballot ballot = BallotScheme.of(manifest).decode(entry);
     boolean proof = how == Behaviour.BAD_PROOF;
-    Ballot spoiled =
-        ballot instanceof EscrowBallot escrow
-            ? spoil(escrow, proof)
-            : spoil((StandbyBallot) ballot, proof);
+    Ballot spoiled = spoil((EscrowBallot) ballot, proof);
     return spoiled.sign(manifest, key);
   }
 
@@ -47,12 +42,6 @@ final class Spoiler {
         b.first(),
         proof ? new EscrowProof(p.o(), wrong(p.responses()), p.link()) : p,
         b.seal());
-  }
-
-  private static Ballot spoil(StandbyBallot b, boolean proof) {
-    return proof
-        ? Altered.responses(b, wrong(b.responses()))
-        : Altered.shares(b, wrong(b.shares()));
   }
 
   private static Responses wrong(Responses r) {
