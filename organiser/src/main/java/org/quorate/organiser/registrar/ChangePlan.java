@@ -415,7 +415,7 @@ final class ChangePlan {
   }
 
   static String lostChanges(long missed) {
-    return "the journal has lost %d changes, so it cannot tell who has been added already. If a newer copy of this file has them, run `quorate roll repost` with that. Otherwise, if you know that nobody named has a code, add --another-person."
+    return "the journal has lost %d changes, so it cannot tell who has been added already. If you know that nobody named has a code, add --another-person."
         .formatted(missed);
   }
 

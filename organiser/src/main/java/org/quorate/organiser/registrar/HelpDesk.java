@@ -333,8 +333,10 @@ public record HelpDesk(
               return CredentialStates.ask(board, patience);
             });
     markNewer(register, seen, states);
-    if (register.file.onlyReads()) {
-      if (register.file.isAmending() && !states.closed()) {
+    if (!states.activated().isEmpty() || !states.revoked().isEmpty()) {
+      register.file.beginNoJournal();
+    }
+    if (register.file.onlyReads()) { if (register.file.isAmending() && !states.closed()) {
         register.file.requireCurrent();
       }
       Problems unrecorded = new Problems();
@@ -355,10 +357,8 @@ public record HelpDesk(
               .formatted(
                   missed,
                   turns.path,
-                  register.file.onlyReads()
-                      ? ""
-                      : " The authorities lack them too. If a newer copy has them, run `quorate roll repost` with that."));
-    } else if (register.journal().followed() > 0) {
+                  register.file.whyBehind().map(why -> " It could not catch up: " + why).orElse("")));
+} else if (register.journal().followed() > 0) {
       warn.accept(
           "%s was an old copy in an earlier release. It took %d changes of code from the board, and may lack corrections."
               .formatted(turns.path, register.journal().followed()));

@@ -46,7 +46,8 @@ final class RegisterAccess implements AutoCloseable {
       return;
     }
     try {
-      if (isAmending() || hasUnstoredLines()) {
+      // A claim would begin a journal, which must wait for a look at the board.
+if ((isAmending() && totals().transactions() > 0) || hasUnstoredLines()) {
         turns.stored.claim(turn);
       } else {
         turns.stored.refresh(turn);
@@ -59,7 +60,19 @@ final class RegisterAccess implements AutoCloseable {
     fetched = totals().fetched();
   }
 
-  /** The same, and gives the journal back to any authorities that have lost it. */
+  /**
+   * Call it if the board shows amendments. A journal must then exist, and a new one would shut out
+   * the copy of the file that still has it.
+   */
+  void beginNoJournal() throws IOException {
+    if (!onlyReads() && totals().transactions() == 0) {
+      behind =
+          new IOException(
+              "the board has changes to the roll, but neither this file nor the authorities have their journal. Run `quorate roll repost` with the newest copy of the file, or with this one if no other is left.");
+    }
+  }
+
+  /** The same as {@link #catchUp}, and gives the journal back to any authorities that have lost it. */
   void refill(Set<Integer> without) throws IOException {
     turns.stored.refill(turn, without);
     fetched = totals().fetched();

@@ -154,6 +154,22 @@ class OldCopyTest {
     assertTrue(roll.board.canVote(roll.handed.getLast().holder().index()));
   }
 
+  @Test
+  void itBeginsNoSecondJournalThatWouldShutOutTheNewestCopy() throws IOException {
+    roll.amend(Action.ADD, newcomer("N1"));
+    byte[] newest = Files.readAllBytes(roll.secret(1));
+    loseHerDisk();
+    roll.emptyAuthorities();
+    assertHolds("has not voted", roll.desk(1).lookUp("M1"));
+    assertHolds("roll repost", roll.notes);
+    assertRefused("roll repost", () -> roll.amend(Action.REPLACE, M1));
+
+    Files.write(roll.secret(1), newest);
+    roll.repost(1);
+    loseHerDisk();
+    assertHolds("has not voted", roll.desk(1).lookUp("N1"));
+  }
+
   /** B766: her file and every authority's disk are lost, and the board alone has the changes. */
   @Test
   void ifTheJournalIsLostTooNoSpareGoesOutTwiceAndNobodyIsAddedUnawares() throws IOException {
@@ -161,8 +177,10 @@ class OldCopyTest {
     roll.amend(Action.ADD, newcomer("N1"));
     loseHerDisk();
     roll.emptyAuthorities();
+assertRefused("roll repost", () -> roll.amend(Action.REPLACE, id("M2")));
+roll.repost(1);
 
-    assertHolds("the journal has lost", roll.amend(Action.REPLACE, M1).refusals());
+assertHolds("the journal has lost", roll.amend(Action.REPLACE, M1).refusals());
     assertRefused("--another-person", () -> roll.amend(Action.ADD, newcomer("N1")));
     roll.amend(Action.REPLACE, id("M2"));
 
