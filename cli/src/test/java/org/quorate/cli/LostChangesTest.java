@@ -12,7 +12,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.CounterFileNames;
 import org.quorate.election.ElectionFolder;
@@ -22,24 +21,30 @@ import org.quorate.protocol.roll.Credential;
 
 /** The registrar's file is ahead of a board that has lost its last amendments. */
 @Timeout(240)
-class LostChangesTest extends DeskFixture {
+class LostChangesTest extends RestoreFixture {
+  /** The operators go on without the journal, which the authorities get back only afterwards. */
   private void loseTheLog() throws Exception {
-    restartWithout("-data", ".key.signed");
-    small.startLate();
-    small.awaitStatus("Open until");
+    small.stop(REPLICAS);
+    small.stop(AUTHORITIES);
+    for (String authority : AUTHORITIES) {
+      Files.move(journalsOf(authority), dir.resolve(authority + "-journals"));
+    }
+    loseMachines(AUTHORITIES);
+    startEmpty();
+    for (String replica : REPLICAS) {
+      restore(0, replica, "--yes", "--without=registrar");
+    }
+    small.stop(AUTHORITIES);
+    for (String authority : AUTHORITIES) {
+      lose(journalsOf(authority));
+      Files.move(dir.resolve(authority + "-journals"), journalsOf(authority));
+    }
+    small.start(AUTHORITIES);
+    startRestored();
   }
 
-  private void restartWithout(String... folders) throws Exception {
-    String[] nodes = {"a1", "a2", "a3", "r1", "r2", "r3", "r4"};
-    small.stop(nodes);
-    for (String node : nodes) {
-      for (String folder : folders) {
-        if (Files.exists(dir.resolve(node + folder))) {
-          Files.move(dir.resolve(node + folder), dir.resolve(node + folder + "-lost"));
-        }
-      }
-    }
-    small.start(nodes);
+  private Path journalsOf(String authority) {
+    return dir.resolve(authority + "-data/journals");
   }
 
   private void assertLookUp(String id, String wanted) {
@@ -51,25 +56,22 @@ class LostChangesTest extends DeskFixture {
   }
 
   @Test
-  void aRevocationBarsASecondLateStartThoughEveryDataFolderIsLost() throws Exception {
+  void aRevocationIsRestoredThoughEveryDataFolderIsLost() throws Exception {
     open(1, 10, "");
     roll(0, 1, "revoke", "01");
     Path kept =
         dir.resolve("a2.key.signed")
             .resolve(CounterFileNames.of("head", ElectionFolder.readManifest(small.election)));
     Eventually.holds("a head beside the keys", () -> kept.toFile().length() > 0);
-    restartWithout("-data");
-    assertHolds(
-        "has a log of 2 entries",
-        small.command(1, "replica", "start-late", small.keys("r1"), "--yes"));
-  }
+    small.stop(REPLICAS);
+    small.stop(AUTHORITIES);
+    for (String authority : AUTHORITIES) {
+      lose(dir.resolve(authority + "-data"));
+    }
+    small.start(AUTHORITIES);
+    startEmpty();
 
-  @Test
-  @KnownBug(id = "B1300", failsWith = "Your ballot is cast")
-  void aRevocationOutlastsASecondLateStartOnNewMachines() throws Exception {
-    open(1, 10, "");
-    roll(0, 1, "revoke", "01");
-    loseTheLog();
+    restoreAll(2, "--yes", "--without=registrar");
     small.vote(5, firstCode(0));
   }
 

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -55,6 +56,8 @@ final class SmallElection {
 
   private static final Pattern CODE = Pattern.compile("(?<![#\\w-])\\w{5}(-\\w{5}){7}");
 
+  private static final Pattern MEMBERS = Pattern.compile("(?m)^members =");
+
   final Path dir;
   final Path election;
   final Path members;
@@ -88,14 +91,16 @@ final class SmallElection {
             version = 1
             title = "Small"
             questions = ["Agreed?"]
-            members = 5
             time_zone = "UTC"
             opens = "%s"
             closes = "%s"
             officer_card = "officer.card"
             %s
             """
-                .formatted(inMinutes(-1), inMinutes(60), settings));
+                .formatted(
+                    inMinutes(-1),
+                    inMinutes(60),
+                    MEMBERS.matcher(settings).find() ? settings : "members = 5\n" + settings));
     for (String name : List.of("a1", "a2", "a3", "r1", "r2", "r3", "r4")) {
       String role = name.startsWith("a") ? "authority" : "replica";
       newKeys(role, name);
@@ -245,7 +250,8 @@ final class SmallElection {
 
   void stop(String... names) throws Exception {
     for (String name : names) {
-      for (AutoCloseable part : running.remove(name)) {
+      for (AutoCloseable part :
+          Objects.requireNonNullElse(running.remove(name), List.<AutoCloseable>of())) {
         part.close();
       }
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.quorate.base.Futures;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
@@ -262,10 +263,12 @@ public final class HeadSurvey {
 
   private IllegalStateException missing(List<String> silent) {
     List<String> unnamed = silent.stream().filter(name -> !without.contains(name)).toList();
+    List<String> named =
+        Stream.concat(silent.stream(), without.stream()).distinct().sorted().toList();
     return new IllegalStateException(
         ("nothing was done, since these nodes did not say what log they have saved: %s. One of"
                 + " them may hold ballots that have receipts. Start them, and run this again. If"
                 + " their operators confirm that they hold nothing more, add: --without %s")
-            .formatted(String.join(", ", unnamed), String.join(",", silent)));
+            .formatted(String.join(", ", unnamed), String.join(",", named)));
   }
 }

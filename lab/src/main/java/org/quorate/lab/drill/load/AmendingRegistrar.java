@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import org.quorate.client.orders.AmendmentPost;
+import org.quorate.client.orders.AmendmentGroup;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
@@ -38,7 +38,8 @@ record AmendingRegistrar(BoardQuery board, IntFunction<Credential> credentials) 
     MemberKey key = MemberKey.derive(manifest, List.of(own)).getFirst();
     try {
       byte[] entry = amendment.encode(List.of(amendment.sign(manifest, key)));
-      return new AmendmentPost(board, entry).send(PATIENCE);
+      var outcomes = new AmendmentGroup(board, List.of(entry)).post(PATIENCE);
+      return outcomes.getFirst().kind() == AmendmentGroup.Kind.LOGGED;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
