@@ -111,6 +111,22 @@ class RestoredRollTest extends RestoreFixture {
     assertHolds("Restored 3 entries", restore(0, "r1", from("copy"), gone));
   }
 
+  /** B5: a counter answers every question, but cannot keep the note of the restore. */
+  @Test
+  void noFolderIsRestoredUntilEachCounterHasNotedItOrIsNamed() throws Exception {
+    open(1, 10, "");
+    mirror("copy", 1);
+    small.stop(REPLICAS);
+    Files.createDirectories(dir.resolve("a2-data/restored-1/in-the-way"));
+    Object[] options = {
+      from("copy"), "--wait=0", "--without=replica-1,replica-2,replica-3,replica-4"
+    };
+
+    assertHolds("--without authority-2,", restore(1, "r1", options));
+    assertFalse(Files.exists(dir.resolve("r1-new/sequencer")));
+    restore(0, "r1", with(options, "--without=authority-2", "--era=1"));
+  }
+
   /** B5: her whole machine is lost after a first restore. */
   @Test
   void theCountersRememberTheRoundOfAnEarlierRestore() throws Exception {

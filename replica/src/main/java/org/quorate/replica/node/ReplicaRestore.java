@@ -130,11 +130,13 @@ public final class ReplicaRestore {
       if (book.hasNotices()) {
         PendingFile.replace(folder.resolve(Directory.FILE), book.encode());
       }
-      new ReplicaRestore(manifest, self)
-          .write(log, order.era(), workers, withSequencer, folder.path(), progress);
+      List<String> staged =
+          new ReplicaRestore(manifest, self)
+              .stage(log, order.era(), workers, withSequencer, folder.path(), progress);
       if (withSequencer) {
         note.write(round);
       }
+      moveIn(staged, folder.path());
       return log.head();
     }
   }
@@ -148,7 +150,8 @@ public final class ReplicaRestore {
     }
   }
 
-  private void write(
+  /** Returns the names of the folders that it has made, the sequencer's last. */
+  private List<String> stage(
       ExtendedLog log,
       int era,
       List<Integer> workers,
@@ -210,6 +213,11 @@ public final class ReplicaRestore {
     } else {
       delete(chain);
     }
+    return names;
+  }
+
+  private static void moveIn(List<String> names, Path data) throws IOException {
+    Path staging = data.resolve(STAGING);
     for (String name : names) {
       PendingFile.rename(staging.resolve(name), data.resolve(name));
       PendingFile.syncFolder(data);

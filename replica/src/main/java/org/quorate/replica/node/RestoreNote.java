@@ -13,6 +13,7 @@ import org.quorate.base.Futures;
 import org.quorate.base.PendingFile;
 import org.quorate.client.addresses.Endpoints;
 import org.quorate.client.orders.RestoredRound;
+import org.quorate.net.Hold;
 import org.quorate.net.Request;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.sequencer.RestoredLog;
@@ -73,22 +74,24 @@ final class RestoreNote {
     }
   }
 
-  /** A node's election folder may be read-only, which must not keep a board down. */
+  /**
+   * Call it before the restored folder can be used. A node's election folder may be read-only,
+   * which must not keep a board down.
+   */
   void write(long round) throws IOException {
     byte[] note = RestoredRound.encode(manifest, round);
+    var _ = ask(Request.post(RestoredRound.PATH, note));
 
     try {
       PendingFile.replace(file, note);
     } catch (IOException e) {
 
       LoggerFactory.getLogger(RestoreNote.class)
-          .warn(
-              "cannot write {}, so only the counters that answer will remember this restore", file);
+          .warn("cannot write {}, so only the counters will remember this restore", file);
     }
-    var _ = ask(Request.post(RestoredRound.PATH, note));
   }
 
-  /** The round that each counter which answers then holds, by its node's name. */
+  /** The round that each counter then holds, by its node's name. Only a named one may be silent. */
   private Map<String, Long> ask(Request request) throws IOException {
     Map<String, CompletableFuture<Long>> replies = new TreeMap<>();
     for (int j = 1; j <= manifest.definition().authorities().size(); j++) {
@@ -103,6 +106,19 @@ final class RestoreNote {
     Map<String, Long> rounds = new TreeMap<>();
     replies.forEach(
         (node, reply) -> Futures.answer(reply).ifPresent(round -> rounds.put(node, round)));
+    if (!replies.keySet().stream()
+        .allMatch(node -> rounds.containsKey(node) || survey.goesWithout(node))) {
+      survey.askCounters(
+          () -> request.withHold(new Hold()),
+          (authority, reply) -> {
+            try {
+              rounds.put("authority-" + authority, RestoredRound.decode(manifest, reply.body()));
+              return true;
+            } catch (IllegalArgumentException noNote) {
+              return false;
+            }
+          });
+    }
     return rounds;
   }
 }

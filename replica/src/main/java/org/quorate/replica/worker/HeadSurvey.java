@@ -125,7 +125,11 @@ public final class HeadSurvey {
 
   /** Whether the operator lets a restore go on though the register's journal may be lost. */
   public boolean goesWithoutRegistrar() {
-    return without.contains(REGISTRAR);
+    return goesWithout(REGISTRAR);
+  }
+
+  public boolean goesWithout(String node) {
+    return without.contains(node);
   }
 
   /**
