@@ -34,6 +34,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [help-desk](help-desk.md) | The register in SQLite, and pages for clerks and members |
 | [lost-amendments](lost-amendments.md) | Putting back the amendments that a restore would lose |
 | [last-entries](last-entries.md) | Restoring amendments that only an authority saw |
+| [register-journal](register-journal.md) | The authorities keep the register's journal, a restore reads it, and a missed opening needs no rescue |
 | [lost-spares](lost-spares.md) | Keeping a lost new code from going to a second member |
 | [limits-on-revocation](limits-on-revocation.md) | Why revocations have a limit, and when counters wait for their operators |
 | [one-log](one-log.md) | Why a board that loses its disks begins no second log |

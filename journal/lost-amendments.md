@@ -1,5 +1,7 @@
 # Amendments that a restore would lose
 
+The registrar's lists are gone after 0.6.0: [the register's journal](register-journal.md) took their place.
+
 ## The problem
 
 A board that is restored from a copy may lack the last amendments. Release 0.5.0 let it take ballots at once, and had the help desk repair the roll meanwhile.

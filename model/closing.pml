@@ -252,7 +252,7 @@ inline startOnSnapshots(silent) {
 #define surveyed(log, silent) (!calm && joining && \
   explains(log, 0, silent) && explains(log, 1, silent) && explains(log, WORKER, silent))
 
-/* `restore` from a copy, or `start-late`, which is the same from an empty log. */
+/* `restore` from a copy, or with none, which is the same from an empty log. */
 inline begin(log, silent) {
 #ifndef FAULT_SILENCE_IS_NO_LOG
   /* The operator has named the silent nodes, and so gives up what only they hold. */

@@ -1,11 +1,14 @@
 # B1300: A board that begins again, with no node that remembers, does not ask the registrar
 
-State: open
+State: fixed
 
 - **Found by:** a model, as a reviewer.
 - **How it showed:** Every node lost its whole machine, and the operators affirmed at a second `start-late` that the board had never taken an amendment. A revoked code voted before the registrar ran `roll repost`.
 - **Cause:** Only `restore` asks for her list. It takes the loss or silence of every node that saw the revocation, with [what counters keep beside their keys](B976.md).
-- **Test:** `LostChangesTest.aRevocationOutlastsASecondLateStartOnNewMachines`, which is expected to fail.
+- **Fix:** `start-late` is gone. A board begins by itself only on [notes that a rebuilt machine lacks](../register-journal.md#a-missed-opening). Otherwise it needs `restore`, which waits for the register's journal. Snapshots of every node stay a limit, as [B7](B7.md).
+- **Test:** `MissedOpeningTest.aRevocationOutlastsTheLossOfEveryMachine` and `notesFromABackupShowNothing`.
+
+The sections below are from before the fix. The second missed that an authority can keep a note from the set-up.
 
 ## Snapshots: no rule can help while the registrar is away
 

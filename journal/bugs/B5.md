@@ -8,8 +8,8 @@ State: partly fixed, and the rest is a limit
 - **Fix:** `--era N` raises that round. `restore` refuses, and names the era, if its own old sequencer or f + 1 replicas are past the round. Acks name the latest restored round, so no certificate outlives a restore either. The era is added to the size, and does not take the round's top bits, so that a forgotten era does not put a larger log below an earlier restore.
   `restore` also notes its round in the operator's election folder, and refuses to use it again. That needs no running replica, so a first try that was stopped and thrown away is safe with no option.
   Each counter that answers during the restore keeps that note too, so a read-only folder or a lost machine does not forget it (`RestoredRollTest.theCountersRememberTheRoundOfAnEarlierRestore`).
-  What remains: the operators have lost their notes, no counter that has one answers, and nor does any replica of the earlier run. Only they can then know to raise the era. A second `start-late` on an empty log has no era.
-  This was model-reviewed. The note is posted once, with no warning if no counter takes it. So this can remain with every counter up at the second restore, and takes less than [B7](B7.md)'s loss.
+  What remains: the operators have lost their notes, no counter that has one answers, and nor does any replica of the earlier run. Only they can then know to raise the era. A board that begins twice by itself, with no entry, has no era.
+  The note used to be posted once, with no warning if no counter took it. Now no folder is restored until every counter that is not named has stored it, and each must answer the next restore (`RestoredRollTest.noFolderIsRestoredUntilEachCounterHasNotedItOrIsNamed`). So it takes a loss like [B7](B7.md)'s.
 - **Test:** `RestoreLossTest.aSecondRestoreFromOneCopyNeedsANewEraAndUsesNoRoundAgain` failed, as nothing was refused. `AfterRestoreTest.aCertificateFromBeforeARestoreIsNotOrdered` failed with the old batch in the log. `aSecondRestoreNeedsANewEraThoughNoReplicaOfTheFirstAnswers` failed, as nothing was refused. `aSecondRestoreUsesNoRoundAgainThoughNothingIsLeftOfTheFirst` is expected to fail. The review's reproduction was rerun with the new constructor. It writes the folders itself, past both guards. In one era it still splits the two replicas, and with the second restore in era 1 it passes.
 - **Cost:** On a restored board, a worker that runs apart gives acks that do not verify until it has had its first feed.
 - **Tried and failed:** An era that differs by construction. Each of these was worked through on paper, and none was built.

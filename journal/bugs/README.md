@@ -521,7 +521,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1246](B1246.md) | A mirror cannot mend its own manifest | fixed |
 | [B1270](B1270.md) | A batch's upload counts against its time-out, so a short burst jams the links between replicas | fixed |
 | [B1271](B1271.md) | Two lying authorities can put enough of a chosen member's shares in escrow | fixed |
-| [B1300](B1300.md) | A board that begins again, with no node that remembers, does not ask the registrar | open |
+| [B1300](B1300.md) | A board that begins again, with no node that remembers, does not ask the registrar | fixed |
 | [B1301](B1301.md) | One liar, or a flood, holds the officer's close for its whole wait | a limit |
 | [B1302](B1302.md) | An old hold, or a slow clock, lets a counter close before the time that its operator signed | fixed |
 | [B1303](B1303.md) | `node INVITATION` waits for ever on a rebuilt machine | fixed |
@@ -605,7 +605,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1700](B1700.md) | On a restored board, planning a long list stops every other command | fixed |
 | [B1701](B1701.md) | A late member whom an old copy lacks cannot be revoked | fixed |
 | [B1702](B1702.md) | A replacement that an export makes again never cancels letters | fixed |
-| [B1703](B1703.md) | A restore is refused if a node has the head of a lost amendment, and nobody has the amendment | open |
+| [B1703](B1703.md) | A restore is refused if a node has the head of a lost amendment, and nobody has the amendment | fixed |
 | [B1704](B1704.md) | With the backup out of reach, `lookup` and `waiting` fail, and the desk blames the board | fixed |
 | [B1705](B1705.md) | With two registrars, a member whom only one file's migration renamed cannot be revoked | fixed |
 | [B1706](B1706.md) | With two registrars, a list of revocations that withdraws an addition is refused whole | fixed |

@@ -2,15 +2,7 @@
 // pages from `quorate site` on a plain static server of another origin.
 import type { ChildProcess } from "node:child_process";
 import { createHash, X509Certificate } from "node:crypto";
-import {
-  closeSync,
-  cpSync,
-  mkdtempSync,
-  openSync,
-  readFileSync,
-  rmSync,
-  writeFileSync,
-} from "node:fs";
+import { closeSync, mkdtempSync, openSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import type { IncomingMessage } from "node:http";
 import { get } from "node:https";
 import { tmpdir } from "node:os";
@@ -102,7 +94,6 @@ export class Cluster {
       printed = await java(`${ROOT}web/booth/test/support/TwoRegistrars.java`, this.path("made"));
     }
     [this.id = "", ...this.codes] = printed.trim().split("\n");
-    cpSync(this.path("made", "keys"), this.path("first-keys"), { recursive: true });
 
     await run("openssl", [
       ..."req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2".split(" "),
@@ -179,7 +170,7 @@ export class Cluster {
     await this.kill(...names);
     this.running.clear();
     for (const name of names) rmSync(this.path(name), { recursive: true });
-    cpSync(this.path("first-keys"), this.path("made", "keys"), { recursive: true });
+    await java(`${ROOT}web/booth/test/support/SignAgain.java`, this.path("made"));
     await this.start(...names);
   }
 

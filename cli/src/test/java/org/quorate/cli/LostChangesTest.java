@@ -219,7 +219,7 @@ class LostChangesTest extends RestoreFixture {
 
   /** Registrar 1 has not yet seen the second change logged. */
   @Test
-  void twoRegistrarsRepeatAllOfHerChangesInOneRequest() throws Exception {
+  void theSecondOfTwoRegistrarsRepeatsAllOfHerChanges() throws Exception {
     open(2, 10, "");
     Object[] replace = {"replace", "01", SITE, "--request", dir.resolve("request")};
     Object[] revoke = {"revoke", "01", "--request", dir.resolve("request")};
@@ -230,9 +230,8 @@ class LostChangesTest extends RestoreFixture {
     roll(3, 1, revoke);
     roll(0, 2, revoke);
     loseTheLog();
-    Object[] repost = {"repost", "--request", dir.resolve("repost")};
-    roll(3, 1, repost);
-    assertHolds("Posted again: 2.", roll(0, 2, repost));
+
+    assertHolds("Posted again: 2.", roll(0, 2, "repost"));
     assertLookUp("01", "it was revoked");
   }
 }

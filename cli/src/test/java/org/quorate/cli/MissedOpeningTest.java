@@ -1,9 +1,12 @@
 package org.quorate.cli;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
@@ -79,6 +82,25 @@ class MissedOpeningTest extends RestoreFixture {
     startEmpty();
 
     assertWaits();
+  }
+
+  /** B1300: each authority is rebuilt from a backup that was made just after the set-up. */
+  @Test
+  void notesFromABackupShowNothing() throws Exception {
+    setUp();
+    for (String authority : AUTHORITIES) {
+      Path notes = dir.resolve(authority + ".key.signed");
+      Path backup = dir.resolve(authority + "-backup");
+      assertEquals(
+          0, new ProcessBuilder("cp", "-a", notes.toString(), backup.toString()).start().waitFor());
+      lose(notes);
+      Files.move(backup, notes);
+    }
+    small.start(AUTHORITIES);
+    small.start(REPLICAS);
+
+    assertWaits();
+    assertHolds("roll repost", restore(1, "r1", "--yes"));
   }
 
   /** B1300 and B766. */

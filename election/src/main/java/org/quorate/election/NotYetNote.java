@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
+import org.quorate.base.BirthTime;
+import org.quorate.base.InPlace;
+import org.quorate.base.Ownership;
 import org.quorate.base.PendingFile;
 import org.quorate.protocol.definition.Definition;
 
@@ -22,6 +26,8 @@ public final class NotYetNote {
 
   /** A header of a counter's replies about a journal, while it has a note of no amendment. */
   public static final String NO_AMENDMENT_HEADER = "no-amendment";
+
+  private static final int MAX_BYTES = 64;
 
   private final String kind;
   private final Path folder;
@@ -51,17 +57,34 @@ public final class NotYetNote {
   }
 
   public void write() throws IOException {
-    PendingFile.replace(file, ("quorate/" + kind + "/1\n").getBytes(US_ASCII));
+    Files.deleteIfExists(file);
+    Ownership.PUBLIC.create(file, file).close();
+    BirthTime.state(file, this::stating);
+    PendingFile.syncFolder(folder);
   }
 
-  /** A note that could not have been deleted shows nothing. */
+  /** A note shows nothing if it is from a backup, or could not have been deleted. */
   public boolean stands() {
-    return Files.isRegularFile(file) && Files.isWritable(folder);
+    try {
+      return Files.isWritable(folder)
+          && Arrays.equals(SmallFile.read(file, MAX_BYTES), stating(BirthTime.of(file)));
+    } catch (IOException | IllegalArgumentException unreadable) {
+      return false;
+    }
   }
 
   public void delete() throws IOException {
-    if (stands() && Files.deleteIfExists(file)) {
+    if (Files.exists(file) && Files.isWritable(folder)) {
+      if (Files.isWritable(file)) {
+        // A backup may hold a hard link to it.
+        InPlace.change(file, channel -> channel.truncate(0));
+      }
+      Files.deleteIfExists(file);
       PendingFile.syncFolder(folder);
     }
+  }
+
+  private byte[] stating(long born) {
+    return ("quorate/" + kind + "/1 " + born + "\n").getBytes(US_ASCII);
   }
 }

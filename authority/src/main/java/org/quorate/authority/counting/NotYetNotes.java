@@ -37,7 +37,7 @@ final class NotYetNotes {
   }
 
   /** Call it for a head that covers an entry. */
-  void logHasBegun() throws IOException {
+  synchronized void logHasBegun() throws IOException {
     if (!hasBegun) {
       for (NotYetNote note : ofLog) {
         note.delete();
@@ -47,7 +47,7 @@ final class NotYetNotes {
   }
 
   /** Call it before an amendment is confirmed as stored, since a board may then log it. */
-  void amendmentIsStored() throws IOException {
+  synchronized void amendmentIsStored() throws IOException {
     logHasBegun();
     for (NotYetNote note : ofAmendment) {
       note.delete();

@@ -8,22 +8,18 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.quorate.base.BirthTime;
 import org.quorate.base.FolderDisk;
 import org.quorate.base.Ownership;
 import org.quorate.base.PendingFile;
 
 /**
- * Tells a folder that was put back from files. The stamp is a file that states its own birth time,
- * which no copying tool can set, and which no reboot, rename or change of owner alters. It is made
- * anew as the log grows, so that copying over the folder in place shows too. A hard link shares the
- * birth time, so a stamp that has one is falsified once it has been replaced.
- *
- * <p>It cannot see a snapshot of a whole disk. Where the file system keeps no birth time, the JDK
- * gives the time of last change instead, and only a copy that drops that time shows.
+ * Tells a folder that was put back from files. The stamp is a file that states its own {@link
+ * BirthTime}. It is made anew as the log grows, so that copying over the folder in place shows too.
+ * A hard link shares the birth time, so a stamp that has one is falsified once it has been
+ * replaced.
  */
 final class FolderStamp {
   /** The time is there twice, so that a damaged stamp is not taken for a copied one. */
@@ -44,7 +40,7 @@ final class FolderStamp {
       return false;
     }
     Matcher stamp = FORMAT.matcher(new String(FolderDisk.readWhatIsLeft(file), US_ASCII));
-    return stamp.matches() && !stamp.group(1).equals(String.valueOf(born(file).toMillis()));
+    return stamp.matches() && !stamp.group(1).equals(String.valueOf(BirthTime.of(file)));
   }
 
   /** Stamps the folder, unless it was stamped at this size of the log. */
@@ -55,12 +51,7 @@ final class FolderStamp {
     Path next = folder.resolve("stamp.next");
     Files.deleteIfExists(next);
     Ownership.PUBLIC.create(next, file).close();
-    FileTime born = born(next);
-    Files.write(next, stating(born.toMillis()));
-    Files.setLastModifiedTime(next, born);
-    try (FileChannel written = FileChannel.open(next, WRITE)) {
-      written.force(true);
-    }
+    BirthTime.state(next, FolderStamp::stating);
     if (Files.exists(file) && (int) Files.getAttribute(file, "unix:nlink") > 1) {
       replaceLinked(next);
     } else {
@@ -80,9 +71,5 @@ final class FolderStamp {
 
   private static byte[] stating(long born) {
     return ("quorate/stamp/1 " + born + " " + born + "\n").getBytes(US_ASCII);
-  }
-
-  private static FileTime born(Path file) throws IOException {
-    return Files.readAttributes(file, BasicFileAttributes.class).creationTime();
   }
 }
