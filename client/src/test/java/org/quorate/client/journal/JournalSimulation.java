@@ -210,7 +210,7 @@ final class JournalSimulation {
     }
     if (silent.contains(authority) || oneIn(20)) {
       if (oneIn(4)) {
-        late.add(new Late(authority, deliver::get));
+        late.add(new Late(authority, () -> deliver.get().join()));
       }
       return silence();
     }
