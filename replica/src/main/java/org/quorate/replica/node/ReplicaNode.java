@@ -238,6 +238,9 @@ public final class ReplicaNode implements AutoCloseable {
                   .takingBodiesAt(AmendmentGroup.PATH, AmendmentGroup.MAX_BYTES)
                   .withKnownPeers(sealers),
               publicRoutes));
+      if (!replica.manifest().definition().makesBallots()) {
+        LOG.warn(replica.manifest().definition().whyNoBallots());
+      }
       LOG.info(
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),
