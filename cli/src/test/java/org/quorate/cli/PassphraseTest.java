@@ -12,6 +12,7 @@ import static org.quorate.cli.SmallElection.codesIn;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,6 +33,7 @@ class PassphraseTest {
     ProcessBuilder command =
         new ProcessBuilder(
             ProcessHandle.current().info().command().orElseThrow(),
+            "-XX:TieredStopAtLevel=1",
             "-cp",
             System.getProperty("java.class.path"),
             Main.class.getName());
@@ -91,6 +93,15 @@ class PassphraseTest {
       assertFalse(plain.contains(HexFormat.of().formatHex(sent)));
       assertHolds("the latest", small.command(0, "roll", "lookup", "Bo", "--secret", secret));
       small.vote(0, code);
+
+      // A backup is encrypted though the file is not, and takes its place with later changes.
+      String backUp = "roll backup --secret secret --out backup";
+      assertHolds("QUORATE_NEW_PASSPHRASE_FILE", run(1, "", "", backUp));
+      run(0, "", first, backUp);
+      small.command(0, "roll", "correct", "03", "--email=new@example.org", "--secret", secret);
+      Files.move(dir.resolve("backup"), secret, StandardCopyOption.REPLACE_EXISTING);
+      assertHolds("new@example.org", run(0, first, "", "roll lookup 03" + files.stripTrailing()));
+      assertFalse(Files.readString(secret, ISO_8859_1).contains("@example.org"));
     } finally {
       small.close();
     }
@@ -102,15 +113,14 @@ class PassphraseTest {
     Files.copy(frozen.resolve("election/manifest"), dir.resolve("manifest"));
     Path secret = Files.copy(frozen.resolve("register-locked-by-0.5.0"), dir.resolve("secret"));
     Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-------"));
-    String correct = "roll correct 007 --election . --secret secret";
-    assertHolds("passphrase is wrong", run(1, "another long phrase", "", correct));
+    Files.writeString(dir.resolve("calls.csv"), "id\n007\n");
+    String convert = "roll convert calls.csv --id-column id --election . --secret secret --out ";
+    assertHolds("passphrase is wrong", run(1, "another long phrase", "", convert + "1.csv"));
     assertEquals(-1, Files.mismatch(frozen.resolve("register-locked-by-0.5.0"), secret));
-    assertHolds(
-        "this release's format",
-        run(0, "for tests only", "", correct + " --email=new@example.org"));
+    assertHolds("a newer format", run(0, "for tests only", "", convert + "1.csv"));
     assertFalse(Files.readString(secret, ISO_8859_1).contains("example"));
-    assertHolds("QUORATE_PASSPHRASE_FILE", run(1, "", "", correct));
-    assertHolds("new@example.org", run(0, "for tests only", "", correct));
+    assertHolds("QUORATE_PASSPHRASE_FILE", run(1, "", "", convert + "2.csv"));
+    assertHolds("On the roll: 1", run(0, "for tests only", "", convert + "2.csv"));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package org.quorate.lab.drill;
 
-import static org.quorate.lab.fixture.Cli.run;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.base.Require;
+import org.quorate.cli.Main;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
@@ -96,22 +95,27 @@ final class RegisterBenchmark {
                         .mapToObj(i -> "M%d,Member %1$d,m%1$d@example.org".formatted(i)))
                 .toList());
     String folder = "--election=" + election;
-    run(0, "election", "define", Files.writeString(dir.resolve("election.toml"), file), folder);
-    run(0, "roll", "publish", list, folder, "--secret", secret);
+    quorate("election", "define", Files.writeString(dir.resolve("election.toml"), file), folder);
+    quorate("roll", "publish", list, folder, "--secret", secret);
     for (int j = 1; j <= AUTHORITIES; j++) {
-      run(0, "election", "escrow-key", folder, "--keys", keys("authority", j));
+      quorate("election", "escrow-key", folder, "--keys", keys("authority", j));
     }
     for (int j = 1; j <= AUTHORITIES; j++) {
-      run(0, "election", "sign", folder, "--keys", keys("authority", j), "--yes");
+      quorate("election", "sign", folder, "--keys", keys("authority", j), "--yes");
     }
-    run(0, "election", "assemble", folder);
+    quorate("election", "assemble", folder);
     String site = "--site=https://vote.example.org/";
-    run(0, "roll", "issue", list, folder, "--secret", secret, site, "--out", dir.resolve("codes"));
+    quorate("roll", "issue", list, folder, "--secret", secret, site, "--out", dir.resolve("codes"));
+  }
+
+  private static void quorate(Object... words) {
+    String[] line = Stream.of(words).map(Object::toString).toArray(String[]::new);
+    Require.that(Main.commandLine(line).execute(line) == 0, String.join(" ", line) + " failed");
   }
 
   private String party(String role, int site, int port) {
     Path card = dir.resolve(role + site + ".card");
-    run(0, "keys", "new", role, "--keys", keys(role, site), "--card", card);
+    quorate("keys", "new", role, "--keys", keys(role, site), "--card", card);
     return "[[%s]]\nname = \"%1$s%d\"\ncard = \"%s\"\naddress = \"127.0.0.1:%d\"\n"
         .formatted(role, site, card.getFileName(), port);
   }

@@ -336,7 +336,8 @@ public record HelpDesk(
     if (!states.activated().isEmpty() || !states.revoked().isEmpty()) {
       register.file.beginNoJournal();
     }
-    if (register.file.onlyReads()) { if (register.file.isAmending() && !states.closed()) {
+    if (register.file.onlyReads()) {
+      if (register.file.isAmending() && !states.closed()) {
         register.file.requireCurrent();
       }
       Problems unrecorded = new Problems();
@@ -357,8 +358,12 @@ public record HelpDesk(
               .formatted(
                   missed,
                   turns.path,
-                  register.file.whyBehind().map(why -> " It could not catch up: " + why).orElse("")));
-} else if (register.journal().followed() > 0) {
+                  register
+                      .file
+                      .whyBehind()
+                      .map(why -> " It could not catch up: " + why)
+                      .orElse("")));
+    } else if (register.journal().followed() > 0) {
       warn.accept(
           "%s was an old copy in an earlier release. It took %d changes of code from the board, and may lack corrections."
               .formatted(turns.path, register.journal().followed()));

@@ -46,11 +46,12 @@ final class RegisterAccess implements AutoCloseable {
       return;
     }
     try {
-      // A claim would begin a journal, which must wait for a look at the board.
-if ((isAmending() && totals().transactions() > 0) || hasUnstoredLines()) {
-        turns.stored.claim(turn);
-      } else {
+      // A claim would begin a journal if there is none, which must wait for a look at the board.
+      if (!wantsClaim()) {
         turns.stored.refresh(turn);
+      }
+      if (wantsClaim()) {
+        turns.stored.claim(turn);
       }
     } catch (JournalWriter.Superseded byAnother) {
       throw new StoredJournal.Overtaken();
@@ -58,6 +59,10 @@ if ((isAmending() && totals().transactions() > 0) || hasUnstoredLines()) {
       behind = e;
     }
     fetched = totals().fetched();
+  }
+
+  private boolean wantsClaim() throws IOException {
+    return (isAmending() && totals().transactions() > 0) || hasUnstoredLines();
   }
 
   /**
@@ -72,7 +77,9 @@ if ((isAmending() && totals().transactions() > 0) || hasUnstoredLines()) {
     }
   }
 
-  /** The same as {@link #catchUp}, and gives the journal back to any authorities that have lost it. */
+  /**
+   * The same as {@link #catchUp}, and gives the journal back to any authorities that have lost it.
+   */
   void refill(Set<Integer> without) throws IOException {
     turns.stored.refill(turn, without);
     fetched = totals().fetched();

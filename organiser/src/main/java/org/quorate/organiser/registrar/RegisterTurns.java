@@ -114,7 +114,7 @@ public final class RegisterTurns implements AutoCloseable {
   void requireJournal() {
     if (!keepsJournal()) {
       throw new IllegalStateException(
-          "no ballot of this election can be begun on this release, so its roll cannot be changed. Quorate 0.6.0 can finish the voting.");
+          "its roll cannot be changed. " + manifest.definition().whyNoBallots());
     }
   }
 
@@ -238,7 +238,7 @@ public final class RegisterTurns implements AutoCloseable {
 
   /** False for an election of version 1 or 2, whose register is only read. */
   public boolean keepsJournal() {
-    return StoredJournal.isKeptFor(manifest);
+    return manifest.definition().makesBallots();
   }
 
   /** A connection of its own, for a reader. */

@@ -159,7 +159,7 @@ public record Registrar(MemberList list, Path election, Path secret, Progress pr
       codes.flush();
       if (register != null) {
         register.spares(manifest.definition(), seed);
-        if (StoredJournal.isKeptFor(manifest)) {
+        if (manifest.definition().makesBallots()) {
           register.addTransactions();
         }
         register.writeTo(successor);

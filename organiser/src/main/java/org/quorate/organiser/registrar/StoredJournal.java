@@ -76,11 +76,6 @@ final class StoredJournal implements JournalCache {
     this.patience = patience;
   }
 
-  /** An election of an earlier version takes no new ballot, so its roll cannot change. */
-  static boolean isKeptFor(Manifest manifest) {
-    return manifest.definition().version() >= 3;
-  }
-
   private RegisterTurn turn() {
     return requireNonNull(current);
   }

@@ -177,10 +177,10 @@ class OldCopyTest {
     roll.amend(Action.ADD, newcomer("N1"));
     loseHerDisk();
     roll.emptyAuthorities();
-assertRefused("roll repost", () -> roll.amend(Action.REPLACE, id("M2")));
-roll.repost(1);
+    assertRefused("roll repost", () -> roll.amend(Action.REPLACE, id("M2")));
+    roll.repost(1);
 
-assertHolds("the journal has lost", roll.amend(Action.REPLACE, M1).refusals());
+    assertHolds("the journal has lost", roll.amend(Action.REPLACE, M1).refusals());
     assertRefused("--another-person", () -> roll.amend(Action.ADD, newcomer("N1")));
     roll.amend(Action.REPLACE, id("M2"));
 

@@ -243,7 +243,9 @@ class RegistrarModelTest {
   private void claimEveryJournal() throws IOException {
     for (int k = 1; k <= registrars; k++) {
       try (RegisterTurns turns = roll.desk(k).turns()) {
-        turns.openToAmend().close();
+        try (Register register = turns.openToAmend()) {
+          register.file.requireCurrent();
+        }
       }
     }
   }
@@ -269,6 +271,8 @@ class RegistrarModelTest {
     Runnable correction =
         () -> {
           try {
+            // A kill of the first machine does not stop this one.
+            roll.authorities.intercept((_, deliver) -> deliver.get());
             var _ = other.run(Holder.named(her.id, "", email));
             her.email = email;
           } catch (IOException | IllegalArgumentException refusal) {
