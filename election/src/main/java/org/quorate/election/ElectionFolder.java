@@ -24,7 +24,7 @@ import org.quorate.protocol.roll.RollProof;
  * returns has been checked against the manifest's roots. Thread-safe, with nothing to close.
  */
 public final class ElectionFolder implements PublicFiles {
-  static final String MANIFEST = "manifest";
+  public static final String MANIFEST = "manifest";
   static final String POLICY = "policy";
   static final String ROLL = "roll";
   private static final String CACHE = ".index";

@@ -37,11 +37,13 @@ public final class DeskService implements AutoCloseable {
   /**
    * Where the desk listens.
    *
+   * @param staffAddress where staff reach it, if a proxy is in front
    * @param members for "Send my code again", if it is offered
    * @param sentLog the log of {@code mail send}
    */
   public record Settings(
       InetSocketAddress staff,
+      @Nullable URI staffAddress,
       @Nullable ForMembers members,
       @Nullable PublicCertificate certificate,
       Path sentLog) {}
@@ -66,7 +68,7 @@ public final class DeskService implements AutoCloseable {
     this.clock = clock;
     journal = new BookJournal(book.secret, clock, LoggerFactory.getLogger(DeskService.class)::warn);
     pages = new StaffPages(book, journal, clock);
-    staff = new WebFront(settings.staff, settings.certificate, pages);
+    staff = new WebFront(settings.staff, settings.staffAddress, settings.certificate, pages);
   }
 
   /**
@@ -94,7 +96,7 @@ public final class DeskService implements AutoCloseable {
         };
     OrganiserSteps preparation = new OrganiserSteps(folder, given, opener);
     opened.push(preparation::close);
-    pages.preparation = new PreparationPages(preparation, book, clock, pages::deadline);
+    pages.preparation = new PreparationPages(preparation, book, clock, pages::voting);
   }
 
   /** Serves the pages about members, and those for them. */
@@ -119,7 +121,10 @@ public final class DeskService implements AutoCloseable {
           new LostCodePages(work, settings.members.address, settings.members.portal, clock);
       opened.push(lostCodes::close);
       var once = new RepeatedPosts(clock).around(lostCodes);
-      opened.push(new WebFront(settings.members.listen, settings.certificate, once)::close);
+      opened.push(
+          new WebFront(
+                  settings.members.listen, settings.members.address, settings.certificate, once)
+              ::close);
     }
     DeskWatch watch =
         new DeskWatch(live, book, journal, new StatusProbe(manifest, nodes), settings.sentLog);
