@@ -87,6 +87,9 @@ class DeskPagesTest extends ServedDeskFixture {
     assertHolds("nothing was changed", olive.post("/approve"));
     assertHolds("bo@example.org", roll(0, 1, "lookup", "02"));
     carl.get("/member?id=03");
+    assertHolds("nothing was changed", carl.post("/new-code"));
+    takesNoticesAnyway = true;
+    carl.get("/member?id=03");
     assertHolds("may not have gone out", carl.post("/new-code"));
     deferring = false;
     olive.get("/approvals");

@@ -35,17 +35,19 @@ abstract class ServedDeskFixture extends DeskFixture {
           .messageHandler((_, _, to, data) -> take(to, data))
           .build();
   volatile boolean deferring;
+  volatile boolean takesNoticesAnyway;
   volatile Runnable onMail = () -> {};
   @Nullable Process desk;
   URI address = URI.create("");
 
   private void take(String to, byte[] data) throws RejectException {
-    if (deferring) {
-      throw new RejectException(451, "later");
-    }
     String text = new String(data, UTF_8);
     // MailTroubleTest checks the notice that comes before each new code.
-    if (!text.contains("A new voting code has been asked for")) {
+    boolean isNotice = text.contains("A new voting code has been asked for");
+    if (deferring && !(isNotice && takesNoticesAnyway)) {
+      throw new RejectException(451, "later");
+    }
+    if (!isNotice) {
       mails.add(new Mail(to, text));
       onMail.run();
     }
