@@ -53,6 +53,8 @@ final class OpenIdProvider {
   private final Map<JWSAlgorithm, IDTokenValidator> validators = new HashMap<>();
 
   /**
+   * Fetches its settings.
+   *
    * @throws IOException if it gives no settings just now
    * @throws IllegalArgumentException if the desk cannot use those that it gives
    */

@@ -34,6 +34,8 @@ public final class CodeDeliveries {
   private final Map<Route, BitSet> byRoute = new EnumMap<>(Route.class);
 
   /**
+   * Reads the register as it is now.
+   *
    * @param members how many codes {@code roll issue} made
    * @param logsHaveAll whether one of those that the logs lack has not gone out
    */

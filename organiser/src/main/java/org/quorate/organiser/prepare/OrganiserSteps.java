@@ -208,6 +208,8 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   /**
+   * Writes the ballot, the mails and the letters as members will see them.
+   *
    * @param address the headings of the postal address, or none for the usual ones
    * @param deadline the one in force, once the codes are out
    */

@@ -48,25 +48,7 @@ public record PreviewFolder(
 
   /** The same, with the deadline that the authorities have moved the close to. */
   void writeTo(Path out, Instant deadline) throws IOException {
-    Definition d = ElectionFile.sketch(file);
-    writeTo(
-        out,
-        new Definition(
-            d.title(),
-            d.questions(),
-            d.threshold(),
-            d.answersPerLane(),
-            d.members(),
-            d.opens(),
-            deadline,
-            d.zoneName(),
-            d.grace(),
-            d.salt(),
-            d.officerKey(),
-            d.authorities(),
-            d.replicas(),
-            d.version(),
-            d.terms()));
+    writeTo(out, ElectionFile.sketch(file).withClose(deadline));
   }
 
   private void writeTo(Path out, Definition definition) throws IOException {

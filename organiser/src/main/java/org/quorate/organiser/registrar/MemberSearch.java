@@ -194,7 +194,7 @@ public final class MemberSearch {
   }
 
   private boolean has(String part, List<String> words) {
-    return wholeWords || endsWithDigit(part)
+    return (wholeWords || endsWithDigit(part))
         ? words.contains(part)
         : words.stream().anyMatch(word -> word.startsWith(part));
   }

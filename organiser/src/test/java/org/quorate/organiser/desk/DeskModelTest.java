@@ -93,8 +93,8 @@ class DeskModelTest {
       at.relay.onRecipient =
           to -> emails(one -> one.isRefused).contains(to) ? "550 5.1.1 no such user" : "250 ok";
       for (int i = 0; i < STEPS; i++) {
-        Step step = Step.values()[random.nextInt(Step.values().length)];
-        Member member = members.get(random.nextInt(members.size()));
+        Step step = anyOf(List.of(Step.values()));
+        Member member = anyOf(members);
         history.add(step + " " + member.id);
         take(step, member);
         check();
@@ -102,6 +102,10 @@ class DeskModelTest {
     } catch (AssertionError e) {
       throw new AssertionError("seed " + seed + ", after " + history, e);
     }
+  }
+
+  private <T> T anyOf(List<T> all) {
+    return all.get(random.nextInt(all.size()));
   }
 
   private List<String> emails(Predicate<Member> which) {
@@ -120,7 +124,7 @@ class DeskModelTest {
     switch (step) {
       case SEND_CODES -> sendCodes();
       case MAKE_LETTERS -> {
-        LettersFor whom = LettersFor.values()[random.nextInt(LettersFor.values().length)];
+        LettersFor whom = anyOf(List.of(LettersFor.values()));
         assertHolds(
             "Make letters to print: " + (hasCodesFile() ? "Done" : "Failed"),
             at.press("write_letters", "whom", whom.name()));

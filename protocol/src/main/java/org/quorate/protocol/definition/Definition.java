@@ -150,6 +150,15 @@ public record Definition(
 
   /** The same with another packing, since what fits depends on both. */
   public Definition with(int newVersion, Terms newTerms, int newAnswersPerLane) {
+    return with(newVersion, newTerms, newAnswersPerLane, closes);
+  }
+
+  /** For a preview. An extension leaves the signed definition as it is. */
+  public Definition withClose(Instant newClose) {
+    return with(version, terms, answersPerLane, newClose);
+  }
+
+  private Definition with(int newVersion, Terms newTerms, int newAnswersPerLane, Instant newClose) {
     return new Definition(
         title,
         questions,
@@ -157,7 +166,7 @@ public record Definition(
         newAnswersPerLane,
         members,
         opens,
-        closes,
+        newClose,
         zoneName,
         grace,
         salt,
