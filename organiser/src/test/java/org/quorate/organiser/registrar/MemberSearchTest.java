@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.organiser.Database;
 
 class MemberSearchTest {
-  private static final Comparator<Holder> BY_CODE = Comparator.comparing(Holder::index);
+  private static final Comparator<Holder> BY_CODE = Comparator.comparingInt(Holder::index);
 
   private final Random random = new Random(7);
 
