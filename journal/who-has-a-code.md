@@ -24,6 +24,8 @@ Three choices follow from asking what the member has in her hands:
 
 A log that has seen no mailing of the whole file proves nothing, since another program may have sent the codes. So `mail remind` then leaves nobody out. The desk is stricter while it holds the file of codes.
 
+Page 5 reads the log again after it has changed. For a made-up log of 4.2 million sent codes that took 34 s on crowded cores, through the mailer's own reader. A reader of the facts alone takes 3.2 s of CPU.
+
 The desk's log first seemed the place for the next reminder's number. But a press that fails for another cause would then hide a round that had ended, and the commands do not write there. So the log of mails notes each round.
 
 `DeskModelTest` takes 30 random steps for each seed. On release 0.6.0 all 8 seeds fail, the first after three steps.
@@ -39,8 +41,14 @@ The index has `O'Dale` as `odale`, `o` and `dale`. It has `O´Dale` as `o` and `
 | Index every closed-up run of words | The quickest search. But the index must be built again, which takes minutes at 4.2 million members, in every copy. It is the better design when the index next changes. |
 | **Ask the index for each spelling** | Chosen. `Spellings` gives the query with each kind of apostrophe, with neighbouring words closed up, with a word cut in two, and with a mark put in. Each candidate is checked. |
 
-The cost, for 300 searches of each kind on one thread of a busy machine. The register had 500,000 members from the generator of `scripts/measure-desk`, and no passphrase. The times are of `MemberSearch` alone, in ms, from one run.
+The cost, for 300 searches of each kind on one thread of a busy machine. The register had 500,000 members from the generator of `scripts/measure-desk`, and no passphrase. The times are CPU times of `MemberSearch` alone, in ms, from one run.
 
-FIGURES
+| search | 0.6.0, p50 | p99 | now, p50 | p99 |
+|---|---|---|---|---|
+| A whole name | 0.2 | 0.7 | 8.2 | 95 |
+| A surname | 0.2 | 1.3 | 0.5 | 70 |
+| A street and a town | 0.3 | 0.6 | 3.2 | 6.0 |
+
+Most of a whole name's median is the readings with a mark put in: without them it was 1.8 ms. A clerk does not notice this, but `roll add --list` pays about 7 ms for each newcomer's name and street. The tail was not measured at 4.2 million.
 
 It still misses a name in which two marks that are not plain apostrophes are both left out, and other letters, as in `Müller` and `Mueller`. Her e-mail or postal address then raises the doubt, unless that has changed too.

@@ -7,4 +7,4 @@ State: fixed
 - **Cause:** Two marks joined a word, and all others parted it. An address counted only together with the name.
 - **Fix:** A search tries each spelling, and a member's address is a doubt by itself. See [the decision](../who-has-a-code.md#one-person-however-she-is-typed), which says what is still missed.
 - **Test:** `SpellingsTest.anyMarkInHerNameFindsHerAndRefusesASecondCode` and `anAddressThatIsAMembersIsADoubtUnderAnyName`.
-- **Cost:** A search for a name asks the index about once for each letter. A late member of a household needs `--another-person`.
+- **Cost:** A search for a name asks the index several times for each letter. A late member of a household needs `--another-person`.

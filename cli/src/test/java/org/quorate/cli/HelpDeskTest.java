@@ -103,7 +103,8 @@ class HelpDeskTest {
           "has the name and address of", roll(1, "add", "--list", late, SITE, "--out", out));
     }
     Files.writeString(late, "member_id,name,email,street\n77,Gil Ng,ada@example.org,1 Pear Lane");
-    roll(0, "add", "--list", late, SITE, "--out", out);
+    assertHolds("has the address of", roll(1, "add", "--list", late, SITE, "--out", out));
+    roll(0, "add", "--list", late, SITE, "--out", out, "--another-person");
     assertHolds("\"Street\",\"Town/City\",\"address_check\"\r\n", Files.readString(out));
     assertHolds("\"1 Pear Lane\",\"\",", Files.readString(out));
     assertHolds("\"77\"", roll(1, "add", "78", "--name=Gil Ng", "--email=ada@example.org", SITE));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.BufferedInputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -85,7 +86,6 @@ public final class SentLog implements AutoCloseable {
   /** In a log with such lines, the messages whose lines do say it. */
   private final Set<UUID> withFacts = new HashSet<>();
 
-  private BiConsumer<String, String> facts = (_, _) -> {};
   private String election = "";
   private long lines;
   private boolean hasVersion1Keys;
@@ -136,13 +136,25 @@ public final class SentLog implements AutoCloseable {
     }
   }
 
-  /** Gives each fact with its election's id. It needs no lock, and there need be no such file. */
+  /**
+   * Gives each fact with its election's id. It needs no lock, and there need be no such file. It
+   * skips all else unchecked, since a page waits for it and a log has millions of lines.
+   */
   static void readFacts(Path file, BiConsumer<String, String> facts) throws IOException {
-    if (Files.isRegularFile(file)) {
-      try (FileChannel channel = FileChannel.open(file, READ)) {
-        SentLog log = new SentLog(channel, null);
-        log.facts = facts;
-        var _ = log.read(file, (_, _) -> {});
+    if (!Files.isRegularFile(file)) {
+      return;
+    }
+    int afterKey = (State.SENT + " " + new UUID(0, 0) + " ").length();
+    Matcher fact = SentCodes.FACT.matcher("");
+    String election = "";
+    try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
+      for (String line = in.readLine(); line != null; line = in.readLine()) {
+        boolean isSent = line.length() > afterKey && line.startsWith(State.SENT.name());
+        if (line.startsWith(ELECTION)) {
+          election = line.substring(ELECTION.length());
+        } else if (fact.reset(isSent ? line.substring(afterKey) : line).matches()) {
+          facts.accept(election, fact.group());
+        }
       }
     }
   }
@@ -231,17 +243,12 @@ public final class SentLog implements AutoCloseable {
         if (message.group(4) != null) {
           lastFailure.put(message.group(4), key);
         }
-        if (message.group(5) != null) {
-          facts.accept(election, message.group(5));
-          if (hasEarlierVersionsLines) {
-            withFacts.add(key);
-          }
+        if (message.group(5) != null && hasEarlierVersionsLines) {
+          withFacts.add(key);
         }
         hasVersion1Keys |= version.equals(VERSION_1);
         hasEarlierVersionsLines |= !version.equals(LATEST);
-      } else if (version.equals(LATEST) && SentCodes.FACT.matcher(line).matches()) {
-        facts.accept(election, line);
-      } else {
+      } else if (!version.equals(LATEST) || !SentCodes.FACT.matcher(line).matches()) {
         throw new IOException(
             "%s is damaged at byte %d, or is no log of sent mail. Without it, members could get a message twice."
                 .formatted(file, whole));

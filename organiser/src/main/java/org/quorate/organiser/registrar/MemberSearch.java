@@ -117,9 +117,10 @@ public final class MemberSearch {
   Found in(RegisterTables tables, int most, int effort) throws IOException {
     Set<Holder> found = new LinkedHashSet<>();
     Map<String, Boolean> isCommon = new HashMap<>();
+    Set<List<String>> asked = new HashSet<>();
     boolean hasMore = false;
     for (List<String> reading : Stream.concat(wanted.stream(), cut.stream()).toList()) {
-      if (!hasMore) {
+      if (!hasMore && asked.add(terms(reading))) {
         Found some = with(tables, terms(reading), isCommon, most, effort);
         found.addAll(some.members);
         hasMore = found.size() > most || (some.hasMore && wanted.contains(reading));
