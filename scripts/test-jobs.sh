@@ -33,10 +33,11 @@ pack_jobs() {
       END { flush() }'
 }
 
-# The jobs that run real nodes or browsers against the clock, and the checks.
+# The jobs that run real nodes or browsers against the clock.
 ordinary_jobs() {
   case $1 in
-    lint | release | model) echo all | pack_jobs "$1" ;;
+    lint | model) ;;
+    release) echo all | pack_jobs "$1" ;;
     web/*)
       echo check | pack_jobs "$1"
       (cd "$1" && printf '%s\n' test/*.test.ts) | pack_jobs "$1"
@@ -46,8 +47,11 @@ ordinary_jobs() {
 }
 
 # These have no real clock, so crowded cores cannot fail them.
-simulator_jobs() {
-  if is_module "$1"; then test_classes "$1" -l | pack_jobs "$1"; fi
+clockless_jobs() {
+  case $1 in
+    lint | model) echo all | pack_jobs "$1" ;;
+    *) if is_module "$1"; then test_classes "$1" -l | pack_jobs "$1"; fi ;;
+  esac
 }
 
 # It runs one module's tests so that Maven has fetched the test runner, since the jobs have no network.
@@ -64,16 +68,18 @@ lint_java() (
   copy=$(mktemp -d)
   trap 'rm -rf "$copy"' EXIT
   cp -R --parents mvnw .mvn pom.xml ./*/pom.xml ./*/src web/*/static "$copy"
-  home=$copy maven -ntp -T1C --fail-at-end verify -DskipTests | sed "s|$copy/||g"
+  home=$copy MAVEN_OPTS="${MAVEN_OPTS:-} -XX:+UseParallelGC" maven -ntp -T1C --fail-at-end verify -DskipTests | sed "s|$copy/||g"
 )
 
 # Writes no class, so that jobs need not wait for each other. The compile phase does nothing here,
-# but Maven finds a module's classes only after it.
+# but Maven finds a module's classes only after it. A simulator's cases run side by side.
 run_classes() {
-  local IFS=,
+  local IFS=, option=-Djunit.jupiter.execution.parallel side_by_side=()
+  [[ -z ${CLOCKLESS:-} ]] || side_by_side=("$option.enabled=true" "$option.mode.default=concurrent"
+    "$option.mode.classes.default=same_thread" "$option.config.strategy=fixed" "$option.config.fixed.parallelism=4")
   MAVEN_OPTS="${MAVEN_OPTS:-} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx512m" \
     maven -o -ntp -pl "$1" -am compile surefire:test -Dmaven.main.skip -Dmaven.resources.skip \
-    -DtempDir="surefire-$2" -Dtest="${*:2}"
+    -DtempDir="surefire-$2" -Dtest="${*:2}" ${side_by_side[@]+"${side_by_side[@]}"}
 }
 
 # Each file has a process of its own in any case. It prints each one's time as Surefire does.

@@ -7,6 +7,9 @@ import { promisify } from "node:util";
 
 export const ROOT = fileURLToPath(new URL("../../../..", import.meta.url));
 
+/** These elections are so small that an optimising compiler costs more than it saves. */
+const SHORT_RUN = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC";
+
 const children = new Set<ChildProcess>();
 process.on("exit", () => {
   for (const child of children) child.kill("SIGKILL");
@@ -21,12 +24,13 @@ export function run(program: string, args: string[], options: ExecFileOptions = 
 
 /** Runs the real command, which builds first if need be. */
 export async function quorate(...args: string[]): Promise<string> {
-  return (await run(`${ROOT}quorate`, args)).stdout;
+  const env = { ...process.env, JAVA_OPTS: SHORT_RUN };
+  return (await run(`${ROOT}quorate`, args, { env })).stdout;
 }
 
 /** Starts a long-running command. It dies with the tests at the latest. */
 export function startQuorate(args: string[], output: "pipe" | number): ChildProcess {
-  const env = { ...process.env, JAVA_OPTS: "-Xmx400m -XX:+UseSerialGC" };
+  const env = { ...process.env, JAVA_OPTS: `-Xmx400m ${SHORT_RUN}` };
   const child = spawn(`${ROOT}quorate`, args, { env, stdio: ["ignore", output, output] });
   children.add(child);
   return child;
@@ -44,7 +48,7 @@ export async function stop(child: ChildProcess, signal: NodeJS.Signals = "SIGKIL
 export async function java(...args: string[]): Promise<string> {
   const script = `set -e; home=$1; shift
     source "$home/scripts/jdk.sh"; source "$home/scripts/build.sh"; find_jdk; build_if_changed
-    exec "$JAVA_HOME/bin/java" --add-modules=jdk.incubator.vector -cp "$lib/*:$lib/lab/*" "$@"`;
+    exec "$JAVA_HOME/bin/java" ${SHORT_RUN} --add-modules=jdk.incubator.vector -cp "$lib/*:$lib/lab/*" "$@"`;
   return (await run("bash", ["-c", script, "java", ROOT, ...args], { maxBuffer: 1 << 24 })).stdout;
 }
 

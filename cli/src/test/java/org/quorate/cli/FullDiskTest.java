@@ -16,7 +16,7 @@ class FullDiskTest {
 
   private String run(int status, String script, Object... words) throws Exception {
     List<String> line = new ArrayList<>(List.of("bash", "-c", script, "bash"));
-    line.addAll(Programs.quorate(List.of("-XX:-UsePerfData", "-XX:TieredStopAtLevel=1"), words));
+    line.addAll(Programs.quorate(List.of("-XX:-UsePerfData"), words));
     try (Programs programs = new Programs(dir)) {
       return programs.run(status, line);
     }

@@ -200,7 +200,8 @@ class WalkThroughTest {
     String given = System.getProperty("quorate.installed");
     Path installed = given == null ? releaseWithoutTheLab() : Path.of(given);
     bash.environment().put("PATH", installed + ":" + System.getenv("PATH"));
-    bash.environment().put("JAVA_OPTS", "-Xmx512m");
+    // An optimising compiler costs its many short commands more than it saves them.
+    bash.environment().put("JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1");
     Process keeper = shareAClock(bash.environment());
     Process process = bash.start();
     try {

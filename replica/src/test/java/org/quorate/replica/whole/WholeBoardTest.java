@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +52,7 @@ class WholeBoardTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ResourceLock("product")
   void aSeedKeepsEveryPromise(long seed) throws Throwable {
     run(product, election, seed);
   }
@@ -66,6 +68,7 @@ class WholeBoardTest {
     "5000,replica",
     "5000,workers"
   })
+  @ResourceLock("product")
   void slowDisksSlowTheBoardInProportion(int syncMs, String slow) throws Throwable {
     long median =
         (long)
@@ -78,6 +81,7 @@ class WholeBoardTest {
   }
 
   @Test
+  @ResourceLock("product")
   void aSeedGivesTheSameRunWhateverTheKeys() throws Throwable {
     SimElection other = SimElection.create(folder.resolve("other"));
     assertEquals(run(product, election, 1), run(product, other, 1));

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -49,6 +50,7 @@ class WholeElectionTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ResourceLock("product")
   void statusIsTrueAndTheCloseGivesOneTally(long seed) throws Throwable {
     run(product, seed);
   }
