@@ -35,16 +35,22 @@ abstract class ServedDeskFixture extends DeskFixture {
           .messageHandler((_, _, to, data) -> take(to, data))
           .build();
   volatile boolean deferring;
+  volatile boolean takesNoticesAnyway;
   volatile Runnable onMail = () -> {};
   @Nullable Process desk;
   URI address = URI.create("");
 
   private void take(String to, byte[] data) throws RejectException {
-    if (deferring) {
+    String text = new String(data, UTF_8);
+    // MailTroubleTest checks the notice that comes before each new code.
+    boolean isNotice = text.contains("A new voting code has been asked for");
+    if (deferring && !(isNotice && takesNoticesAnyway)) {
       throw new RejectException(451, "later");
     }
-    mails.add(new Mail(to, new String(data, UTF_8)));
-    onMail.run();
+    if (!isNotice) {
+      mails.add(new Mail(to, text));
+      onMail.run();
+    }
   }
 
   void openWithStaff(String members) throws Exception {
