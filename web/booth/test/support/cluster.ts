@@ -119,7 +119,6 @@ export class Cluster {
   }
 
   async start(...names: NodeName[]): Promise<void> {
-    const late = names.filter((name) => name.startsWith("replica") && !this.running.has(name));
     for (const name of names) {
       const log = openSync(this.path(`${name}.log`), "a");
       const args = [
@@ -131,22 +130,6 @@ export class Cluster {
       this.running.set(name, startQuorate(args, log));
       closeSync(log);
     }
-    const without = [...this.addresses.keys()]
-      .filter((name) => !this.running.has(name) && !this.added.has(name))
-      .map((name) => `--without=${name}`);
-    for (const name of late) {
-      await eventually(`${name} listening`, async () => (await this.get(name, "/status")).resume());
-    }
-    await Promise.all(
-      late.map((name) =>
-        quorate("replica", "start-late", ...this.asOperator(name), ...without, "--yes").catch(
-          (error) => {
-            // The others may have begun the log meanwhile. It must then serve that, as is awaited below.
-            if (!/joins by itself/.test(String(error))) throw error;
-          },
-        ),
-      ),
-    );
     const boardIsUp = this.hasQuorum();
     for (const name of names) {
       const path = name.startsWith("replica") ? "/checkpoint" : "/health";
@@ -181,12 +164,13 @@ export class Cluster {
     }
   }
 
-  /** Every node loses its disk, and the board begins a new log. */
+  /** Every machine is put back as it was after the set-up, and the board begins a new log. */
   async startAfresh(): Promise<void> {
     const names = [...this.running.keys()];
     await this.kill(...names);
     this.running.clear();
     for (const name of names) rmSync(this.path(name), { recursive: true });
+    await java(`${ROOT}web/booth/test/support/SignAgain.java`, this.path("made"));
     await this.start(...names);
   }
 

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import org.apache.commons.io.function.IOSupplier;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Ending;
 import org.quorate.organiser.registrar.Amender;
@@ -12,8 +12,8 @@ import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.Holder;
 
 /**
- * Puts a command's change to the roll into the help desk's log, if there is one. It counts as
- * failed unless it is told otherwise. A log that cannot be written holds no change up.
+ * Puts a command's change to the roll into the help desk's log, if there is one. Its ending is not
+ * known until it is told. A log that cannot be written holds no change up.
  */
 public final class CommandLog implements AutoCloseable {
   private interface Writing {
@@ -21,9 +21,9 @@ public final class CommandLog implements AutoCloseable {
   }
 
   private final HelpDesk desk;
-  private @Nullable BookBackup backup;
+
   private long line;
-  private Ending ending = Ending.FAILED;
+  private Ending ending = Ending.UNKNOWN;
   private List<Holder> members = List.of();
 
   private CommandLog(HelpDesk desk, Act act, String id) {
@@ -57,20 +57,30 @@ public final class CommandLog implements AutoCloseable {
       done(report.done());
     } else if (!report.requested().isEmpty()) {
       ending = Ending.BEGUN;
+    } else {
+      ending = Ending.FAILED;
+    }
+  }
+
+  /** Runs the command's change, and takes the ending from its failure if it has one. */
+  public <T> T around(IOSupplier<T> change) throws IOException {
+    try {
+      return change.get();
+    } catch (IOException | RuntimeException e) {
+      ending = Ending.after(e);
+      throw e;
     }
   }
 
   private void write(Writing writing) {
     try {
       Path secret = desk.turns().path();
-      if (Files.exists(secret) && Files.exists(DeskBook.beside(secret.toRealPath()))) {
-        if (backup == null) {
-          backup = new BookBackup(secret.toRealPath(), desk.clock(), desk.warn());
-        }
+      if (desk.turns().keepsJournal()
+          && Files.exists(secret)
+          && Files.exists(DeskBook.beside(secret.toRealPath()))) {
         try (DeskBook book = new DeskBook(secret.toRealPath(), desk.clock())) {
           writing.to(book);
         }
-        backup.level();
       }
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       desk.warn().accept("the help desk's log lacks this change: " + e.getMessage());
@@ -80,7 +90,15 @@ public final class CommandLog implements AutoCloseable {
   @Override
   public void close() {
     if (line > 0) {
-      write(book -> book.endForEach(line, ending, members.stream().map(Holder::id).toList()));
+      write(
+          book -> {
+            book.endForEach(line, ending, members.stream().map(Holder::id).toList());
+            if (!desk.turns().lacksAuthorities()) {
+              BookJournal journal = new BookJournal(book.secret, desk.clock(), desk.warn());
+              journal.use(desk);
+              journal.level();
+            }
+          });
     }
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
@@ -16,6 +17,7 @@ import org.quorate.base.Require;
 import org.quorate.client.site.Picture;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.mail.SentCodes;
 import org.quorate.organiser.members.MemberList;
 import org.quorate.organiser.members.SectionNames;
 import org.quorate.organiser.registrar.RegisterFiles;
@@ -33,6 +35,7 @@ public final class OfficeFolder implements AutoCloseable {
   public final Path codes;
   public final Path sentLog;
   public final Path letters;
+  final Path lettersLog;
   public final Path preview;
   public final Path officerKeys;
 
@@ -69,6 +72,7 @@ public final class OfficeFolder implements AutoCloseable {
     codes = folder.resolve("codes.csv");
     sentLog = folder.resolve("mail.sent");
     letters = folder.resolve("letters");
+    lettersLog = SentCodes.lettersBeside(sentLog);
     preview = folder.resolve("preview");
     officerKeys = folder.resolve("officer.key");
     coordinators = folder.resolve("set-up");
@@ -105,6 +109,11 @@ public final class OfficeFolder implements AutoCloseable {
     return codesAreOut() || isSigned()
         ? Optional.of(ElectionFolder.readManifest(election))
         : Optional.empty();
+  }
+
+  /** Then voting has closed, though the nodes may be off and cannot say so. */
+  public boolean hasResult() {
+    return Files.exists(site.resolve("result"));
   }
 
   /** Whether a set-up has ever been started. */
@@ -179,6 +188,15 @@ public final class OfficeFolder implements AutoCloseable {
     return Files.exists(uncounted) && !codesAreOut()
         ? Optional.of("the member list has not passed its check. Check it on page 1.")
         : fault();
+  }
+
+  /** False while the election file has a fault. */
+  public boolean opensBefore(Instant now) throws IOException {
+    try {
+      return Files.exists(electionFile) && ElectionFile.sketch(electionFile).opens().isBefore(now);
+    } catch (IllegalArgumentException fault) {
+      return false;
+    }
   }
 
   /** Keeps an uploaded picture, and returns its path from the election file. */
