@@ -37,7 +37,7 @@ import org.quorate.replica.node.ReplicaPart;
 final class RegisterBenchmark {
   private static final int AUTHORITIES = 7;
   private static final int REPLICAS = 10;
-  private static final int WARM_UPS = 20;
+  private static final int WARM_UPS = 10;
   private static final int TIMED = 20;
 
   private final Path dir;
@@ -46,6 +46,9 @@ final class RegisterBenchmark {
   private final Duration roundTrip;
   private final List<Amender.NewCode> handed = new ArrayList<>();
   private int next;
+
+  /** When the registrar last got codes, by {@link System#nanoTime}. */
+  private long gotAt;
 
   private RegisterBenchmark(Path dir, Duration roundTrip) {
     this.dir = dir;
@@ -156,7 +159,7 @@ final class RegisterBenchmark {
             "One code at the desk",
             () -> {
               Amender.NewCode code = desk.replace(desk.find("M" + next++).orElseThrow());
-              handed.add(code);
+              take(List.of(code));
               return () -> desk.mailed(code);
             });
       }
@@ -175,6 +178,11 @@ final class RegisterBenchmark {
     }
   }
 
+  private void take(List<Amender.NewCode> codes) {
+    handed.addAll(codes);
+    gotAt = System.nanoTime();
+  }
+
   /** Returns what is left to do once the registrar has the codes. */
   private interface Change {
     Runnable make() throws IOException;
@@ -186,20 +194,25 @@ final class RegisterBenchmark {
         Stream.generate(() -> Holder.named("M" + next++, "", "")).limit(members).toList();
     var _ =
         new Amender(desk(network), Amender.Action.REPLACE, Amender.Permit.NONE, null)
-            .run(list, handed::addAll);
+            .run(list, this::take);
     return network::close;
   }
 
-  private static void time(String what, Change change) throws IOException {
-    List<Long> millis = new ArrayList<>();
+  private void time(String what, Change change) throws IOException {
+    List<Long> toCode = new ArrayList<>();
+    List<Long> toEnd = new ArrayList<>();
     for (int i = 0; i < WARM_UPS + TIMED; i++) {
       long start = System.nanoTime();
-      Runnable rest = change.make();
-      millis.add((System.nanoTime() - start) / 1_000_000);
-      rest.run();
+      change.make().run();
+      toCode.add(gotAt - start);
+      toEnd.add(System.nanoTime() - start);
     }
-    List<Long> timed = millis.stream().skip(WARM_UPS).sorted().toList();
     System.out.printf(
-        "%s: median %d ms, worst %d ms%n", what, timed.get(TIMED / 2), timed.getLast());
+        "%s: the code after %s, and erased after %s%n", what, spread(toCode), spread(toEnd));
+  }
+
+  private static String spread(List<Long> nanos) {
+    List<Long> millis = nanos.stream().skip(WARM_UPS).map(one -> one / 1_000_000).sorted().toList();
+    return "%d ms (worst %d)".formatted(millis.get(TIMED / 2), millis.getLast());
   }
 }

@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -151,20 +152,23 @@ public final class Amender {
 
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
+    Future<?> head = desk.askForHead();
     return desk.amending(
-        register -> run(register, desk.catchUp(register), members, delivery, null));
+        register -> run(register, desk.catchUp(register, head), members, delivery, null));
   }
 
   /** Replaces the code of the member who has had this id, and gives her the id and details here. */
   public Report rename(String former, Holder member, Delivery delivery) throws IOException {
     Holder before = Holder.named(former, "", "");
     IdChange change = new IdChange(before.id(), member.id());
+    Future<?> head = desk.askForHead();
     return desk.amending(
-        register -> run(register, desk.catchUp(register), List.of(member), delivery, change));
+        register -> run(register, desk.catchUp(register, head), List.of(member), delivery, change));
   }
 
   /** The same for a {@link LaterList}. */
   public Report run(MemberList list, Delivery delivery) throws IOException {
+    Future<?> head = desk.askForHead();
     return desk.amending(
         register -> {
           LaterList later = new LaterList(list, desk.warn());
@@ -175,7 +179,7 @@ public final class Amender {
               action == Action.REVOKE
                   ? later.ids().stream().map(register::newcomer).toList()
                   : later.members(register);
-          return run(register, desk.catchUp(register), members, delivery, null);
+          return run(register, desk.catchUp(register, head), members, delivery, null);
         });
   }
 

@@ -12,12 +12,15 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
 import org.quorate.base.SecretDraft;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
@@ -320,17 +323,30 @@ public record HelpDesk(
 
   /** Asks the board, and records what it shows of any changes that were interrupted. */
   View catchUp(Register register) throws IOException {
+    return catchUp(register, askForHead());
+  }
+
+  /**
+   * The states name no election, and a rehearsal's replicas may have these keys. A head does. Asked
+   * for early, it also connects to the replicas while the journal is claimed.
+   */
+  Future<?> askForHead() {
+    FutureTask<?> head = new FutureTask<>(() -> board.highestHead(patience));
+    Thread.ofVirtual().start(head);
+    return head;
+  }
+
+  View catchUp(Register register, Future<?> head) throws IOException {
     TimeToVote time = new TimeToVote(this);
     int seen = register.journal().logged().size();
     CredentialStates states =
         register.file.aside(
             () -> {
-              // The states name no election, and a rehearsal's replicas may have these keys. A head
-              // does.
-              var _ = board.highestHead(patience);
-              time.learnDeadline();
               // A replica gives its states only once it has every entry with a receipt.
-              return CredentialStates.ask(board, patience);
+              CredentialStates answer = CredentialStates.ask(board, patience);
+              var _ = Futures.awaitIo(head);
+              time.learnDeadline();
+              return answer;
             });
     markNewer(register, seen, states);
     if (!states.activated().isEmpty() || !states.revoked().isEmpty()) {
