@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `LatestBackupTest.rootLeavesEveryFileToTheRegistrar`, which runs only as root.
 - **Cost:** None.
 - **See also:** [B1428](B1428.md), for a backup in root's own folder.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

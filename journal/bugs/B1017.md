@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** Journals under different keys are opened and compared, or the backup is refused. `keys passphrase` compares the latest backup before it changes the keys, and then replaces it, so the old passphrase is seldom needed.
 - **Test:** `RegisterBackupTest.aNewerBackupIsKeptThoughTheOldCopyHasANewPassphrase` and `LatestBackupTest.itGetsANewPassphraseWithItsRegister`.
 - **Cost:** A backup that was away during a change of passphrase is replaced only at a terminal, with both.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

@@ -13,3 +13,5 @@ State: fixed
 - **Fix:** The log shows whether she was removed since. Such a move cannot be declined, and `replace` says that it finishes it. A backup is refused only while it is locked. The mailing says that its file has changed. The refusal says which cell stays.
 - **Test:** `MailTroubleTest.aRemovedClerksRequestStaysVoidWhenHerNameIsGivenAgain`, `LatestBackupTest.aLookAtItDoesNotKeepItFromBeingReplaced`, and three of `MemberRowTest`.
 - **Cost:** None.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

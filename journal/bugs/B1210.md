@@ -12,3 +12,5 @@ State: fixed
 - **Fix:** Both commands first take what only the backup has. A spare is erased only if the journal shows it handed out. The note names both files. The folder must exist.
 - **Test:** The last four of `LatestBackupTest`.
 - **Cost:** A register that is moved needs a new backup, and says so at its next change.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** The lines are copied as they are stored.
 - **Test:** `LatestBackupTest.aLockedOneThatHasFollowedCanBeReplaced`, seen failing.
 - **Cost:** None.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

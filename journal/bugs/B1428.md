@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** Root's copy becomes the latest only if the register's owner can reach and write it. Otherwise the command says that no later change reaches it.
 - **Test:** `LatestBackupTest.rootsOwnCopyDoesNotTakeThePlaceOfHers`, which runs only as root.
 - **Cost:** Only modes and the register's own group count. For a folder that she reaches in another way, she makes the backup herself.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

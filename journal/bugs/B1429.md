@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `LatestBackupTest.whileItIsAwayNoChangeIsMadeAndLookupsGoOn`, `OldCopyTest.aNewcomersCodeGoesToNobodyElseThoughTheBoardHasLostHerToo` and `RestoredRollTest.aReplacementThatSheRemembersIsMadeAgainAndNoLostCodeVotes`.
 - **Cost:** One header on `GET /credentials`.
 - **See also:** [B1540](B1540.md), for a loss of the latest backup as well.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

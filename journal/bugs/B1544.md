@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** `BackupDisk` does that work in another thread, and gives it up after 15 s. The backup then counts as out of reach.
 - **Test:** `LatestBackupTest.aDiskThatHangsRefusesAChangeAndHoldsUpNothing`.
 - **Cost:** Each command waits 15 s for such a disk, until another backup is made.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

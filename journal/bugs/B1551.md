@@ -14,3 +14,5 @@ A model found these, as the tester of [B1427](B1427.md) and [B1543](B1543.md), b
 | Root's backup on a share took hers from her. | The new file was root's. That is now refused. | `LatestBackupTest.rootLeavesHersAloneInAFolderWhereAnyoneMayWrite` |
 | A rehearsal's backup was demanded of the next register. | Its note stayed. `roll issue` deletes it. | `LatestBackupTest.aRehearsalsBackupIsNotTheNextRegisters` |
 | `roll backup` onto a hung disk kept the register's lock. | It now reads the earlier copy first, with a limit. Others name a command that hangs later, so that it can be stopped. | `LatestBackupTest.aDiskThatHangsRefusesAChangeAndHoldsUpNothing` |
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `BookBackupTest`, and `AbsentBackupTest.aClerkWhoWasRemovedSinceASnapshotNeverSignsIn`.
 - **Cost:** A desk that starts while its backup is out of reach allows no search either, until the disk is attached or another backup is made.
 - **See also:** [B1746](B1746.md).
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

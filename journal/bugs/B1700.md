@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** It sorts them into bands once for a command. The same spares go out as before. On a busy machine, the same list was planned 13 s after the command began, and the `lookup` was answered.
 - **Test:** `FreeSparesTest`.
 - **Cost:** A single change lists the free spares once, on any board.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** `roll correct ID --spare N` tells it who holds the spare. It takes each of her amendments from the board. An old copy lists the spares whose holders it lacks, and `lookup` shows a member's spare. With two registrars a wrong number revokes nothing, since each checks a request against her own file.
 - **Test:** `UnknownMembersTest`.
 - **Cost:** One option. A request could have told the second registrar, but nothing goes from her to the first.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** A turn that changes no code then records nothing. It names each member whose new code is not recorded, and the first turn with the backup records it. A file that lacks another copy's codes still asks for its backup, since its answers would be wrong.
 - **Test:** `LatestBackupTest.whileItIsAwayLookupsGoOnThoughTheBoardHasNews` and `WithdrawnRequestTest.oneThatIsSignedAfterAllStopsNoLookupWhileTheBackupIsAway`.
 - **Cost:** Until then `waiting` has those members in its notes, and not in its list.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

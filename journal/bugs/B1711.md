@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `LatestBackupTest.aNewBackupSaysThatTheEarlierOneWasNotCompared`.
 - **Cost:** None.
 - **See also:** [B1200](B1200.md), for the changes that only the earlier backup has.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** Every page of the staff says so, with the way out. The desk looks every five seconds.
 - **Test:** `AbsentBackupTest.theOverviewSaysThatChangesAreRefused`.
 - **Cost:** None.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

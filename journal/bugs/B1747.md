@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** It waits only while the backup itself is out of reach. If the copy there cannot be used, its output says that the staff are in no backup.
 - **Test:** `AbsentBackupTest.aCopyThatIsThereAndCannotBeReadKeepsNobodyOut`.
 - **Cost:** With a snapshot put back and a damaged copy, a removed clerk can sign in ([B1746](B1746.md)).
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

@@ -8,3 +8,5 @@ State: fixed
 - **Fix:** An export gives up such a change if the log has its spare, and chooses another. It does so whether or not she is named again. A second tester showed that an export with no names did not read the copy, so it now does while such a change is pending.
 - **Test:** `RecalledChangesTest.aSecondExportGivesUpASpareThatTheLogGaveToAnother`, and `RestoredRollTest.anExportGivesUpASpareThatANewerCopyHasGivenToAnother`. Both failed before.
 - **Cost:** None.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.

@@ -9,3 +9,5 @@ State: fixed
 - **Test:** `LatestBackupTest`, `OldCopyTest`, and lost disks in `RegistrarModelTest`.
 - **Cost:** Each write is made twice. The latest backup no longer stays as it was made.
 - **See also:** [B1426](B1426.md), for a backup under a new name.
+
+After 0.6.0, [a journal at the authorities](../the-register-as-a-cache.md#tests) replaced the backup that got each change, and the export. That page says where their tests went.
