@@ -156,7 +156,7 @@ class ModuleRulesTest {
         .resideOutsideOfPackage("org.quorate.lab..")
         .and()
         .haveNameNotMatching(
-            ".*\\.(PendingFile|SecretDraft|ElectionFolder|FolderStamp|TrustStore|PostedFiles"
+            ".*\\.(PendingFile|SecretDraft|ElectionFolder|BirthTime|TrustStore|PostedFiles"
                 + "|DiskReserve|ElectionFiles.*)")
         .should()
         .accessTargetWhere(
