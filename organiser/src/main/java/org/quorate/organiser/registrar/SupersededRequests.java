@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * With two registrars, neither can finish a change alone, so another command for its member takes
- * its place. Both revoke her one code, and the log takes at most one. {@link UnansweredChanges} notices
- * if that is the earlier.
+ * its place. Both revoke her one code, and the log takes at most one. {@link UnansweredChanges}
+ * notices if that is the earlier.
  *
  * @param requests what the first asks now, if this is the second
  */
