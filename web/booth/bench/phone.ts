@@ -1,4 +1,4 @@
-// Times the voting page on a slow phone: `npm run bench [RUNS [PART OF A CASE'S NAME [BALLOT VERSION]]]`.
+// Times the voting page on a slow phone: `npm run bench [RUNS [PART OF A CASE'S NAME]]`.
 // Every run has a new browser, so nothing is cached. The election has Kestrel's shape, and the site is served as a CDN would.
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
@@ -60,10 +60,8 @@ const WATCH = `globalThis.longest = 0;
 
 const cluster = new Cluster();
 const questions = times(18, (q) => `Do you approve motion ${q + 1}?`);
-const version = ([1, 2, 3] as const).find((one) => `${one}` === (process.argv[4] ?? "3"));
-if (!version) throw new Error("the ballot's version is 1, 2 or 3");
 const size = { members: 200, authorities: 7, replicas: 10 };
-await cluster.setUp({ title: "Phone", questions, version, ...size });
+await cluster.setUp({ title: "Phone", questions, ...size });
 const tls = { key: "key.pem", cert: "cert.pem" };
 const site = createSecureServer(
   { key: readFileSync(cluster.path(tls.key)), cert: readFileSync(cluster.path(tls.cert)) },

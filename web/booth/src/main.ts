@@ -25,6 +25,9 @@ async function ownFile(address: string): Promise<Response> {
   return response;
 }
 
+const fetchWords = (tag?: string) =>
+  Promise.all(wordFiles(tag).map(async (address) => (await ownFile(address)).json()));
+
 async function start(): Promise<void> {
   const { page = "vote", election = "", relay } = document.documentElement.dataset;
   if (mayBeCached()) void reloadIfReplaced(peekLink());
@@ -36,12 +39,20 @@ async function start(): Promise<void> {
   );
   const client = startClient(bytes, election, prefix);
   client.catch(() => {}); // It is awaited below.
-  const [texts, explanations] = await Promise.all(
-    wordFiles().map(async (address) => (await ownFile(address)).json()),
-  );
+  const [texts, explanations] = await fetchWords();
   await unstored;
   useTexts(texts);
-  const site = new Site(inHerLanguage(readManifest(await bytes, election)), explanations, client);
+  const signed = readManifest(await bytes, election);
+  const site = new Site(inHerLanguage(signed), explanations, client);
+  const translate = async (tag: string) => {
+    const [texts, explanations] = await fetchWords(tag);
+    return () => {
+      useTexts(texts);
+      site.manifest = inHerLanguage(signed);
+      site.explanations = explanations;
+      site.drawLines();
+    };
+  };
   const reported = (screen: Screen) => (error: unknown) => {
     console.error(error);
     screen.showFailure("error.load");
@@ -52,7 +63,8 @@ async function start(): Promise<void> {
     status: (screen) => statusPage(site, screen).catch(reported(screen)),
   };
   const checker: Starters = { checker: (screen) => new CheckerPage(site, screen, tab).start() };
-  new Frame(site, page === "checker" ? checker : members).mount(page as PageName);
+  const frame = page === "checker" ? new Frame(site, checker) : new Frame(site, members, translate);
+  frame.mount(page as PageName);
   askBeforeLeaving(() => site.isNeeded);
   site.outbox.resume().catch(console.error);
   await client;
@@ -61,7 +73,7 @@ async function start(): Promise<void> {
 /** Without the right manifest, signed by all, there is no page. */
 function fail(error: unknown): void {
   console.error(error);
-  const screen = new Screen("Quorate");
+  const screen = new Screen(() => "Quorate");
   document.documentElement.lang = t("lang");
   document.body.replaceChildren(screen.element);
   // By name, since the worker's errors lose their class on the way.

@@ -12,7 +12,9 @@ import {
   castMark,
   heading,
   launch,
+  loseSession,
   newDevice,
+  nextSquare,
   PHONE,
   press,
   scan,
@@ -38,7 +40,7 @@ before(async () => {
   await cluster.setUp({
     title: "Checked",
     questions,
-    members: 8,
+    members: 10,
     authorities: 3,
     graded: true,
     checker: checker.address,
@@ -157,7 +159,7 @@ test("a test shows her answers on the second device, which then finds the ballot
   await scan(second, "checker-opened");
   await second.clock.setSystemTime(Date.now() + 16 * 60_000);
   await heading(second, "Scan the square");
-  await press(first, "Continue");
+  await nextSquare(first);
   await second.getByLabel("Or paste").fill(await square(first, "mark"));
   await press(second, "Continue");
   await press(second, "I will cast it");
@@ -193,7 +195,7 @@ test("a mark that is cast under another's index, or opened to other answers, fai
   await undecided.getByText("a test that you had not chosen").waitFor();
 
   const again = await secondDevice(2);
-  await press(hers, "Continue");
+  await nextSquare(hers);
   await follow(again, checker.address + markLink(pointOf(await square(accomplice, "mark")), 2));
   await press(again, "I will cast it");
   for (const page of [accomplice, hers]) await castMark(page);
@@ -204,13 +206,39 @@ test("if her sealer fails after Cast, no ballot is sealed until she has seen its
   const [first, second] = [await firstDevice(4), await secondDevice(4)];
   await follow(second, await square(first, "mark"));
   await press(second, "I will cast it");
-  await first.route("**/respond", (route) => route.abort(), { times: 1 });
+  await loseSession(first);
   await castMark(first);
   await first.getByText("this is a new square").waitFor();
   await follow(second, await square(first, "mark"));
   await failsFor(second, "neither tested nor cast");
   await press(first, "Cast my ballot");
   await heading(first, "Your ballot is cast");
+});
+
+test("offline as she casts, she sends the same request again, and the check passes", async () => {
+  const [first, second] = [await firstDevice(8), await secondDevice(8)];
+  await follow(second, await square(first, "mark"));
+  await press(second, "I will cast it");
+  await first.context().setOffline(true);
+  await Promise.all([first.waitForEvent("requestfailed"), castMark(first)]);
+  await first.getByText("This device is offline").waitFor();
+  await first.context().setOffline(false);
+  const ending = first.getByText(/Your ballot is cast|this is a new square/);
+  assert.equal(await ending.innerText(), "Your ballot is cast");
+  await heading(second, "That ballot was cast");
+});
+
+test("Continue warns her before it takes away a key that she has not typed", async () => {
+  const [first, second] = [await firstDevice(9), await secondDevice(9)];
+  await follow(second, await square(first, "mark"));
+  await press(second, "I will test it");
+  await press(first, "Test");
+  await follow(second, await square(first, "disclosure"));
+  await press(first, "Continue");
+  assert.match(await first.locator("main").innerText(), /still waiting for this square or its key/);
+  await press(first, "Back to the square");
+  await typeKey(second, await keyOf(first));
+  await heading(second, "These answers were sealed");
 });
 
 test("after a test she can change her answers, and cast with no check", async () => {
@@ -345,7 +373,7 @@ test("after a reload an honest device passes, unless she had chosen to test", as
     await press(second, "I will test it");
     await press(first, "Test");
     await seeTested(first, second);
-    await press(first, "Continue");
+    await nextSquare(first);
     await square(first, "mark");
     assert.equal(await first.getByText("Start again").count(), 0);
   }

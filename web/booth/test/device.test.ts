@@ -1,5 +1,4 @@
-// What one device, its tabs and the people who share it can do to a ballot. The election is of
-// version 1, where a second ballot with a standby slot would show which answers differ.
+// What one device, its tabs and the people who share it can do to a ballot.
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
@@ -10,6 +9,7 @@ import {
   cast,
   heading,
   launch,
+  leaveAnswers,
   newDevice,
   PHONE,
   press,
@@ -34,7 +34,7 @@ async function review(page: Page, code: string, yes = true): Promise<void> {
 
 before(async () => {
   const questions = ["Adopt the accounts?", "Reappoint the auditors?"];
-  await cluster.setUp({ title: "One device", questions, members: 30, authorities: 3, version: 1 });
+  await cluster.setUp({ title: "One device", questions, members: 30, authorities: 3 });
   await cluster.start(...cluster.addresses.keys());
   browser = await launch(cluster.certificateHash);
 });
@@ -127,7 +127,7 @@ test("she can leave a ballot, and nothing of her stays in the tab", async () => 
   const code = nextCode();
   await review(page, code);
   await page.getByText(`ends in ${code.slice(-5)}`).waitFor();
-  await press(page, "Leave without voting");
+  await leaveAnswers(page);
   await heading(page, "Enter your voting code");
   await page.reload();
   await heading(page, "Enter your voting code");
@@ -209,10 +209,10 @@ test("an authority that is back by the time she reviews gets a fresh slot", asyn
   assert.deepEqual(notFresh(ballots, 3), []);
 });
 
-test("with an authority down, a laptop posts nothing once her phone has voted", async () => {
+test("with an authority down, a laptop is told that her phone has voted", async () => {
   await cluster.kill("authority-3");
   const [laptop, phone] = [await newDevice(browser), await newDevice(browser)];
-  const [fromLaptop, fromPhone] = [watchBallots(laptop), watchBallots(phone)];
+  const fromPhone = watchBallots(phone);
   const code = nextCode();
   await review(laptop, code, false);
   await review(phone, code);
@@ -220,10 +220,9 @@ test("with an authority down, a laptop posts nothing once her phone has voted", 
   assert.deepEqual(notFresh(fromPhone, 3), [3]);
   await press(laptop, "Cast my ballot");
   await heading(laptop, "You have already voted");
-  assert.equal(fromLaptop.size, 0);
 });
 
-test("nor does a laptop that lost its network while posting, once it is back", async () => {
+test("so is a laptop that lost its network while posting, once it is back", async () => {
   const [laptop, phone] = [await newDevice(browser), await newDevice(browser)];
   const code = nextCode();
   await review(laptop, code, false);
@@ -233,11 +232,9 @@ test("nor does a laptop that lost its network while posting, once it is back", a
   await laptop.getByText("Your ballot is saved on this device").waitFor();
   await review(phone, code);
   await cast(phone);
-  const fromLaptop = watchBallots(laptop);
   await laptop.unrouteAll();
   await heading(laptop, "You have already voted");
   await laptop.getByText("were not used").waitFor();
-  assert.equal(fromLaptop.size, 0);
 });
 
 test("servers that swallow every request leave no live ballot", async () => {

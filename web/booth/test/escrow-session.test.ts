@@ -75,7 +75,7 @@ test("a helper cannot spoil her session with a mask that she did not ask for", (
   const steps = new SessionSteps(election.manifest, session);
   const fetch = steps.exchange(1, { kind: "fetch", session: 1, wanted: [asked] });
 
-  const taken = { kind: "masks", reports: [[asked, []]], liars: [], unopened: [], standby: [] };
+  const taken = { kind: "masks", reports: [[asked, []]], liars: [], unopened: [] };
   assert.deepEqual(fetch.read?.(reply), taken);
 });
 

@@ -4,11 +4,12 @@ import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
-import { SCHEMES } from "../src/client/scheme.ts";
+import { SessionSteps } from "../src/client/session-steps.ts";
 import { at } from "../src/protocol/bytes.ts";
 import { FIRST_BEAT } from "../src/protocol/casting-limits.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { memberKey } from "../src/protocol/credential.ts";
+import { EscrowSession } from "../src/protocol/escrow/session.ts";
 import { notFresh, watchBallots, watchTickets } from "./support/ballots.ts";
 import {
   answer,
@@ -47,7 +48,10 @@ async function shutGate(ahead: number): Promise<void> {
     const read = readCode(manifest, code);
     assert.ok("member" in read);
     const open = { kind: "open", session: 1, ticket: undefined, ahead: false } as const;
-    const steps = SCHEMES[manifest.format.scheme].newSession(manifest, memberKey(manifest, read));
+    const steps = new SessionSteps(
+      manifest,
+      new EscrowSession(manifest, memberKey(manifest, read)),
+    );
     const { path, body } = steps.exchange(1, { ...open, without: [] });
     const own = new AbortController();
     crowd.push(own);

@@ -3,9 +3,18 @@ import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import { at } from "../src/protocol/bytes.ts";
-import { heading, launch, newDevice, press, tidyAfterTests } from "./support/browser.ts";
+import {
+  heading,
+  launch,
+  loseSession,
+  newDevice,
+  nextSquare,
+  press,
+  tidyAfterTests,
+} from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 
+const NODES = /^https:/;
 const DEAF = "BroadcastChannel.prototype.postMessage = () => {}";
 const NO_STORAGE = `Object.defineProperty(window, "localStorage", { get() { throw new Error("refused"); } })`;
 
@@ -68,17 +77,18 @@ for (const { way, script, go } of WAYS) {
     await press(page, "Check this device");
     await press(page, "Test");
     await goFrom("Scan this square too");
-    await press(page, "Continue");
+    await nextSquare(page);
     await goFrom("Press nothing here");
     await press(page, "Review and cast my ballot");
     await goFrom("Back to the square");
 
     // She goes while her ballot is being sealed. Somebody touches the page, and the session is lost.
-    await page.route(/^https:/, (route) => route.abort());
+    await page.route(NODES, (route) => route.abort());
+    await loseSession(page);
     await Promise.all([page.waitForRequest("**/hello/**"), press(page, "Cast my ballot")]);
     await go(page, code);
     await page.getByText("Keep this page open until").click();
-    await page.unrouteAll();
+    await page.unroute(NODES);
     await needsHerCode("this is a new square");
     await goFrom("this is a new square");
     await press(page, "Cast my ballot");

@@ -84,19 +84,13 @@ test("a page of the last election, from the browser's cache, gives way to this o
 });
 
 test("once she has pressed Cast, she is asked before she leaves", async () => {
-  const context = await browser.newContext(PHONE);
-  const page = await context.newPage();
-  const asked: string[] = [];
-  page.on("dialog", (dialog) => {
-    asked.push(dialog.type());
-    void dialog.dismiss();
-  });
+  const page = await newDevice(browser, PHONE);
   await page.route("**/respond", () => {});
   await page.goto(`${cluster.site}#${nextCode()}`);
   await answer(page, () => true);
   await press(page, "Cast my ballot");
   await press(page, "Leave without voting");
-  assert.deepEqual(asked, ["confirm"]);
+  await heading(page, "Leave this ballot?");
   await page.unrouteAll();
   await heading(page, "Your ballot is cast");
 });
@@ -207,7 +201,12 @@ for (const header of ["retry-after-ms", "hours-gap-ms"]) {
       const { host: address, pathname: path } = new URL(route.request().url());
       const { body } = await nodeNetwork(cluster)({ address, path, timeout: 60_000 });
       const [open, rest] = [{ "access-control-allow-origin": "*" }, { [header]: "120000" }];
-      const headers = { ...open, ...rest, "access-control-expose-headers": "*" };
+      const headers = {
+        ...open,
+        ...rest,
+        "look-up": "no-ballot",
+        "access-control-expose-headers": "*",
+      };
       await route.fulfill({ headers, body: Buffer.from(body) });
     });
     await page.clock.install();

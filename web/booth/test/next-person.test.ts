@@ -12,6 +12,7 @@ import {
   heading,
   launch,
   launchOnDisk,
+  leaveAnswers,
   newDevice,
   PATIENCE,
   press,
@@ -140,7 +141,7 @@ test("a code that was typed is in none of the browser's files", async () => {
     await type(page, leaves);
     await answer(page, () => true);
     await written("qzjxkvwfirst");
-    await press(page, "Leave without voting");
+    await leaveAnswers(page);
     await type(page, finishes);
     await answer(page, () => true);
     await cast(page);
@@ -213,7 +214,7 @@ test("a browser that refuses storage keeps her first ticket over a reload, and o
   for (const load of [
     () => page.goto(cluster.site),
     () => page.reload(),
-    () => press(page, "Leave without voting"),
+    () => leaveAnswers(page),
   ]) {
     await load();
     await type(page, code);

@@ -248,3 +248,40 @@ test("the status page decides nothing without signed paper counts, and with them
     assert.equal(await signed.innerText(), recount);
   }
 });
+
+test("the receipt page says that the result covers a ballot once the paper counts are signed, and not in red", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "quorate-paper-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  await quorate("site", "--election", `${frozen}/record`, "--out", folder);
+  await bundleInto(folder);
+  cpSync(`${frozen}/record`, `${folder}/record`, { recursive: true });
+  const [{ address, close }, browser] = [await serve(folder), await launch()];
+  t.after(() => Promise.all([close(), browser.close()]));
+  const page = await newDevice(browser);
+  await page.route("https://**", (route) => route.abort());
+  await page.goto(`${address}receipt.html`);
+  await page.getByLabel("Or paste the receipt").fill(Buffer.from(sample("receipt")).toString());
+  const verdict = page.getByText(/part of the count|the published result covers it/);
+  const check = async () => {
+    await page.getByRole("button", { name: "Check the receipt" }).click();
+    return verdict.innerText();
+  };
+  rmSync(`${folder}/record/paper`);
+  assert.match(await check(), /part of the count/);
+  writeFileSync(`${folder}/record/paper`, sample("paper_counts"));
+  assert.match(await check(), /the published result covers it/);
+
+  // As `useColour` does for an election whose colour is red.
+  await page.evaluate(`document.documentElement.classList.add("coloured");
+    for (const shade of ["dark", "pale", "light", "deep"])
+      document.documentElement.style.setProperty("--own-" + shade, "#cc0000");
+    document.querySelector("main").insertAdjacentElement("beforeend", document.createElement("div")).className = "mark tick"`);
+  for (const colorScheme of ["light", "dark"] as const) {
+    await page.emulateMedia({ colorScheme });
+    for (const good of [verdict, page.locator(".tick")]) {
+      const colour = await good.evaluate((it) => getComputedStyle(it).backgroundColor);
+      const [red = 0, green = 0] = (colour.match(/\d+/g) ?? []).map(Number);
+      assert.ok(green > red, colour);
+    }
+  }
+});

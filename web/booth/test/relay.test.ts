@@ -37,7 +37,7 @@ const SLOW_LINK = {
 };
 
 const { cluster, browser, addressOf, newMember, comes, changeNotes, changeDelivery } =
-  relayElection(3);
+  relayElection();
 
 type Member = ReturnType<typeof comes>;
 

@@ -51,11 +51,8 @@ test("a wrong letter is found in its group, and too many choices are to be corre
     await page.getByLabel(name, { exact: true }).check();
   await press(page, "Review my answers");
   await page.getByText("Still to answer: 1 and 2. To correct: 3.").waitFor();
-  const [question] = await Promise.all([
-    page.waitForEvent("dialog"),
-    press(page, "Leave without voting"),
-  ]);
-  assert.match(question.message(), /lose your answers/);
+  await press(page, "Leave without voting");
+  await page.getByText("lose your answers").waitFor();
 });
 
 test("her ballot opens again at its top, and her receipt is hidden when left alone", async () => {
@@ -69,6 +66,28 @@ test("her ballot opens again at its top, and her receipt is hidden when left alo
   await cast(page);
   await page.clock.fastForward("16:00");
   await heading(page, "Enter your voting code");
+});
+
+test("a change of language keeps the code that she is typing, and then her ballot and answers", async () => {
+  const [page, code] = [await newDevice(browser, PHONE), at(cluster.codes, 3)];
+  await page.goto(cluster.site);
+  await page.getByLabel("Voting code").fill(code);
+  await page.getByRole("link", { name: "français" }).click();
+  await heading(page, "Saisissez votre code de vote");
+  assert.equal(await page.getByLabel("Code de vote").inputValue(), code);
+  await press(page, "Continuer");
+  await page.getByLabel("Rouge").check();
+  await page.getByRole("link", { name: "État" }).click();
+  await page.getByRole("link", { name: "English" }).click();
+  await heading(page, "Status and result");
+  await page.goBack();
+  await heading(page, "Your ballot");
+  assert.ok(await page.getByLabel("Red", { exact: true }).isChecked());
+  assert.match(page.url(), /lang=en$/);
+  await page.context().setOffline(true);
+  await page.getByRole("link", { name: "français" }).click();
+  await page.getByText("That language could not be loaded").waitFor();
+  assert.ok(await page.getByLabel("Red", { exact: true }).isChecked());
 });
 
 test("offline she is told so, and then that the close came before her ballot", async () => {

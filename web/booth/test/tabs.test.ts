@@ -12,6 +12,7 @@ import {
   cast,
   heading,
   launch,
+  leaveAnswers,
   newDevice,
   PHONE,
   press,
@@ -22,7 +23,7 @@ import { Cluster } from "./support/cluster.ts";
 import { amend, manifestOf, nodeNetwork } from "./support/member.ts";
 import { java, quorate, ROOT } from "./support/programs.ts";
 
-const MEMBERS = 24;
+const MEMBERS = 26;
 
 const cluster = new Cluster();
 let browser: Browser;
@@ -104,6 +105,10 @@ test("offline past the deadline, she is not sent away, whatever her clock says",
   }
   await page.context().setOffline(false);
   await heading(page, "Your ballot is cast");
+});
+
+test("in the grace period she is not told to come back before the deadline", async () => {
+  assert.doesNotMatch(await main(await castOffline()), /before the deadline/);
 });
 
 test("offline past the deadline, her review stays, and she can cast it", async () => {
@@ -253,7 +258,7 @@ test("leaving in one tab hides her answers in another, until her code is given",
   const his = await kept.context().newPage();
   await his.goto(`${cluster.site}#${nextCode()}`);
   await answer(his, () => true);
-  await press(left, "Leave without voting");
+  await leaveAnswers(left);
   await kept.getByText("in another tab").waitFor();
   assert.doesNotMatch(await main(kept), /Agreed/);
   await kept.getByLabel("Voting code").fill(code);

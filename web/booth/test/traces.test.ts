@@ -6,10 +6,10 @@ import type { Verdict } from "../src/client/board.ts";
 import { type Ask, type Peer, type Question, server } from "../src/client/member/ask.ts";
 import { BallotMaker } from "../src/client/member/ballot-maker.ts";
 import type { Errand } from "../src/client/member/errand.ts";
+import { escrowRule } from "../src/client/member/escrow/rule.ts";
 import { Posting } from "../src/client/member/posting.ts";
 import { Standing } from "../src/client/member/standing.ts";
 import type { Answer, World } from "../src/client/member/world.ts";
-import { SCHEMES } from "../src/client/scheme.ts";
 import { at } from "../src/protocol/bytes.ts";
 import * as limits from "../src/protocol/casting-limits.ts";
 import type { Beat } from "../src/protocol/line.ts";
@@ -61,7 +61,7 @@ function answerOf([kind, ...words]: string[]): Answer {
         Number.parseInt(note, 10),
         set(note),
       ]);
-      return { kind, liars: set(first), unopened: set(second), standby: set(third), reports };
+      return { kind, liars: set(first), unopened: set(second), reports };
     }
     default:
       return { kind } as Answer;
@@ -75,7 +75,6 @@ function replay(trace: string): void {
     .split(/\n(?! )/)
     .map((step) => step.split("\n  "));
   const numbers = (step: number) => at(at(steps, step), 0).split(" ").slice(2).map(Number);
-  const scheme = SCHEMES[at(at(at(steps, 0), 0).split(" "), 2) as keyof typeof SCHEMES];
   const [authorities = 0, threshold = 0, maxAbsent = 0] = numbers(1);
   const [replicas = 0, faults = 0] = numbers(2);
   const [member = 0, roundTrip = 0, votingEnds = 0, deadline = 0, opens = 0, ballotBytes = 0] =
@@ -132,7 +131,7 @@ function replay(trace: string): void {
     [now, expected, done] = [Number(time), acts, []];
     if (kind === "servers") servers = Number(first);
     else if (kind === "arrive")
-      errand = new BallotMaker(world, standing(), member, scheme.maskRule(world, member));
+      errand = new BallotMaker(world, standing(), member, escrowRule(world, member));
     else if (kind === "post" || kind === "look-up") {
       errand = new Posting(world, standing(), member, kind, Number(first));
     } else if (kind === "post-through") {
@@ -166,7 +165,7 @@ test("the page's limits are Java's", () => {
 
 test("the page's member does what Java's does", async (t) => {
   const names = readdirSync(FOLDER).filter((name) => name.endsWith(".trace"));
-  assert.equal(names.length, 128);
+  assert.equal(names.length, 64);
   for (const name of names) {
     await t.test(name, () => replay(readFileSync(`${FOLDER}/${name}`, "utf8")));
   }

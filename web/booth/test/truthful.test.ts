@@ -11,6 +11,7 @@ import {
   cast,
   heading,
   launch,
+  leaveAnswers,
   newDevice,
   PATIENCE,
   PHONE,
@@ -147,7 +148,7 @@ test("Leave without voting casts nothing, however slowly the page reloads", asyn
   await press(page, "Cast my ballot");
   // This answer leaves the old page running, as a reload that has yet to arrive does.
   await page.route(cluster.site, (route) => route.fulfill({ status: 204 }), { times: 1 });
-  await Promise.all([page.waitForRequest(cluster.site), press(page, "Leave without voting")]);
+  await Promise.all([page.waitForRequest(cluster.site), leaveAnswers(page)]);
   await Promise.all([
     page.waitForEvent("console", (message) => message.text() === "sealed"),
     ...responds.map((respond) => respond.continue()),

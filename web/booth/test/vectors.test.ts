@@ -2,10 +2,18 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { type TestContext, test } from "node:test";
-import { bytesToHex, bytesToNumberLE, hexToBytes } from "@noble/curves/utils.js";
+import { bytesToHex, hexToBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { PublicRecord } from "../src/client/record.ts";
-import { at, type Bytes, concat, fromUtf8, Invalid, times } from "../src/protocol/bytes.ts";
+import {
+  at,
+  type Bytes,
+  concat,
+  fromUtf8,
+  Invalid,
+  times,
+  unlessInvalid,
+} from "../src/protocol/bytes.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { memberKey } from "../src/protocol/credential.ts";
 import {
@@ -18,19 +26,11 @@ import {
 } from "../src/protocol/entries.ts";
 import { checkEscrowKeys } from "../src/protocol/escrow/keys.ts";
 import { EscrowSession } from "../src/protocol/escrow/session.ts";
-import { encodeScalars } from "../src/protocol/group.ts";
 import { isTicketFor, readGreeting } from "../src/protocol/line.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
 import { answersOf, type Choice, decide } from "../src/protocol/questions.ts";
-import {
-  type Delivery,
-  readMasks,
-  readNote,
-  readOpened,
-  UnwrapKey,
-} from "../src/protocol/relay.ts";
+import { readNote, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
 import { shapeOf } from "../src/protocol/shape.ts";
-import { StandbySession } from "../src/protocol/standby/session.ts";
 import { leafHash } from "../src/tlog/merkle.ts";
 import { checkLeaf, readReceipt } from "../src/tlog/receipt.ts";
 import { ROOT } from "./support/programs.ts";
@@ -71,6 +71,12 @@ for (const vectors of JSON.parse(sessions)) {
     const session = new EscrowSession(manifest, memberKey(manifest, code));
     const key = drawing(t, hexToBytes(vectors.key_random), () => new UnwrapKey(manifest));
     const { ticket } = readGreeting(manifest, frozen("greeting"));
+    assert.deepEqual(
+      [code.member, code.member + 1].map(
+        (i) => unlessInvalid(() => isTicketFor(manifest, i, ticket)) ?? false,
+      ),
+      [true, false],
+    );
     const open = session.openRequest(vectors.sealer, 1, key.order([1, 2, 3, 4, 5, 6, 7]), ticket);
     assert.equal(unsigned(open), unsigned(frozen("open_request")));
     const { openReply, delivery } = readOpened(manifest, frozen("open_delivery")) ?? assert.fail();
@@ -108,57 +114,6 @@ function vectorsOf(version: number) {
   const vectors = JSON.parse(readFileSync(`${folder}/vectors.json`, "utf8"));
   const frozen = (format: string): Bytes => hexToBytes(vectors.formats[format]);
   return { folder, vectors, frozen, manifest: readManifest(frozen("manifest"), vectors.id) };
-}
-
-for (const version of [1, 2]) {
-  const { vectors, frozen, manifest } = vectorsOf(version);
-
-  test(`the same random bytes give version ${version}'s requests and ballot`, (t) => {
-    const sameButSignature = (format: string, bytes: Bytes) =>
-      assert.equal(
-        unsigned(bytes),
-        unsigned(frozen(format)) +
-          ((format === "commit_request" && vectors.formats.table_proof) || ""),
-        format,
-      );
-    const member = readCode(manifest, vectors.code);
-    assert.ok("member" in member);
-    const session = new StandbySession(manifest, memberKey(manifest, member));
-    const key = drawing(t, hexToBytes(vectors.key_random), () => new UnwrapKey(manifest));
-    const take = (delivery: Delivery | undefined) => {
-      assert.ok(delivery);
-      for (const [j, wrapped] of delivery.notes) {
-        const note = key.unwrap(session.name, j, wrapped);
-        assert.ok(note);
-        session.takeMask(j, readNote(manifest, note).maskReply);
-      }
-    };
-
-    const { ticket } = readGreeting(manifest, frozen("greeting"));
-    assert.deepEqual(
-      [1, 2].map((i) => isTicketFor(manifest, i, ticket)),
-      [false, true],
-    );
-    sameButSignature("open_request", session.openRequest(1, 1, key.order([1, 2, 3]), ticket));
-    const { openReply, delivery } = readOpened(manifest, frozen("open_delivery")) ?? assert.fail();
-    session.takeOpenReply(openReply);
-    take(delivery);
-    sameButSignature("mask_request", session.maskRequest(2, key.order([2])));
-    take(readMasks(manifest, frozen("mask_delivery")));
-    assert.deepEqual(session.takeStandby(delivery.standbyProofs).sort(), [4, 5]);
-
-    // The page draws her coefficients last, and the salt as 32 bytes.
-    const random = hexToBytes(vectors.commit_random);
-    const coefficients =
-      64 * (manifest.threshold - 1) * shapeOf(manifest, member.member).lanes.length;
-    const salt = encodeScalars(bytesToNumberLE(random.slice(-64)));
-    drawing(t, concat(random.slice(coefficients, -64), salt), () => [...session.warmUp()]);
-    const answers = answersOf(manifest.layout, choicesIn(vectors.answers));
-    const commit = drawing(t, random.slice(0, coefficients), () => session.commit(answers));
-    sameButSignature("commit_request", commit);
-    sameButSignature("respond_request", session.respond(frozen("commit_reply")));
-    sameButSignature("ballot", session.finish(frozen("seal_reply")));
-  });
 }
 
 for (const version of [1, 2, 3]) {

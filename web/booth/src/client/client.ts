@@ -3,17 +3,28 @@ import { at, type Bytes, equal, unlessInvalid, utf8 } from "../protocol/bytes.ts
 import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
+import { checkEscrowKeys } from "../protocol/escrow/keys.ts";
+import { EscrowSession } from "../protocol/escrow/session.ts";
 import { checkSignature } from "../protocol/group.ts";
 import { isTicketFor, type Ticket } from "../protocol/line.ts";
 import { authorityOf, type Manifest } from "../protocol/manifest.ts";
+import { repeatsMasks } from "../protocol/old-ballot.ts";
 import { leafHash } from "../tlog/merkle.ts";
 import { checkLeaf, readReceipt } from "../tlog/receipt.ts";
 import { Board, type Verdict } from "./board.ts";
 import { disclosedAnswers, type LoggedMark, loggedMark, MarkedSessions } from "./device-check.ts";
-import { addressOf, type End, ErrandRunner, type Hooks, type Made } from "./errand-runner.ts";
+import {
+  addressOf,
+  type End,
+  ErrandRunner,
+  type Hooks,
+  helloPath,
+  type Made,
+} from "./errand-runner.ts";
 import { type Peer, server } from "./member/ask.ts";
 import { CheckingMaker } from "./member/checking-maker.ts";
-import { patienceOn } from "./member/errand.ts";
+import { type Errand, patienceOn } from "./member/errand.ts";
+import { escrowRule } from "./member/escrow/rule.ts";
 import { Posting } from "./member/posting.ts";
 import { type Kept, Standing } from "./member/standing.ts";
 import { random, shuffled } from "./member/turns.ts";
@@ -25,10 +36,11 @@ import { checkReceipt, type Finding } from "./receipt-check.ts";
 import { PublicRecord } from "./record.ts";
 import { ReplyJudge } from "./reply-judge.ts";
 import { type Ending, fetchEnding, fetchMirroredEnding, type Result } from "./result.ts";
-import { SCHEMES, type Scheme } from "./scheme.ts";
+import { SessionSteps } from "./session-steps.ts";
 import { SpareSession } from "./spare-session.ts";
 import { REQUEST, sleep } from "./timing.ts";
 import { type Observer, Visit } from "./visit.ts";
+import { type Sources, VotedCheck } from "./voted-check.ts";
 import { firstInWaves, waveOf } from "./waves.ts";
 
 /** For this many milliseconds, the board's word that she has not voted lets a ballot go out. */
@@ -38,9 +50,11 @@ const verdictOf = (end: End) => (end.kind === "made" || end.kind === "not-voted"
 
 export class Client {
   private readonly board: Board;
-  private readonly scheme: Scheme;
   private visit: Visit | undefined;
   private making: ErrandRunner<CheckingMaker> | undefined;
+  private votedCheck: VotedCheck | undefined;
+  /** Every errand that is under way, for any member. */
+  private readonly runners = new Set<ErrandRunner<Errand>>();
   private marked: MarkedSessions | undefined;
   private made: Made | undefined;
   private sawNotices = false;
@@ -64,8 +78,7 @@ export class Client {
     for (const [i, { signingKey }] of manifest.authorities.entries()) {
       checkSignature(signingKey, "manifest", draft, at(signatures, i));
     }
-    this.scheme = SCHEMES[manifest.format.scheme];
-    this.scheme.checkContributions(manifest);
+    if (manifest.format.isCurrent) checkEscrowKeys(manifest);
     // A new connection takes three round trips, and a node that she can vote through is not silent.
     const least = Math.min(GIVE_UP, 4 * roundTrip);
     this.board = new Board(manifest, async (call) => {
@@ -86,6 +99,7 @@ export class Client {
   attend(member: number, kept: Kept | undefined, observer: Observer): void {
     this.making?.stop();
     this.making = undefined;
+    this.votedCheck?.stop();
     this.marked = undefined;
     this.visit?.leave();
     this.visit = new Visit(this.board, member, kept, observer);
@@ -132,10 +146,11 @@ export class Client {
     return server(authority, random(authorityOf(this.board.manifest, authority).servers.length));
   }
 
-  private async hello(peer: Peer, member: number) {
+  private async hello(peer: Peer, member: number, lookUp = false) {
     const { board } = this;
     const address = addressOf(board.manifest, peer);
-    const reply = await board.network({ address, path: `/hello/${member}`, timeout: REQUEST });
+    const path = helloPath(member, lookUp);
+    const reply = await board.network({ address, path, timeout: REQUEST });
     return { reply, answer: new ReplyJudge(board, member).judge("hello", reply) };
   }
 
@@ -147,23 +162,35 @@ export class Client {
 
   /**
    * Her finished ballot once she has cast, or at any time the board's proof that none is needed.
-   * `ticket` is from an earlier visit.
+   * `ticket` is from an earlier visit. In an election of version 1 or 2 only the proof can come.
    */
   async make(code: string, ticket?: Ticket): Promise<Bytes | Verdict> {
-    const { board, scheme, visit, connected } = this;
+    const { board, visit, connected } = this;
     const read = readCode(board.manifest, code);
     if ("slip" in read || read.member !== visit?.member) throw new Error("the code is not hers");
     if (ticket && unlessInvalid(() => isTicketFor(board.manifest, read.member, ticket))) {
       visit.standing.offer(ticket);
     }
-    const spare = new SpareSession(() =>
-      scheme.newSession(board.manifest, memberKey(board.manifest, read)),
+    const check = this.checkVoted(visit);
+    if (!board.manifest.format.isCurrent) {
+      check.askReplicas();
+      return check.verdict;
+    }
+    const spare = new SpareSession(
+      () =>
+        new SessionSteps(
+          board.manifest,
+          new EscrowSession(board.manifest, memberKey(board.manifest, read)),
+        ),
     );
     const hooks: Hooks = {
       delayed: (cause, quote) => visit.delayed(cause, quote),
       answered: (ask, answer, reply) => {
         visit.answered(ask, answer, reply);
-        if (answer.kind === "greeted" && !visit.hasReviewed) spare.warmUp();
+        if (answer.kind !== "greeted") return;
+        if (reply.foundNoBallot || visit.isEarly) check.hear({ kind: "not-voted" });
+        else check.missed();
+        if (!visit.hasReviewed) spare.warmUp();
       },
       newSession: () => spare.take(),
     };
@@ -171,18 +198,23 @@ export class Client {
       new ReplyJudge(board, read.member),
       this.roundTrip,
       hooks,
+      this.runners,
       (world) =>
         new CheckingMaker(
           world,
           visit.standing,
           read.member,
-          scheme.maskRule(world, read.member),
+          escrowRule(world, read.member),
           connected?.number,
         ),
     );
     this.making = runner;
     visit.arrive();
-    const end = await runner.result.finally(() => visit.leave());
+    const end = await Promise.race([runner.result, check.verdict]).finally(() => {
+      runner.stop();
+      check.stop();
+      visit.leave();
+    });
     this.making = undefined;
     if (end.kind === "made") {
       this.made = end;
@@ -190,6 +222,33 @@ export class Client {
     }
     // One node can prove the close, but not that she has no ballot.
     return end.kind === "closed" || end.kind === "not-voted" ? { kind: "ended" } : end;
+  }
+
+  private checkVoted(visit: Visit): VotedCheck {
+    const sources: Sources = {
+      isCrowded: () => visit.isCrowded,
+      askSealer: async () => {
+        const sealer = this.maker?.sealer;
+        if (sealer === undefined) return undefined;
+        const { answer, reply } = await this.hello(sealer, visit.member, true);
+        if (answer.kind === "settled") return answer.verdict;
+        return answer.kind === "greeted" && reply.foundNoBallot ? { kind: "not-voted" } : undefined;
+      },
+      askReplicas: () => this.askBoard(new ReplyJudge(this.board, visit.member), "look-up"),
+    };
+    this.votedCheck = new VotedCheck(sources, (isChecked) => visit.checked(isChecked));
+    return this.votedCheck;
+  }
+
+  /** She wants to know whether she has voted, whatever the crowd. */
+  askReplicas(): void {
+    this.votedCheck?.askReplicas();
+  }
+
+  /** She has returned to the page, or with `isReconnected` her connection has. No try waits for its gap. */
+  tryNow(isReconnected: boolean): void {
+    for (const runner of this.runners) runner.tryNow(isReconnected);
+    this.votedCheck?.tryNow();
   }
 
   /** She is shown these answers, and may still change them. There is a bit for each. */
@@ -200,6 +259,8 @@ export class Client {
 
   cast(answers: boolean[]): void {
     if (this.visit) this.visit.hasReviewed = true;
+    // Her post finds an earlier ballot too.
+    this.votedCheck?.stop();
     this.maker?.cast(answers);
   }
 
@@ -228,9 +289,7 @@ export class Client {
     const visit = this.visit?.member === member ? this.visit : undefined;
     const hooks: Hooks = {
       delayed: (cause, quote) => visit?.delayed(cause, quote),
-      beforePost: this.scheme.repeatsMasks(board.manifest, ballot)
-        ? this.freshLookUp(judge)
-        : undefined,
+      beforePost: repeatsMasks(board.manifest, ballot) ? this.freshLookUp(judge) : undefined,
     };
     const carriers = made && equal(made.ballot, ballot) ? made.carriers : undefined;
     const end = await this.askBoard(judge, "post", visit?.standing, hooks, carriers).result;
@@ -294,7 +353,7 @@ export class Client {
     first: Carriers | number = 1 + random(this.board.manifest.replicas.length),
   ) {
     const errand = (world: World) => new Posting(world, standing, judge.member, kind, first);
-    return new ErrandRunner(judge, this.roundTrip, hooks, errand);
+    return new ErrandRunner(judge, this.roundTrip, hooks, this.runners, errand);
   }
 
   checkReceipt(proof: string): Promise<Finding> {

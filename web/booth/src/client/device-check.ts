@@ -2,7 +2,7 @@
 import { type Bytes, equal, unlessInvalid } from "../protocol/bytes.ts";
 import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { markOfBallot, openMark } from "../protocol/escrow/mark.ts";
-import { EscrowSession } from "../protocol/escrow/session.ts";
+import type { EscrowSession } from "../protocol/escrow/session.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { shapeOf } from "../protocol/shape.ts";
 import type { Board, Verdict } from "./board.ts";
@@ -23,7 +23,7 @@ export class MarkedSessions {
     this.latest = undefined;
     runner.errand.check(answers, (sealer, number) => {
       const session = runner.sessions.get(number)?.session;
-      if (!(session instanceof EscrowSession)) throw new Error("this version has no mark");
+      if (session === undefined) throw new Error("the marked session is gone");
       let made: ReturnType<EscrowSession["test"]> | undefined;
       const test = () => (made ??= session.test());
       this.latest = { address: addressOf(this.board.manifest, sealer), test };

@@ -10,10 +10,16 @@ import type { Answer, Carriers, Cause, Sizes, World } from "./member/world.ts";
 import type { Reply } from "./network.ts";
 import type { ReplyJudge } from "./reply-judge.ts";
 import type { Exchange, SessionSteps } from "./session-steps.ts";
-import { onSilence } from "./timing.ts";
+import { onSilence, Pause } from "./timing.ts";
 
 /** The errand gives up first. This only frees a request whose errand is asleep. */
 const TIMEOUT = 2 * GIVE_UP;
+
+/** Milliseconds before a request that got no reply is sent again, if its errand wants that. */
+const RESEND_GAP = 500;
+
+export const helloPath = (member: number, lookUp: boolean) =>
+  `/hello/${member}${lookUp ? "/look-up" : ""}`;
 
 export type Made = { readonly kind: "made"; readonly ballot: Bytes; readonly carriers: Carriers };
 
@@ -46,20 +52,24 @@ export class ErrandRunner<E extends Errand> implements World {
   private readonly manifest: Manifest;
   private readonly inFlight = new Map<Ask, AbortController>();
   readonly sessions = new Map<number, SessionSteps>();
+  private readonly pause = new Pause();
   private give = (_: End) => {};
   private fail = (_: unknown) => {};
   private cancelAlarm = () => {};
 
+  /** It is among the `running` until it stops. */
   constructor(
     private readonly judge: ReplyJudge,
     readonly roundTrip: number,
     private readonly hooks: Hooks,
+    private readonly running: Set<ErrandRunner<Errand>>,
     errand: (world: World) => E,
   ) {
     this.manifest = judge.board.manifest;
     const { authorities, replicas } = this.manifest;
     this.sizes = { ...this.manifest, authorities: authorities.length, replicas: replicas.length };
     this.errand = errand(this);
+    running.add(this);
     this.result = new Promise<End>((give, fail) => {
       [this.give, this.fail] = [give, fail];
       this.errand.wake();
@@ -70,6 +80,12 @@ export class ErrandRunner<E extends Errand> implements World {
   stop(): void {
     this.errand.end();
     this.cancelAlarm();
+    this.running.delete(this);
+  }
+
+  tryNow(isReconnected: boolean): void {
+    this.errand.tryNow(isReconnected);
+    this.pause.end();
   }
 
   send(ask: Ask): void {
@@ -86,16 +102,14 @@ export class ErrandRunner<E extends Errand> implements World {
     const { path, body, read } = this.exchange(ask);
     const onBeat = beatReader(this.manifest, ask, this.errand);
     const address = addressOf(this.manifest, ask.to);
-    const coming = this.judge.board.network({
-      address,
-      path,
-      body,
-      timeout: TIMEOUT,
-      signal,
-      onBeat,
-    });
+    const call = { address, path, body, timeout: TIMEOUT, signal, onBeat };
+    const coming = this.judge.board.network(call);
     this.errand.sent(ask);
-    const reply = await coming;
+    let reply = await coming;
+    while (reply.status === 0 && this.errand.repeats(ask)) {
+      await this.pause.wait(RESEND_GAP);
+      reply = await this.judge.board.network(call);
+    }
     if (!this.inFlight.delete(ask)) return;
     this.errand.landed(ask);
     const answer =
@@ -112,7 +126,7 @@ export class ErrandRunner<E extends Errand> implements World {
     const { member, ballot } = this.judge;
     switch (question.kind) {
       case "hello":
-        return { path: `/hello/${member}${question.lookUp ? "/look-up" : ""}` };
+        return { path: helloPath(member, question.lookUp) };
       case "post":
         return { path: "/ballots", body: ballot };
       case "look-up":

@@ -7,7 +7,7 @@ import { isCount } from "./network.ts";
 import type { Group, Result } from "./result.ts";
 
 /** Before version 3, an opening gives the counts only together with every ballot. */
-export const hasOpenedSums = ({ format }: Manifest) => format.scheme === "escrow";
+export const hasOpenedSums = ({ format }: Manifest) => format.isCurrent;
 
 /** Each question's figures. The page takes a question's total here alone, to show it and to check it. */
 export function questionCounts(

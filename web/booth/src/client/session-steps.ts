@@ -1,7 +1,8 @@
 import { type Bytes, Invalid } from "../protocol/bytes.ts";
+import type { EscrowSession } from "../protocol/escrow/session.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { type Delivery, readMasks, readNote, readOpened, UnwrapKey } from "../protocol/relay.ts";
-import { FalseMasks, type Session } from "../protocol/session.ts";
+import { FalseMasks } from "../protocol/session.ts";
 import type { Question } from "./member/ask.ts";
 import { type Answer, FAILED, type Masks } from "./member/world.ts";
 
@@ -23,14 +24,14 @@ const pathOf = (step: string, ahead: boolean) => (ahead ? `/ahead${step}` : step
  * The cryptography of one session: for each step, the request and the check of its reply. Its keys
  * and its masks are its own, and it commits once.
  */
-export class SessionSteps<S extends Session = Session> {
+export class SessionSteps {
   private readonly key: UnwrapKey;
   private opening: Exchange | undefined;
   private response: Bytes | undefined;
 
   constructor(
-    protected readonly manifest: Manifest,
-    readonly session: S,
+    private readonly manifest: Manifest,
+    readonly session: EscrowSession,
   ) {
     this.key = new UnwrapKey(manifest);
   }
@@ -84,19 +85,14 @@ export class SessionSteps<S extends Session = Session> {
       const opened = readOpened(manifest, reply);
       if (opened === undefined) return FAILED;
       session.takeOpenReply(opened.openReply);
-      return this.takeDelivery(opened.delivery);
+      return this.takeNotes(key, opened.delivery);
     });
     const body = session.openRequest(sealer, stamp, key.order(wanted), open.ticket);
     return { path: pathOf("/open", open.ahead), body, read };
   }
 
-  /** The delivery that answers her open. */
-  protected takeDelivery(delivery: Delivery): Masks {
-    return this.takeNotes(this.key, delivery);
-  }
-
   private takeNotes(key: UnwrapKey, { notes }: Delivery): Masks {
-    const masks: Masks = { kind: "masks", reports: [], liars: [], unopened: [], standby: [] };
+    const masks: Masks = { kind: "masks", reports: [], liars: [], unopened: [] };
     for (const [j, wrapped] of notes) {
       const opened = key.unwrap(this.session.name, j, wrapped);
       if (opened === undefined) {

@@ -7,6 +7,27 @@ export const NEXT_REPLICA = 800;
 
 export const sleep = (ms: number) => new Promise<void>((wake) => setTimeout(wake, ms));
 
+/** A sleep that can be cut short. */
+export class Pause {
+  private readonly sleepers = new Set<() => void>();
+
+  wait(ms: number): Promise<void> {
+    return new Promise((resolve) => {
+      const wake = () => {
+        clearTimeout(timer);
+        this.sleepers.delete(wake);
+        resolve();
+      };
+      const timer = setTimeout(wake, ms);
+      this.sleepers.add(wake);
+    });
+  }
+
+  end(): void {
+    for (const wake of this.sleepers) wake();
+  }
+}
+
 /** A timer that fires this late has been held up by her own arithmetic. */
 const HELD_UP = 10;
 

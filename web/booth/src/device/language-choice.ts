@@ -13,8 +13,7 @@ export function chosenLanguage(): string {
 }
 
 /** The addresses of the page's texts in her language, and of the explanations if there are any. */
-export function wordFiles(): [texts: string, ...explanations: string[]] {
-  const tag = chosenLanguage();
+export function wordFiles(tag = chosenLanguage()): [texts: string, ...explanations: string[]] {
   const ending = tag === offeredLanguages()[0] ? ".json" : `.${tag}.json`;
   const texts = ownAddress(`texts${ending}`);
   const explained = document.documentElement.dataset.explained === "true";

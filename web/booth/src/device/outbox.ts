@@ -3,7 +3,8 @@ import type { Bytes } from "../protocol/bytes.ts";
 import type { SavedBallots } from "./saved-ballots.ts";
 import type { RemoteClient } from "./worker-link.ts";
 
-export type Fate = "waiting" | "logged" | "refused";
+/** "other" is a ballot that is waiting while another member is at the screen. */
+export type Fate = "waiting" | "logged" | "refused" | "other";
 
 /**
  * Posts this device's finished ballots. Its member pressed Cast before a ballot was saved, so any
@@ -13,6 +14,7 @@ export class Outbox {
   private readonly posts = new Map<number, { ballot: Bytes; verdict: Promise<Verdict> }>();
   private readonly fates = new Map<number, Fate>();
   private attended: number | undefined;
+  private atScreen: number | undefined;
 
   /** `tell` hears the fates of the ballots that nobody is watching, whenever they change. */
   constructor(
@@ -42,9 +44,9 @@ export class Outbox {
     return this.posts.get(member)?.ballot;
   }
 
-  /** The voting page now shows this member's ballot itself, or nobody's. */
-  attend(member: number | undefined): void {
-    this.attended = member;
+  /** The voting page now shows this member's ballot itself, or nobody's. She may stay for her outcome. */
+  attend(member: number | undefined, atScreen = member): void {
+    [this.attended, this.atScreen] = [member, atScreen];
     if (member !== undefined && this.fates.get(member) !== "waiting") this.fates.delete(member);
     this.report();
   }
@@ -70,6 +72,11 @@ export class Outbox {
 
   private report(): void {
     const others = [...this.fates].filter(([member]) => member !== this.attended);
-    this.tell([...new Set(others.map(([, fate]) => fate))]);
+    // She would take the news of another's ballot for her own, so it waits until she has left.
+    const shown = others.flatMap(([member, fate]): Fate[] => {
+      if (this.atScreen === undefined || member === this.atScreen) return [fate];
+      return fate === "waiting" ? ["other"] : [];
+    });
+    this.tell([...new Set(shown)]);
   }
 }

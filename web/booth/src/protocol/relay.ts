@@ -13,8 +13,6 @@ const CIPHERTEXT_BYTES = 1088;
 export interface Delivery {
   /** Wrapped, by authority. */
   readonly notes: Map<number, Bytes>;
-  /** Empty if the sealer sent none. */
-  readonly standbyProofs: Bytes;
 }
 
 const blob = (input: Reader) => input.raw(input.u16());
@@ -25,7 +23,8 @@ function readDelivery(manifest: Manifest, input: Reader): Delivery {
     manifest,
     notes.map(([j]) => j),
   );
-  return { notes: new Map(notes), standbyProofs: blob(input) };
+  blob(input); // Empty since version 3.
+  return { notes: new Map(notes) };
 }
 
 /** Undefined if the reply does not decode, which blames nobody. */

@@ -1,4 +1,4 @@
-// One attempt to make a ballot, with no I/O. This is what all versions share: the requests' frame, the
+// One attempt to make a ballot, with no I/O. This part has the requests' frame, the
 // open, the fresh slots and blame. A step that throws Invalid has caught the sealer in a lie.
 import {
   type Bytes,

@@ -19,11 +19,17 @@ function describe(mistyped: Mistyped): string {
   }
 }
 
+/** What the field holds to begin with. */
+export interface Tried {
+  readonly code: string;
+  readonly mistyped?: Mistyped;
+}
+
 /** `enter` goes on with a code, or says what is wrong with it. */
 export function codeView(
   above: Child[],
   enter: (code: string) => Mistyped | undefined,
-  tried?: { code: string; mistyped: Mistyped },
+  tried?: Tried,
 ): View {
   const error = h("p", { id: "code-error", class: "error", role: "alert" });
   // A text area, so that on a phone the whole code is in view.

@@ -2,8 +2,8 @@
 // look at another page costs her no answers.
 import { entry, pushEntry, renewAddress, replaceEntry, watchAddress } from "../device/address.ts";
 import { signedText } from "./ballot-views.ts";
-import { h } from "./dom.ts";
-import { languageLinks } from "./language.ts";
+import { h, setText } from "./dom.ts";
+import { CHANGES_LANGUAGE, keepLanguage, languageLinks } from "./language.ts";
 import { picture, useColour } from "./look.ts";
 import { Screen } from "./screen.ts";
 import type { Site } from "./site.ts";
@@ -40,13 +40,57 @@ export class Frame {
   /** Hears of Back or Forward within a page. A return from another finds it as she left it. */
   onMove: (place: Place) => void = () => {};
 
-  /** `starters` fill each page's screen, when she first goes there. */
+  /** Draws the voting page again in another language. The other pages are begun anew. */
+  onLanguage: () => void = () => {};
+  private readonly untranslated = h("p", { class: "notice warn", role: "status" });
+  /** The language that she last pressed, and the one that she has changed to. */
+  private wanted = "";
+  private language = "";
+
+  /**
+   * `starters` fill each page's screen, when she first goes there. `translate` fetches a language's
+   * words, and gives a way to use them. Without it, a change of language reloads the page, which
+   * would lose a code that she has typed.
+   */
   constructor(
     private readonly site: Site,
     private readonly starters: Starters,
+    private readonly translate?: (tag: string) => Promise<() => void>,
   ) {}
 
   mount(first: PageName): void {
+    this.draw();
+    // Each view begins at its top, also after Back.
+    history.scrollRestoration = "manual";
+    replaceEntry(entryFor({ page: first }));
+    window.addEventListener("popstate", () => this.arrive(entry()));
+    watchAddress();
+    this.open(first, false);
+  }
+
+  private async changeLanguage(tag: string): Promise<void> {
+    if (this.translate === undefined) {
+      keepLanguage(tag);
+      return location.reload();
+    }
+    this.wanted = tag;
+    const useWords = await this.translate(tag).catch(() => undefined);
+    if (this.wanted !== tag) return;
+    setText(this.untranslated, useWords ? "" : t("nav.languages.failed"));
+    if (useWords === undefined) return;
+    window.dispatchEvent(new Event(CHANGES_LANGUAGE));
+    keepLanguage(tag);
+    this.language = tag;
+    useWords();
+    const [page = "vote"] = [...this.screens.keys()].filter((each) => this.shows(each));
+    for (const each of this.screens.keys()) if (each !== "vote") this.screens.delete(each);
+    this.shown = h("main");
+    this.draw();
+    this.onLanguage();
+    this.open(page, true);
+  }
+
+  private draw(): void {
     Object.assign(document.documentElement, { lang: t("lang"), dir: t("dir") });
     const { explanations } = this.site;
     useColour(explanations);
@@ -59,7 +103,17 @@ export class Frame {
       h(
         "header",
         {},
-        h("div", {}, languageLinks(), logo, name, this.site.closeLine, this.site.outboxLine, nav),
+        h(
+          "div",
+          {},
+          languageLinks((tag) => void this.changeLanguage(tag)),
+          this.untranslated,
+          logo,
+          name,
+          this.site.closeLine,
+          this.site.outboxLine,
+          nav,
+        ),
       ),
       this.shown,
       h(
@@ -77,12 +131,6 @@ export class Frame {
         h("div", {}, t("footer.translated")),
       ),
     );
-    // Each view begins at its top, also after Back.
-    history.scrollRestoration = "manual";
-    replaceEntry(entryFor({ page: first }));
-    window.addEventListener("popstate", () => this.arrive(entry()));
-    watchAddress();
-    this.open(first, false);
   }
 
   /** A link to one of the pages. */
@@ -111,6 +159,8 @@ export class Frame {
   /** A link's entry has no place yet. */
   private arrive(place: Place | null): void {
     if (!place?.page) return;
+    // An earlier entry's address may name the language that she has left.
+    if (this.language) keepLanguage(this.language);
     const isWithin = this.shows(place.page);
     this.open(place.page, true);
     if (isWithin) this.onMove(place);
@@ -119,7 +169,7 @@ export class Frame {
   private open(page: PageName, focus: boolean): void {
     renewAddress();
     const known = this.screens.get(page);
-    const screen = known ?? new Screen(this.site.manifest.title);
+    const screen = known ?? new Screen(() => this.site.manifest.title);
     if (screen.element === this.shown) return;
     this.shown.replaceWith(screen.element);
     this.shown = screen.element;

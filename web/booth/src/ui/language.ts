@@ -6,7 +6,7 @@ import type { Manifest } from "../protocol/manifest.ts";
 import { h } from "./dom.ts";
 import { t } from "./texts.ts";
 
-/** The window's event just before the page reloads in another language. */
+/** The window's event just before a page is begun anew in another language. */
 export const CHANGES_LANGUAGE = "changeslanguage";
 
 /** The manifest with its title and questions in her language, whose wording comes first. */
@@ -18,21 +18,22 @@ export function inHerLanguage(signed: Manifest): Manifest {
   return { ...signed, title, questions, wordings: [wording, ...others] };
 }
 
+/** From now on `chosenLanguage` gives this one, after a reload too. */
+export function keepLanguage(tag: string): void {
+  const address = new URL(location.href);
+  address.searchParams.set("lang", tag);
+  replaceEntry(entry(), address.href);
+}
+
 /** A link for each language, under its own name. Nothing if there is only one. */
-export function languageLinks(): HTMLElement | false {
+export function languageLinks(choose: (tag: string) => void): HTMLElement | false {
   const chosen = chosenLanguage();
   const links = offeredLanguages().map((tag) => {
     const link = h("a", { href: `?lang=${tag}`, lang: tag }, ownName(tag));
     if (tag === chosen) link.setAttribute("aria-current", "true");
     link.addEventListener("click", (event) => {
       event.preventDefault();
-      if (tag === chosen) return;
-      // A reload, unlike a new visit, keeps her link's code.
-      const address = new URL(location.href);
-      address.searchParams.set("lang", tag);
-      replaceEntry(entry(), address.href);
-      window.dispatchEvent(new Event(CHANGES_LANGUAGE));
-      location.reload();
+      if (tag !== chosen) choose(tag);
     });
     return link;
   });

@@ -19,7 +19,7 @@ export interface Checked {
   readonly checker: string;
   readonly answers: boolean[];
   /** The same, in words. */
-  readonly list: HTMLElement;
+  list(): HTMLElement;
   /** A reload may have cleared a mark that the second device still holds. */
   readonly followsReload: boolean;
 }
@@ -31,9 +31,10 @@ type Stage =
 
 /**
  * What stands in the square's place: her "answers" before Cast, since she may have made them up for
- * a test, or what the second device must see before her "leaving" to change them.
+ * a test, or what the second device must see before her "leaving" to change them, or "continuing"
+ * to a new square.
  */
-type Front = "square" | "answers" | "leaving";
+type Front = "square" | "answers" | "leaving" | "continuing";
 
 export class MarkViews {
   private stage: Stage = { name: "waiting" };
@@ -71,16 +72,22 @@ export class MarkViews {
     const view = (...body: Child[]): View => ({ title: "device.title", step: "review", body });
     const change = !this.isFinal && button(t("review.back"), () => this.goBack(), true);
     const back = button(t("device.back"), () => this.turnTo("square"), true);
-    const next = (quiet = false) => button(t("code.continue"), () => this.begin(), quiet);
+    const next = (quiet = false) =>
+      button(t("code.continue"), () => this.turnTo("continuing"), quiet);
+    const isDropping = this.front === "leaving" || this.front === "continuing";
+    const drop = (quiet = false) =>
+      this.front === "leaving"
+        ? button(t("review.back"), this.form.change, quiet)
+        : button(t("code.continue"), () => this.begin(), quiet);
     switch (stage.name) {
       case "waiting":
       case "testing":
         return { ...view(h("p", {}, t("wait.sealing"))), mark: "spinner" };
       case "failed": {
-        if (this.front === "leaving") {
+        if (isDropping) {
           const test = button(t("device.test"), () => this.test(stage.bytes));
-          const leave = button(t("review.back"), this.form.change, true);
-          return view(notice("warn", t("device.settle")), actions(test, leave));
+          const why = this.front === "leaving" ? "device.settle" : "device.unfinished";
+          return view(notice("warn", t(why)), actions(test, drop(true)));
         }
         const again = button(t("again"), () => this.test(stage.bytes));
         return view(
@@ -89,10 +96,7 @@ export class MarkViews {
         );
       }
       case "disclosure":
-        if (this.front === "leaving") {
-          const leave = button(t("review.back"), this.form.change);
-          return view(notice("warn", t("device.finish")), actions(leave, back));
-        }
+        if (isDropping) return view(notice("warn", t("device.finish")), actions(drop(), back));
         return view(
           h("p", {}, t("device.disclosure")),
           ...this.square(disclosureLink(stage.bytes)),
@@ -108,7 +112,7 @@ export class MarkViews {
           return view(notice("warn", t("device.settle")), actions(test, leave, back));
         }
         if (this.front === "answers") {
-          const body = [hint(t("review.hint")), this.checked.list, actions(cast, change, back)];
+          const body = [hint(t("review.hint")), this.checked.list(), actions(cast, change, back)];
           return { ...view(...body), title: "review.title" };
         }
         return view(

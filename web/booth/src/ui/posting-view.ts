@@ -4,11 +4,11 @@ import { actions, button, h, notice, setText } from "./dom.ts";
 import { lineText } from "./line-view.ts";
 import type { View } from "./screen.ts";
 import type { Site } from "./site.ts";
-import { t, withConnection } from "./texts.ts";
+import { type Key, t } from "./texts.ts";
 
 /** The wait between a finished ballot and the verdict on it. */
 export class PostingView {
-  private readonly progress = h("p", { role: "status" }, t("wait.posting"));
+  private readonly progress = h("p", { role: "status" });
   private readonly line = h("p", { role: "status" });
   private readonly silence = h("p", { class: "notice warn", role: "status" });
   private slow = false;
@@ -25,11 +25,9 @@ export class PostingView {
     private readonly leave: () => void,
   ) {
     setTimeout(async () => {
-      const slow = unused ? "saved.waiting" : "wait.slow";
       this.unsaved = !(await saved);
-      this.progress.textContent = t(this.unsaved ? "wait.unsaved" : slow);
-      if (!this.unsaved) this.leaving.append(actions(button(t("leave.posting"), leave, true)));
       this.slow = true;
+      this.drawProgress();
     }, SLOW_POST);
   }
 
@@ -41,12 +39,13 @@ export class PostingView {
    * Only a proven close lets her go, since silence may be her own connection's. The posting goes on
    * in either view, so a receipt that comes after all is still shown.
    */
-  draw(): void {
-    const { ended, seemsOver } = this.site;
-    setText(this.silence, seemsOver ? t("silent.late") : withConnection("").trim());
+  draw(anew = false): void {
+    const { ended } = this.site;
+    if (anew) this.leaving.replaceChildren();
+    this.drawProgress();
     const facts = factsOf({ silent: this.slow, ended: ended !== undefined, unsaved: this.unsaved });
     const gaveUp = tell({ made: "these", facts }).kind === "unanswered";
-    if (gaveUp === this.gaveUp) return;
+    if (gaveUp === this.gaveUp && !anew) return;
     this.gaveUp = gaveUp;
     const unused = this.unused && notice("warn", t("posting.unused"));
     if (gaveUp) {
@@ -65,5 +64,27 @@ export class PostingView {
       ];
       this.show({ title: "posting.title", step: "review", mark: "spinner", body });
     }
+  }
+
+  private drawProgress(): void {
+    setText(this.progress, t(this.progressKey()));
+    setText(this.silence, this.silenceText());
+    if (!this.slow || this.unsaved || this.leaving.hasChildNodes()) return;
+    this.leaving.append(actions(button(t("leave.posting"), this.leave, true)));
+  }
+
+  private progressKey(): Key {
+    if (!this.slow) return "wait.posting";
+    if (this.unsaved) return "wait.unsaved";
+    if (this.unused) return "saved.waiting";
+    return this.site.overdue ? "wait.slow.overdue" : "wait.slow";
+  }
+
+  private silenceText(): string {
+    const { site } = this;
+    if (site.seemsOver) return t("silent.late");
+    // A line is the word of a server that she has reached.
+    const isSilent = this.slow && this.line.textContent === "";
+    return isSilent || site.connection.isLost ? site.explainSilence(t("wait.network")) : "";
   }
 }

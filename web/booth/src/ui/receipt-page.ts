@@ -1,4 +1,6 @@
+import type { Result } from "../client/result.ts";
 import { hasEnded } from "../device/known-ending.ts";
+import { KnownPaper } from "../device/known-paper.ts";
 import { permitted, storageKey } from "../device/storage.ts";
 import { actions, form, h, hint, notice, submit } from "./dom.ts";
 import { CHANGES_LANGUAGE } from "./language.ts";
@@ -50,8 +52,8 @@ async function findingsOn(site: Site, found: FoundReceipt, text: string): Promis
     case "held": {
       const ending = site.learn(finding.ending);
       const open = ending.close === "open" ? "check.open" : "check.unknown";
-      // With paper, the authorities' count is not yet a result.
-      const isOut = finding.ending.count.result && !site.manifest.paperVoting;
+      const { result } = finding.ending.count;
+      const isOut = result && (!site.manifest.paperVoting || (await hasPaper(site, result)));
       const ended = isOut ? "check.counted" : "check.closed";
       return [
         notice("good", t("check.board", { position: finding.position })),
@@ -60,6 +62,13 @@ async function findingsOn(site: Site, found: FoundReceipt, text: string): Promis
       ];
     }
   }
+}
+
+/** With paper, the authorities' count becomes a result only once the paper counts are signed. */
+async function hasPaper(site: Site, online: Result): Promise<boolean> {
+  const news = await (await site.client).paper(online);
+  const known = new KnownPaper(site.manifest.idHex);
+  return known.latest(online.closeRoot, typeof news === "object" ? news : undefined) !== undefined;
 }
 
 export function receiptPage(site: Site, screen: Screen): void {

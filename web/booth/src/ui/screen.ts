@@ -25,7 +25,7 @@ export class Screen {
   private guarded = false;
   private settled: ReturnType<typeof setTimeout> | undefined;
 
-  constructor(private readonly electionTitle: string) {
+  constructor(private readonly electionTitle: () => string) {
     for (const type of ["pointerdown", "keydown"]) {
       this.element.addEventListener(type, () => {
         if (this.guarded && this.element.classList.contains("settling")) this.settle();
@@ -47,7 +47,7 @@ export class Screen {
 
   /** Names the view in the window's title. A screen reader reads the heading that has the focus. */
   announce(focus: boolean): void {
-    document.title = `${t(this.title)} – ${this.electionTitle}`;
+    document.title = `${t(this.title)} – ${this.electionTitle()}`;
     if (focus) this.heading?.focus({ preventScroll: true });
     window.scrollTo(0, 0);
     // At a high zoom the header fills the window, and a new view would go unnoticed below it.

@@ -1,5 +1,6 @@
 import { isPossible } from "../client/figures.ts";
 import type { Ending } from "../client/result.ts";
+import { Connection } from "../device/connection.ts";
 import { finalDeadline, hasEnded, KnownEnding } from "../device/known-ending.ts";
 import { type Fate, Outbox } from "../device/outbox.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
@@ -17,6 +18,9 @@ export class Site {
   /** The line about saved ballots that are being posted out of sight. */
   readonly outboxLine = h("p", { class: "notice warn", role: "status" });
   readonly outbox: Outbox;
+  readonly connection = new Connection((isReconnected) => {
+    this.client.then((client) => client.tryNow(isReconnected)).catch(console.error);
+  });
   private readonly endings: KnownEnding;
   private fates: Fate[] = [];
   private silent = false;
@@ -24,8 +28,8 @@ export class Site {
   private compared = Date.now();
 
   constructor(
-    readonly manifest: Manifest,
-    readonly explanations: Explanations | undefined,
+    public manifest: Manifest,
+    public explanations: Explanations | undefined,
     readonly client: Promise<RemoteClient>,
   ) {
     this.endings = new KnownEnding(manifest.idHex, manifest.closes, (result) =>
@@ -57,7 +61,12 @@ export class Site {
    * her clock may be wrong, or the deadline may have moved.
    */
   get seemsOver(): boolean {
-    return this.silent && navigator.onLine && Date.now() >= this.deadline + this.manifest.grace;
+    return (
+      this.silent &&
+      navigator.onLine &&
+      !this.connection.isLost &&
+      Date.now() >= this.deadline + this.manifest.grace
+    );
   }
 
   /** A ballot of any member that can still count depends on this page's staying open. */
@@ -112,6 +121,13 @@ export class Site {
     return ending;
   }
 
+  /** What she is told of servers that say nothing. `theirs` is for when her own connection is good. */
+  explainSilence(theirs: string): string {
+    const link = this.connection.explain();
+    if (link === "lost") return t(navigator.onLine ? "wait.unlinked" : "wait.offline");
+    return link === "good" ? theirs : t("wait.trying");
+  }
+
   moment(millis: number): string {
     return moment(millis, this.manifest.zone);
   }
@@ -136,7 +152,10 @@ export class Site {
     const key = this.overdue ? "hours.passed" : standing;
     const closes = this.closing(deadline);
     setText(this.closeLine, ended ? this.describe(ended) : t(key, { closes }));
-    const fates = this.fates.map((fate) => (fate === "waiting" && ended ? "unknown" : fate));
+    const fates = this.fates.flatMap((fate) => {
+      if (fate === "waiting") return ended ? "unknown" : fate;
+      return fate === "other" && ended ? [] : fate;
+    });
     setText(this.outboxLine, fates.map((fate) => t(`saved.${fate}`)).join(" "));
   }
 

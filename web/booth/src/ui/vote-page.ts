@@ -2,25 +2,29 @@
 import type { Delay } from "../client/visit.ts";
 import { hasLink, takeLink } from "../device/address.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
+import { reachesSite } from "../device/connection.ts";
 import { reloadIfReplaced } from "../device/fresh-page.ts";
 import { hasEnded } from "../device/known-ending.ts";
 import { OtherTabs, type TabNews } from "../device/other-tabs.ts";
 import type { TabMemory, Visit } from "../device/tab-memory.ts";
+import type { Bytes } from "../protocol/bytes.ts";
 import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import { findSlip, type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { bandOf } from "../protocol/sections.ts";
 import { BallotForm } from "./ballot-form.ts";
-import { codeView } from "./code-view.ts";
-import { askBeforeLeaving, button, type Child, h, notice } from "./dom.ts";
+import { codeView, type Tried } from "./code-view.ts";
+import { askBeforeLeaving, button, h, notice } from "./dom.ts";
 import { explained } from "./explanations.ts";
 import { entryFor, type Frame } from "./frame.ts";
+import { type Leaving, leaveView } from "./leave-view.ts";
 import { outcomeView } from "./outcome-views.ts";
 import { possibleCodes } from "./pasted.ts";
 import { PostingView } from "./posting-view.ts";
 import type { Screen, View } from "./screen.ts";
 import type { Site } from "./site.ts";
-import { isolated, t } from "./texts.ts";
+import { isolated, type Key, t } from "./texts.ts";
 import { type Absence, hiddenBy, stepOf, type VoteState } from "./vote-state.ts";
+import { VotedLine } from "./voted-line.ts";
 
 /** Milliseconds between asking whether voting has ended, once she awaits a receipt or it is overdue. */
 const URGENT_HOURS_GAP = 20_000;
@@ -33,12 +37,15 @@ const SHOWN_LETTERS = 5;
 
 const WHY_HIDDEN = {
   idle: { ballot: "leave.idle", other: "leave.idle.receipt" },
-  left: { ballot: "leave.elsewhere", other: undefined },
+  left: { ballot: "leave.elsewhere", other: false },
 } as const;
 
 const hasUncast = ({ answered, made }: Visit) => answered === true && made === undefined;
 
 const plain = (code: string) => code.replace(/[\s\p{Pd}]/gu, "");
+
+/** All that a code spells, by which it is known again. */
+const secretOf = ({ bodies }: { bodies: Bytes[] }) => bodies.map(String).sort().join(" ");
 
 export class VotePage {
   private state: VoteState = { name: "code" };
@@ -52,6 +59,12 @@ export class VotePage {
   /** The codes that came in links. Only these may outlast a reload. */
   private readonly linked = new Set<string>();
   private readonly otherTabs: OtherTabs;
+  /** The question that stands in her ballot's place, which goes on behind it. */
+  private leaving: Leaving | undefined;
+  /** She has no answers, and is waiting for a ballot. That is not idleness. */
+  private awaitsBallot = false;
+  /** Draws the code's form or her outcome again. */
+  private redraw = () => {};
 
   constructor(
     private readonly site: Site,
@@ -95,19 +108,26 @@ export class VotePage {
   }
 
   private askCodeAgain(): void {
-    const cleared = hasUncast(this.tab.visit) && notice("warn", t("questions.cleared"));
+    const cleared = hasUncast(this.tab.visit) && "questions.cleared";
     this.tab.stepAway();
-    this.askCode([cleared]);
+    this.askCode(cleared);
   }
 
   private drawHours(): void {
     const ended = this.site.ended && [h("p", {}, t("ended.code")), this.resultLink()];
-    this.hours.replaceChildren(h("p", {}, this.site.hours()), ...(ended ?? []));
+    const old = this.site.manifest.format.isCurrent ? [] : [notice("warn", t("old.text"))];
+    this.hours.replaceChildren(h("p", {}, this.site.hours()), ...(ended ?? old));
   }
 
   private listen(): void {
     window.addEventListener("hashchange", () => hasLink() && this.followLink());
     this.frame.onMove = (place) => this.form?.arrive(place);
+    this.frame.onLanguage = () => {
+      const { state } = this;
+      if (state.name === "ballot") state.form.draw(true);
+      else if ("view" in state) state.view.draw(true);
+      else this.redraw();
+    };
     const hasAnswers = () => this.state.name === "ballot" && this.tab.visit.answered === true;
     askBeforeLeaving(() => hasAnswers() || this.posting !== undefined);
     window.addEventListener("pagehide", ({ persisted }) => persisted && this.blank());
@@ -162,25 +182,42 @@ export class VotePage {
 
   private followLink(): void {
     const code = takeLink(entryFor({ page: "vote" }));
+    const { state } = this;
+    if (state.name === "ballot" && state.form.isCasting && !this.spells(code, state.secret)) {
+      this.askToLeave({ by: "link", go: () => this.enterLink(code) });
+    } else this.enterLink(code);
+  }
+
+  private spells(link: string, secret: string | undefined): boolean {
+    const key = readCode(this.site.manifest, possibleCodes(link).join(" "));
+    return !("slip" in key) && secretOf(key) === secret;
+  }
+
+  private enterLink(code: string): void {
+    this.leaving = undefined;
     for (const one of possibleCodes(code)) this.linked.add(plain(one));
     const mistyped = this.enter(code);
     if (mistyped === undefined) return;
     // This tab may have been open since the last election.
     if (mistyped.slip === "check") void reloadIfReplaced(code);
-    const dropped = stepOf(this.state) === "sealing" && notice("warn", t("questions.cleared"));
+    const dropped = stepOf(this.state) === "sealing" && "questions.cleared";
     this.hideMember();
-    this.askCode([dropped], { code: possibleCodes(code)[0], mistyped });
+    this.askCode(dropped, { code: possibleCodes(code)[0], mistyped });
   }
 
-  private askCode(above: Child[] = [], tried?: { code: string; mistyped: Mistyped }): void {
+  private askCode(why: Key | false = false, tried?: Tried): void {
     this.drawHours();
+    const above =
+      why === "code.other" ? h("p", { role: "status" }, t(why)) : why && notice("warn", t(why));
     const about = explained(this.site.explanations?.election);
     const enter = (code: string) => {
       const mistyped = this.enter(code);
       if (mistyped?.slip === "check") void reloadIfReplaced();
       return mistyped;
     };
-    this.screen.show(codeView([...above, about, this.hours], enter, tried));
+    this.screen.show(codeView([above, about, this.hours], enter, tried));
+    const field = this.screen.element.querySelector("textarea");
+    this.redraw = () => this.askCode(why, { code: field?.value ?? "" });
   }
 
   private enter(typed: string): Mistyped | undefined {
@@ -199,7 +236,7 @@ export class VotePage {
     this.halves.unshift(code);
     if (waiting !== undefined) return this.use(`${waiting} ${code}`);
     this.hideMember();
-    this.askCode([h("p", { role: "status" }, t("code.other"))]);
+    this.askCode("code.other");
     return undefined;
   }
 
@@ -209,7 +246,7 @@ export class VotePage {
     this.halves = [];
     const { state } = this;
     const known = state.name === "locked" ? state.visit : this.tab.visit;
-    const secret = key.bodies.map(String).sort().join(" ");
+    const secret = secretOf(key);
     const isLink = code.split(" ").every((half) => this.linked.has(half));
     this.linked.clear();
     this.tab.replace({
@@ -221,7 +258,7 @@ export class VotePage {
     });
     // Anyone can make up a code with her roll index, so only her whole code is hers.
     if ("secret" in state && state.secret === secret) {
-      this.state = { name: "ballot", casting: state.casting, form: state.form, secret };
+      this.state = { ...state, name: "ballot" };
       state.form.draw(true);
     } else {
       this.forgetMember("blank");
@@ -234,35 +271,50 @@ export class VotePage {
   private leave(): void {
     const { member } = this.tab.visit;
     if (member !== undefined) this.otherTabs.tellLeft(member);
-    if (this.posting || this.site.isNeeded) {
-      // A reload that failed would leave no page to send her ballot, or an earlier member's.
-      this.casting?.dropAnswers();
-      this.forgetMember("code");
-      this.tab.replace({});
-      this.askCode();
-    } else this.restart();
-  }
-
-  /** A reload leaves nothing of the last member in memory. */
-  private restart(): void {
+    this.casting?.dropAnswers();
+    // A reload that failed would leave no page to send her ballot, or an earlier member's.
+    const mustStay = this.posting !== undefined || this.site.isNeeded;
     this.blank();
     this.tab.replace({});
-    location.reload();
+    if (mustStay) this.askNextMember();
+    else void this.restart();
+  }
+
+  private askNextMember(): void {
+    this.forgetMember("code");
+    this.askCode();
+  }
+
+  /** A reload leaves nothing of the last member in memory. Offline, it would leave no page either. */
+  private async restart(): Promise<void> {
+    const { state } = this;
+    const canReload = await reachesSite();
+    if (this.state !== state) return;
+    if (canReload) location.reload();
+    else this.askNextMember();
   }
 
   private blank(): void {
     this.forgetMember("blank");
+    this.showWorking();
+  }
+
+  private showWorking(): void {
+    this.redraw = () => this.showWorking();
     this.screen.show({ title: "check.working", mark: "spinner", body: [] });
   }
 
   private forgetMember(name: "code" | "blank"): void {
     this.casting?.leave();
+    this.leaving = undefined;
+    this.awaitsBallot = false;
     this.state = { name };
   }
 
   /** Somebody else may be here. An open ballot waits for its own code, and all else is forgotten. */
   private hideMember(): void {
     const { state } = this;
+    this.leaving = undefined;
     if (state.name === "ballot" && stepOf(state) !== "sealing") {
       this.state = { ...state, name: "locked", visit: { ...this.tab.visit, code: undefined } };
     } else if (state.name !== "locked") this.forgetMember("code");
@@ -270,25 +322,33 @@ export class VotePage {
   }
 
   private begin(member: number, code?: string, secret?: string): void {
-    this.checked = Date.now();
-    this.screen.show({ title: "check.working", mark: "spinner", body: [] });
+    // In an old election she says no hello, which would tell her of the close.
+    this.checked = this.site.manifest.format.isCurrent ? Date.now() : 0;
+    this.showWorking();
+    const voted = new VotedLine(() => this.run(casting.askReplicas()));
     this.ending = code?.replace(/[^\p{L}\p{N}]/gu, "").slice(-SHOWN_LETTERS) ?? "";
     this.cleared = hasUncast(this.tab.visit);
     const casting: Casting = new Casting(this.site.client, this.site.outbox, this.tab, member, {
       ask: () => {
         this.tab.update({ answered: false });
         const band = bandOf(this.site.manifest.sections, member);
-        const form = new BallotForm(this.site, band, (view) => this.showForm(view), {
-          member,
-          review: (answers) => this.run(casting.review(answers)),
-          cast: (answers) => this.run(casting.cast(answers)),
-          check: (answers, show) => this.run(casting.check(answers, show)),
-          test: (show) => this.run(casting.test().then(show)),
-        });
-        this.state = { name: "ballot", casting, form, secret };
+        const form = new BallotForm(
+          this.site,
+          band,
+          (view, isWait) => this.showForm(view, isWait),
+          {
+            member,
+            review: (answers) => this.run(casting.review(answers)),
+            cast: (answers) => this.run(casting.cast(answers)),
+            check: (answers, show) => this.run(casting.check(answers, show)),
+            test: (show) => this.run(casting.test().then(show)),
+          },
+        );
+        this.state = { name: "ballot", casting, form, voted, secret };
         form.draw();
       },
       delayed: (delay, seconds) => this.run(this.delayed(delay, seconds)),
+      checked: (isChecked) => voted.checked(isChecked),
       deadlineMoved: (deadline) => this.site.extend(deadline),
       askCode: () => {
         this.forgetMember("code");
@@ -306,7 +366,11 @@ export class VotePage {
   private unlessHidden(show: () => void): void {
     this.hideIfAbsent();
     if (this.state.name === "locked") this.forgetMember("code");
+    const { leaving } = this;
+    this.leaving = undefined;
     if (this.casting) show();
+    // Her ballot no longer needs this view, so the link that was waiting for it can be followed.
+    if (leaving?.by === "link") leaving.go();
   }
 
   /** Where no server answers, the mirror may know that voting has ended, and hold her ballot. */
@@ -324,16 +388,34 @@ export class VotePage {
     if (this.site.ended) await this.casting?.searchCopy();
   }
 
-  private showForm(view: View): void {
+  private showForm(view: View, isWait: boolean): void {
+    if (this.awaitsBallot && this.state.name === "ballot") this.tab.update({ touched: Date.now() });
     if (this.hideIfAbsent() || this.state.name !== "ballot") return;
-    const whose = h("span", {}, t("leave.whose", { ending: isolated(this.ending.toUpperCase()) }));
+    const { form, voted } = this.state;
+    this.awaitsBallot = isWait && !this.tab.visit.answered;
+    const whose = t("leave.whose", { ending: isolated(this.ending.toUpperCase()) });
+    if (this.leaving) {
+      this.screen.show(leaveView(this.leaving, whose, () => this.askToLeave(undefined)));
+      return;
+    }
     // This button lies just below Review, and after Cast it may lie where Cast was.
-    const isSure = () => !this.tab.visit.answered || confirm(t("leave.sure"));
-    const leave = button(t("leave.button"), () => isSure() && this.leave(), true);
+    const go = () => this.leave();
+    const press = () => (this.tab.visit.answered ? this.askToLeave({ by: "button", go }) : go());
+    const leave = h(
+      "div",
+      { class: "leave hint" },
+      h("span", {}, whose),
+      button(t("leave.button"), press, true),
+    );
     const cleared = this.cleared && notice("warn", t("questions.cleared"));
     const result = this.site.ended && this.resultLink();
-    const body = [cleared, ...view.body, result, h("div", { class: "leave hint" }, whose, leave)];
-    this.screen.show({ ...view, body });
+    const unchecked = !isWait && !form.isCasting && !this.site.ended && voted.draw();
+    this.screen.show({ ...view, body: [cleared, unchecked, ...view.body, result, leave] });
+  }
+
+  private askToLeave(leaving: Leaving | undefined): void {
+    this.leaving = leaving;
+    this.form?.draw(true);
   }
 
   private showPosting(casting: Casting, saved: Promise<boolean>, unused: boolean): void {
@@ -356,7 +438,7 @@ export class VotePage {
   }
 
   private isAbsent(how: Absence): boolean {
-    if (how === "idle") return this.tab.isIdle;
+    if (how === "idle") return this.tab.isIdle && !(this.awaitsBallot && this.form);
     const { member, lastLeave = 0 } = this.tab.visit;
     return member !== undefined && this.otherTabs.lastLeave(member) > lastLeave;
   }
@@ -365,9 +447,9 @@ export class VotePage {
   private hideIfAbsent(): boolean {
     const how = hiddenBy(this.state).find((each) => this.isAbsent(each));
     if (how === undefined) return false;
-    const why = WHY_HIDDEN[how][this.state.name === "ballot" ? "ballot" : "other"];
+    const hasBallot = this.state.name === "ballot" && (how === "left" || this.tab.visit.answered);
     this.hideMember();
-    this.askCode([why && notice("warn", t(why))]);
+    this.askCode(WHY_HIDDEN[how][hasBallot ? "ballot" : "other"]);
     return true;
   }
 
@@ -376,14 +458,17 @@ export class VotePage {
     const pressedCast = this.posting !== undefined || stepOf(this.state) === "sealing";
     this.state = { name: "outcome", casting };
     this.tab.update({ code: undefined, ...this.present(casting.member) });
-    const news = h("div", { role: "status" });
     const [finish, retry] = [() => this.leave(), () => location.reload()];
-    this.screen.show(outcomeView(this.site, { outcome, pressedCast, news, finish, retry }));
+    const compares = !justCast || Math.random() < COMPARES_HEADS;
+    this.redraw = () => {
+      const news = h("div", { role: "status" });
+      this.screen.show(outcomeView(this.site, { outcome, pressedCast, news, finish, retry }));
+      if ("receipt" in outcome && compares) this.run(this.warnOfFork(outcome.receipt.proof, news));
+      if (!justCast) this.run(this.tellOfClose(outcome, news));
+    };
+    this.redraw();
     // A ballot that was taken under an extension must not stand below the first deadline.
     if (this.site.overdue) this.run(this.site.refreshDeadline());
-    const compares = !justCast || Math.random() < COMPARES_HEADS;
-    if ("receipt" in outcome && compares) this.run(this.warnOfFork(outcome.receipt.proof, news));
-    if (!justCast) this.run(this.tellOfClose(outcome, news));
   }
 
   private async warnOfFork(proof: string, place: HTMLElement): Promise<void> {
@@ -415,7 +500,8 @@ export class VotePage {
       console.error(error);
       if (this.state.name === "outcome" || this.state.name === "blank") return;
       this.forgetMember("blank");
-      this.screen.showFailure("error.other");
+      this.redraw = () => this.screen.showFailure("error.other");
+      this.redraw();
     });
   }
 }

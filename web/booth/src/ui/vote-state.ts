@@ -3,10 +3,12 @@ import type { Casting } from "../device/casting.ts";
 import type { Visit } from "../device/tab-memory.ts";
 import type { BallotForm, Step } from "./ballot-form.ts";
 import type { PostingView } from "./posting-view.ts";
+import type { VotedLine } from "./voted-line.ts";
 
 interface OpenBallot {
   readonly casting: Casting;
   readonly form: BallotForm;
+  readonly voted: VotedLine;
   /** All that her code spells, by which it is known again. */
   readonly secret: string | undefined;
 }

@@ -9,11 +9,9 @@ import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.CountingMethod;
-import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Languages;
 import org.quorate.protocol.definition.Majority;
 import org.quorate.protocol.definition.QuestionRule;
-import org.quorate.protocol.definition.Scheme;
 import org.quorate.protocol.definition.Sections;
 import org.quorate.protocol.definition.Sections.Band;
 import org.quorate.protocol.definition.Sections.Section;
@@ -23,8 +21,8 @@ import org.quorate.protocol.definition.Wording;
 /**
  * Sets up an election for the browser tests, and prints its id and the members' codes.
  * Arguments: folder, members, hours until it opens, a file with the title and the questions between form feeds, the
- * authorities' addresses, the replicas' public and peer addresses in turn, the version or 0 for
- * a new election's, whether its three questions are of mixed kinds, with a French translation, whether it is in
+ * authorities' addresses, the replicas' public and peer addresses in turn, whether
+ * its three questions are of mixed kinds, with a French translation, whether it is in
  * its grace period, with spare codes, whether it has sections, whether its questions are ranked and scored,
  * and the device checker's address or nothing. With an address, the first and fourth questions are in random order.
  */
@@ -39,18 +37,16 @@ final class MakeElection {
     for (int i = 0; i < addresses.length; i += 2) {
       replicas.add(ReplicaAddresses.single(addresses[i], addresses[i + 1]));
     }
-    int version = args[6].equals("0") ? Definition.VERSION : Integer.parseInt(args[6]);
     // As in an election of millions.
-    int answersPerLane = Scheme.of(version) == Scheme.ESCROW ? 2 : 10;
+    int answersPerLane = 2;
     LocalElection.Builder builder =
         LocalElection.builder(authorities, replicas)
             .title(texts.getFirst())
             .questions(texts.subList(1, texts.size()))
             .members(members)
-            .version(version)
             .answersPerLane(Math.min(answersPerLane, texts.size() - 1))
             .opens(Instant.ofEpochSecond(opens.getEpochSecond()));
-    if (Boolean.parseBoolean(args[7])) {
+    if (Boolean.parseBoolean(args[6])) {
       List<String> directors = List.of("Ada", "Bo", "Cy", "Di");
       List<List<String>> options = List.of(List.of(), List.of("Rouge", "Vert"), directors);
       List<String> questions = List.of("Fusionner ?", "Couleur", "Conseil");
@@ -62,10 +58,10 @@ final class MakeElection {
                   QuestionRule.among(List.of("Red", "Green"), 1, Majority.MORE_THAN_HALF),
                   QuestionRule.among(directors, 3, Majority.PLURALITY)));
     }
-    if (Boolean.parseBoolean(args[8])) {
+    if (Boolean.parseBoolean(args[7])) {
       builder.closes(Instant.now().minusSeconds(60)).grace(Duration.ofHours(1)).spares(2);
     }
-    if (Boolean.parseBoolean(args[9])) {
+    if (Boolean.parseBoolean(args[8])) {
       // All answer the first question. The North answers the next two, and the South the last.
       List<Section> sections =
           List.of(new Section("North", List.of(0, 1)), new Section("South", List.of(0, 2)));
@@ -73,7 +69,7 @@ final class MakeElection {
           List.of(new Band(0, 1, 4, 0, false), new Band(1, 1, 2, 0, false), new Band(1, 5, 2, 0, true));
       builder.sections(new Sections(1, List.of(1, 2, 1), sections, bands, 8));
     }
-    if (Boolean.parseBoolean(args[10])) {
+    if (Boolean.parseBoolean(args[9])) {
       List<String> names = List.of("Ada", "Bo", "Cy Llewellyn-Jones", "Di");
       builder.rules(
           List.of(
@@ -82,8 +78,8 @@ final class MakeElection {
               QuestionRule.counted(CountingMethod.SCORE, names.subList(0, 2), 1, 10),
               QuestionRule.among(names, 3, Majority.PLURALITY)));
     }
-    if (!args[11].isEmpty()) {
-      builder.term(Term.DEVICE_CHECK, args[11]).term(Term.RANDOM_ORDER, List.of(0, 3));
+    if (!args[10].isEmpty()) {
+      builder.term(Term.DEVICE_CHECK, args[10]).term(Term.RANDOM_ORDER, List.of(0, 3));
     }
     LocalElection election = builder.create(Path.of(args[0]));
     System.out.println(election.folder().manifest().idHex());

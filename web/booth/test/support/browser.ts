@@ -84,6 +84,35 @@ export const heading = (page: Page, name: string) =>
 
 export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
 
+/** Leaves a ballot that has answers. */
+export async function leaveAnswers(page: Page): Promise<void> {
+  await press(page, "Leave without voting");
+  await press(page, "Leave, and lose the answers");
+}
+
+/** From a test's second square to a new first one. */
+export async function nextSquare(page: Page): Promise<void> {
+  await press(page, "Continue");
+  await page.getByText("still waiting for this square").waitFor();
+  await press(page, "Continue");
+}
+
+/** The sealer no longer has the session that she casts next, as after a restart. */
+export const loseSession = (page: Page) =>
+  page.route(
+    "**/respond",
+    (route) => route.fulfill({ status: 404, headers: { "access-control-allow-origin": "*" } }),
+    { times: 1 },
+  );
+
+/** Call it before the page loads. Gives all that the page has said since, however briefly. */
+export async function watchWords(page: Page): Promise<() => Promise<string>> {
+  await page.addInitScript(`globalThis.said = new Set();
+    new MutationObserver(() => said.add(document.body?.textContent))
+      .observe(document, { childList: true, subtree: true, characterData: true })`);
+  return () => page.evaluate<string>(`[...said].join("\\n")`);
+}
+
 /** Casts the ballot whose square is shown. */
 export async function castMark(page: Page): Promise<void> {
   await press(page, "Review and cast my ballot");

@@ -30,8 +30,6 @@ export interface Plan {
   /** 4 by default. */
   readonly replicas?: number;
   readonly opensInHours?: number;
-  /** Of the definition. By default, that of a new election. */
-  readonly version?: 1 | 2 | 3;
   /** Gives four questions and eight members the sections that MakeElection.java lists. */
   readonly sections?: boolean;
   /** Gives four questions the rankings and scores that MakeElection.java lists. */
@@ -82,7 +80,6 @@ export class Cluster {
       ...[
         authorities,
         replicas,
-        plan.version ?? 0,
         plan.mixed ?? false,
         plan.overdue ?? false,
         plan.sections ?? false,

@@ -7,7 +7,7 @@ import type { Manifest } from "../../src/protocol/manifest.ts";
 import { readNote, readOpened, UnwrapKey } from "../../src/protocol/relay.ts";
 import { notFresh } from "./ballots.ts";
 import { launch } from "./browser.ts";
-import { Cluster, type Plan } from "./cluster.ts";
+import { Cluster } from "./cluster.ts";
 import { arrive, type Meddler, manifestOf } from "./member.ts";
 
 export const ANSWERS = [true, false];
@@ -29,7 +29,7 @@ export async function absentFor(member: ReturnType<typeof arrive>): Promise<numb
 }
 
 /** The election runs from before a file's first test until after its last. */
-export function relayElection(version: Plan["version"]) {
+export function relayElection() {
   const cluster = new Cluster();
   let browser: Browser;
   let lastMember = 0;
@@ -40,7 +40,7 @@ export function relayElection(version: Plan["version"]) {
 
   before(async () => {
     const questions = ["Adopt the accounts?", "Reappoint the auditors?"];
-    await cluster.setUp({ title: "Relay", questions, members: 200, authorities: 7, version });
+    await cluster.setUp({ title: "Relay", questions, members: 200, authorities: 7 });
     await cluster.start(...cluster.addresses.keys());
     browser = await launch(cluster.certificateHash);
     // Until every sealer has its links to the others, and none of them is cold.
@@ -82,7 +82,7 @@ export function relayElection(version: Plan["version"]) {
       const { openReply, delivery } = readOpened(manifestOf(cluster), reply.body) ?? assert.fail();
       change(delivery.notes, ALL.findIndex((j) => addressOf(j) === call.address) + 1);
       const notes = [...delivery.notes].map(([j, note]) => concat(u8(j), blob(note)));
-      const parts = [blob(openReply), u8(notes.length), ...notes, blob(delivery.standbyProofs)];
+      const parts = [blob(openReply), u8(notes.length), ...notes, u16(0)];
       return { ...reply, body: concat(header(Tag.opened), ...parts) };
     };
   }

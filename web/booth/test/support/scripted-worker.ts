@@ -14,8 +14,11 @@ const client: Partial<Client> = {
   attend(_member, _kept, observer) {
     Object.assign(script, { observer });
     observer.delayed(undefined);
+    observer.checked?.(true);
   },
   make: finished,
+  tryNow() {},
+  askReplicas() {},
   review() {},
   cast() {},
   post: finished,

@@ -1,5 +1,5 @@
 import { GIVE_UP } from "../../protocol/casting-limits.ts";
-import type { Peer } from "./ask.ts";
+import { type Ask, NEVER, type Peer } from "./ask.ts";
 import { BallotMaker } from "./ballot-maker.ts";
 import { type Sitting, Stage } from "./sitting.ts";
 
@@ -62,13 +62,24 @@ export class CheckingMaker extends BallotMaker {
     return !this.isReleased(place);
   }
 
-  /** While another session waits to show its mark, beats do not keep her with the released one. */
+  /** A new session has a new mark, which fails her check. So a lost request does not end this one. */
+  override repeats(ask: Ask): boolean {
+    return this.places.some((place) => place.ask === ask && this.isReleased(place));
+  }
+
+  /** The time that she was offline does not count against the released session's sealer. */
+  override tryNow(isReconnected: boolean): void {
+    const ask = this.places.find((place) => this.isReleased(place))?.ask;
+    if (isReconnected && ask?.isAwaited) ask.sentAt = this.world.now();
+    super.tryNow(isReconnected);
+  }
+
+  /** She gives up the released session only for another that waits to show its mark, whatever its beats. */
   protected override failsAt(place: Sitting): number {
     const { ask } = place;
+    if (!ask?.isAwaited || !this.isReleased(place)) return super.failsAt(place);
     const hasAnother = this.places.some((other) => other !== place && other.stage === Stage.commit);
-    return ask?.isAwaited && this.isReleased(place) && hasAnother
-      ? ask.sentAt + GIVE_UP
-      : super.failsAt(place);
+    return hasAnother ? ask.sentAt + GIVE_UP : NEVER;
   }
 
   private isReleased({ session }: Sitting): boolean {

@@ -2,7 +2,7 @@ import type { Absences } from "./absences.ts";
 import type { Ask } from "./ask.ts";
 import type { Masks } from "./world.ts";
 
-/** Which masks a member may go without. Each version of the ballot has its own rule. */
+/** Which masks a member may go without. */
 export interface MaskRule {
   /** `liars` are those whose masks she has proven wrong, at any sealer. The set grows. */
   at(sealer: number, liars: ReadonlySet<number>): Gathering;

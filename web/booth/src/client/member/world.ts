@@ -36,8 +36,6 @@ export interface Masks {
   readonly liars: number[];
   /** Those whose notes came and did not open. */
   readonly unopened: number[];
-  /** In the answer to an open, the standby slots that the sealer has fixed. */
-  readonly standby: number[];
 }
 
 /**

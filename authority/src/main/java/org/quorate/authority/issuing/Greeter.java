@@ -52,7 +52,11 @@ record Greeter(
     return board
         .finder()
         .apply(member)
-        .handle((reply, _) -> proven(member, reply).orElse(otherwise));
+        .handle(
+            (reply, _) ->
+                closed == null && reply != null && reply.status() == 404
+                    ? otherwise.withHeader(Greeting.LOOK_UP_HEADER, Greeting.NO_BALLOT)
+                    : proven(member, reply).orElse(otherwise));
   }
 
   private Response greeting(int member, boolean reading) {

@@ -37,7 +37,21 @@ class CheckedTerminalTest extends ClientFixture {
     cluster.conduct =
         (call, honest) ->
             call.is("/test") && hers("/test").size() == 1 ? Cluster.dead() : honest.get();
-    var keyboard = new BufferedReader(new StringReader("test\ntest\n\ncast\n"));
+    assertEquals(List.of("mark", "disclosure", "mark"), vote("test\ntest\n\ncast\n", folder));
+  }
+
+  @Test
+  void aCastThatDidNotReachHerSealerIsSentAgainUnderTheSameMark(@TempDir Path folder)
+      throws Exception {
+    cluster.conduct =
+        (call, honest) ->
+            call.is("/respond") && hers("/respond").size() <= 2 ? Cluster.dead() : honest.get();
+    assertEquals(List.of("mark"), vote("cast\ncast\ncast\n", folder));
+  }
+
+  /** Gives the kinds of link that she was shown on the way to her receipt. */
+  private List<String> vote(String typed, Path folder) throws Exception {
+    var keyboard = new BufferedReader(new StringReader(typed));
     TerminalVote vote =
         new TerminalVote(
             parties.manifest,
@@ -56,6 +70,6 @@ class CheckedTerminalTest extends ClientFixture {
 
     String code = parties.credential(7).code(parties.manifest);
     assertInstanceOf(Verdict.Receipt.class, vote.run(code, "yes,no,yes", folder).verdict());
-    assertEquals(List.of("mark", "disclosure", "mark"), shown);
+    return shown;
   }
 }

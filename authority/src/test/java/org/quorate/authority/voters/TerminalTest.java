@@ -100,6 +100,25 @@ class TerminalTest extends ClientFixture {
   }
 
   @Test
+  void oneWhoHasVotedIsAskedNothingThoughHerSealersLookUpFails() throws Exception {
+    cast(7);
+    cluster.conduct = (call, honest) -> call.is("/hints") ? Cluster.dead() : honest.get();
+    Verdict verdict = session(client, "").run(code, null, folder).verdict();
+    assertInstanceOf(Verdict.AlreadyVoted.class, verdict);
+    assertFalse(screen.toString().contains("First?"), screen.toString());
+  }
+
+  @Test
+  void aSilentBoardIsNotTakenToSayThatSheHasNotVoted() throws Exception {
+    cast(7);
+    cluster.conduct =
+        (call, honest) -> call.is("/hints") || call.is("/members/") ? Cluster.dead() : honest.get();
+    Verdict verdict = session(client, "y\nn\ny\nyes\n").run(code, null, folder).verdict();
+    assertInstanceOf(Verdict.AlreadyVoted.class, verdict);
+    assertTrue(screen.toString().contains("has not yet said whether"), screen.toString());
+  }
+
+  @Test
   void aChangedReceiptIsRefused() throws Exception {
     cast(0);
     String text = new String(cast(1).proof(), StandardCharsets.UTF_8);

@@ -48,6 +48,9 @@ final class ErrandRunner<E extends Errand<?>> implements World {
   /** The errand gives up first. This only frees a request whose errand is asleep. */
   private static final Duration TIMEOUT = Duration.ofMillis(2L * CastingLimits.GIVE_UP);
 
+  /** Before a request that got no reply is sent again, if its errand wants that. */
+  private static final Duration RESEND_GAP = Duration.ofMillis(500);
+
   private static final Response NO_REPLY = Response.text(0, "");
 
   private static final long EPOCH = System.currentTimeMillis() - System.nanoTime() / 1_000_000;
@@ -222,13 +225,7 @@ final class ErrandRunner<E extends Errand<?>> implements World {
     }
     Request request = exchange.request().withHold(hold);
     tell(hers -> hers.sent(ask));
-    return parts
-        .network()
-        .send(
-            endpoint(ask.to),
-            parts.home() == null ? request.withHeader("shared", "1") : request,
-            TIMEOUT)
-        .exceptionally(_ -> NO_REPLY)
+    return deliver(ask, hold, parts.home() == null ? request.withHeader("shared", "1") : request)
         .thenCompose(
             reply -> {
               tell(hers -> hers.landed(ask));
@@ -244,6 +241,31 @@ final class ErrandRunner<E extends Errand<?>> implements World {
                   ? exchange.read().apply(reply.body())
                   : judged(ask, reply);
             });
+  }
+
+  private CompletableFuture<Response> deliver(Ask ask, Hold hold, Request request) {
+    return parts
+        .network()
+        .send(endpoint(ask.to), request, TIMEOUT)
+        .exceptionally(_ -> NO_REPLY)
+        .thenCompose(
+            reply ->
+                reply.equals(NO_REPLY) && ask.question instanceof Ask.Respond
+                    ? deliverAgain(ask, hold, request)
+                    : completedFuture(reply));
+  }
+
+  private CompletableFuture<Response> deliverAgain(Ask ask, Hold hold, Request request) {
+    CompletableFuture<Boolean> isDue = new CompletableFuture<>();
+    tell(
+        hers -> {
+          if (hers.repeats(ask)) {
+            var _ = parts.network().after(RESEND_GAP, () -> isDue.complete(!hold.hasLeft()));
+          } else {
+            isDue.complete(false);
+          }
+        });
+    return isDue.thenCompose(due -> due ? deliver(ask, hold, request) : completedFuture(NO_REPLY));
   }
 
   private void heardFromReplica(boolean answered) {

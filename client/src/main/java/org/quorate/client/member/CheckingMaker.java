@@ -81,16 +81,28 @@ public final class CheckingMaker extends BallotMaker {
     return !isReleased(place);
   }
 
-  /** While another session waits to show its mark, beats do not keep her with the released one. */
+  /**
+   * A new session has a new mark, which fails her check. So a lost request does not end this one.
+   */
+  @Override
+  public boolean repeats(Ask ask) {
+    return places.stream().anyMatch(place -> ask.equals(place.ask) && isReleased(place));
+  }
+
+  /**
+   * She gives up the released session only for another that waits to show its mark, whatever its
+   * beats.
+   */
   @Override
   long failsAt(Sitting place) {
     Ask ask = place.ask;
+    if (ask == null || !ask.isAwaited() || !isReleased(place)) {
+      return super.failsAt(place);
+    }
     boolean hasAnother =
         places.stream()
             .anyMatch(other -> !other.equals(place) && other.stage == Sitting.Stage.COMMIT);
-    return ask != null && ask.isAwaited() && isReleased(place) && hasAnother
-        ? ask.sentAt() + CastingLimits.GIVE_UP
-        : super.failsAt(place);
+    return hasAnother ? ask.sentAt() + CastingLimits.GIVE_UP : Ask.NEVER;
   }
 
   private boolean isReleased(Sitting place) {

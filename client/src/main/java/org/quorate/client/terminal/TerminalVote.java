@@ -267,9 +267,15 @@ public final class TerminalVote {
     SavedTicket ticket = new SavedTicket(folder, manifest, member);
     Observer observer = observer(ticket);
     Visit visit = client.arrive(credential, observer, ticket.get());
+    // Her greeting does not wait for the board. With answers at hand, her post is the look-up.
+    CompletableFuture<Optional<Verdict>> earlier =
+        answers == null
+            ? client.lookUp(member, client.anyReplica())
+            : CompletableFuture.completedFuture(Optional.empty());
     try {
       tellDeadline();
       awaitGreeting(visit, ticket);
+      awaitLookUp(visit, earlier);
       if (evidence.told().kind() == Kind.ENDED) {
         afterClose(member);
         return;
@@ -294,6 +300,7 @@ public final class TerminalVote {
         }
       }
     } finally {
+      earlier.cancel(false);
       visit.leave();
     }
   }
@@ -465,6 +472,19 @@ public final class TerminalVote {
     for (lookUp(member); !evidence.endsVisit(); lookUp(member)) {
       // Those that answered have not reached the close yet.
       Thread.sleep(CastingLimits.FIRST_CONNECTION_GAP);
+    }
+  }
+
+  /** Silence is not "she has not voted", so she is told of it, and the look-up goes on. */
+  private void awaitLookUp(Visit visit, CompletableFuture<Optional<Verdict>> earlier)
+      throws InterruptedException {
+    CompletableFuture<Void> noted = earlier.thenAccept(known -> known.ifPresent(evidence::add));
+    CompletableFuture<?> either = CompletableFuture.anyOf(noted, visit.prepared());
+    evidence.await(either, () -> evidence.has(Fact.ENDED), FIRST_LOOK);
+    if (!either.isDone() && !evidence.endsVisit() && !evidence.has(Fact.ENDED)) {
+      dialogue.say(
+          "The board has not yet said whether this code has voted. If it has, that ballot stands,"
+              + " and the answers that you give now are not used.");
     }
   }
 

@@ -15,6 +15,14 @@ public record Greeting(Ticket ticket, List<Integer> silent, byte[] extension) {
   /** Beside a greeting: the ms until an open page says hello again, if more than the least. */
   public static final String HOURS_GAP_HEADER = "hours-gap-ms";
 
+  /**
+   * A greeting has this header, with {@link #NO_BALLOT}, only if a replica has answered the
+   * look-up. Without it, whether she has voted is not known.
+   */
+  public static final String LOOK_UP_HEADER = "look-up";
+
+  public static final String NO_BALLOT = "no-ballot";
+
   public static Greeting decode(Parameters parameters, byte[] bytes) {
     return Format.GREETING.read(
         bytes,
