@@ -52,6 +52,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | file | subject |
 |---|---|
 | [the-line](the-line.md) | Why a server holds members in a line, and what the collapse of 0.3.0 taught |
+| [not-known](not-known.md) | What the page does when a look-up fails, and how it tells her connection from the servers |
 | [sealing-at-review](sealing-at-review.md) | Why Cast is one request, and how a late post is told so |
 | [her-budget](her-budget.md) | Why her connections come from a purse, how she leaves a slow sealer, and which lies must cost her time |
 | [hedging](hedging.md) | Why she dials three authorities on a missed beat and keeps no warm spare, and how a sealer proves its line |

@@ -636,3 +636,12 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1791](B1791.md) | A second export keeps a spare that the log has given to another, and a revoked code votes | fixed |
 | [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
+| [B2090](B2090.md) | A member who has voted is shown an empty ballot | fixed |
+| [B2091](B2091.md) | Back online, she waits out a gap and misses the deadline | fixed |
+| [B2092](B2092.md) | Another link drops a ballot that is being cast | fixed |
+| [B2093](B2093.md) | Continue takes away a test's key, and an honest device fails | fixed |
+| [B2094](B2094.md) | Two seconds offline at Cast fail an honest device | fixed |
+| [B2095](B2095.md) | With three of seven authorities down, she is told that no ballot can be cast | fixed |
+| [B2096](B2096.md) | The idle lock ends a wait for the servers | fixed |
+| [B2097](B2097.md) | Leave and a change of language lose her place | fixed |
+| [B2098](B2098.md) | Five of the page's messages mislead | fixed |
