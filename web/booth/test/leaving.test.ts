@@ -116,6 +116,18 @@ test("Leave while she is offline asks for the next code, and keeps nothing of he
   assert.deepEqual(await page.evaluate("Object.values(sessionStorage)"), ["{}"]);
 });
 
+test("Try again while she is offline says so, and keeps the page", async () => {
+  const page = await arrive(nextCode());
+  const headers = { "access-control-allow-origin": "*" };
+  await page.route("**/ballots", (route) => route.fulfill({ status: 422, headers }));
+  await answer(page, () => true);
+  await press(page, "Cast my ballot");
+  await heading(page, "Your ballot was not accepted");
+  await page.context().setOffline(true);
+  await press(page, "Try again");
+  await page.getByText("so check your connection").waitFor();
+});
+
 test("news of the last member's ballot is not shown above the next one's", async () => {
   const page = await arrive(nextCode());
   await page.route("**/ballots", (route) => route.abort());

@@ -11,7 +11,7 @@ import { Board } from "../src/client/board.ts";
 import { MIRROR, NO_REPLY } from "../src/client/network.ts";
 import { areOpened } from "../src/client/opened-sums.ts";
 import { fetchPaper, readPaper } from "../src/client/paper.ts";
-import { PublicRecord, PublicRecord } from "../src/client/record.ts";
+import { PublicRecord } from "../src/client/record.ts";
 import { fetchMirroredEnding } from "../src/client/result.ts";
 import { at, concat, Invalid, utf8 } from "../src/protocol/bytes.ts";
 import { decryptDisclosure, encryptDisclosure } from "../src/protocol/disclosure-key.ts";
@@ -260,7 +260,10 @@ test("the receipt page says that the result covers a ballot once the paper count
   const page = await newDevice(browser);
   await page.route("https://**", (route) => route.abort());
   await page.goto(`${address}receipt.html`);
-  const record = new PublicRecord(manifest, async ({ path }) => ({ status: 200, body: readFileSync(`${frozen}/record${path}`) }));
+  const record = new PublicRecord(manifest, async ({ path }) => ({
+    status: 200,
+    body: readFileSync(`${frozen}/record${path}`),
+  }));
   const { proof } = (await record.ballotInMirror(5)) ?? assert.fail();
   await page.getByLabel("Or paste the receipt").fill(proof);
   const verdict = page.getByText(/part of the count|the published result covers it/);

@@ -276,8 +276,9 @@ export class VotePage {
     const mustStay = this.posting !== undefined || this.site.isNeeded;
     this.blank();
     this.tab.replace({});
+    // Otherwise a reload leaves nothing of her in memory.
     if (mustStay) this.askNextMember();
-    else void this.restart();
+    else this.run(this.reload(() => this.askNextMember()));
   }
 
   private askNextMember(): void {
@@ -285,13 +286,13 @@ export class VotePage {
     this.askCode();
   }
 
-  /** A reload leaves nothing of the last member in memory. Offline, it would leave no page either. */
-  private async restart(): Promise<void> {
+  /** Offline, a reload would leave her at the browser's error page. */
+  private async reload(ifOffline: () => void): Promise<void> {
     const { state } = this;
     const canReload = await reachesSite();
     if (this.state !== state) return;
     if (canReload) location.reload();
-    else this.askNextMember();
+    else ifOffline();
   }
 
   private blank(): void {
@@ -458,10 +459,12 @@ export class VotePage {
     const pressedCast = this.posting !== undefined || stepOf(this.state) === "sealing";
     this.state = { name: "outcome", casting };
     this.tab.update({ code: undefined, ...this.present(casting.member) });
-    const [finish, retry] = [() => this.leave(), () => location.reload()];
+    const finish = () => this.leave();
     const compares = !justCast || Math.random() < COMPARES_HEADS;
     this.redraw = () => {
       const news = h("div", { role: "status" });
+      const offline = notice("warn", t("wait.unlinked"));
+      const retry = () => this.run(this.reload(() => news.append(offline)));
       this.screen.show(outcomeView(this.site, { outcome, pressedCast, news, finish, retry }));
       if ("receipt" in outcome && compares) this.run(this.warnOfFork(outcome.receipt.proof, news));
       if (!justCast) this.run(this.tellOfClose(outcome, news));
