@@ -260,9 +260,10 @@ test("the receipt page says that the result covers a ballot once the paper count
   const page = await newDevice(browser);
   await page.route("https://**", (route) => route.abort());
   await page.goto(`${address}receipt.html`);
+  await quorate("mirror", `${frozen}/record`, "--out", `${folder}/mirror`);
   const record = new PublicRecord(manifest, async ({ path }) => ({
     status: 200,
-    body: readFileSync(`${frozen}/record${path}`),
+    body: readFileSync(`${folder}/mirror${path}`),
   }));
   const { proof } = (await record.ballotInMirror(5)) ?? assert.fail();
   await page.getByLabel("Or paste the receipt").fill(proof);
