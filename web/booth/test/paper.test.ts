@@ -13,7 +13,7 @@ import { areOpened } from "../src/client/opened-sums.ts";
 import { fetchPaper, readPaper } from "../src/client/paper.ts";
 import { PublicRecord } from "../src/client/record.ts";
 import { fetchMirroredEnding } from "../src/client/result.ts";
-import { at, concat, Invalid, utf8 } from "../src/protocol/bytes.ts";
+import { at, concat, Invalid, times, utf8 } from "../src/protocol/bytes.ts";
 import { decryptDisclosure, encryptDisclosure } from "../src/protocol/disclosure-key.ts";
 import { markOfBallot, openMark } from "../src/protocol/escrow/mark.ts";
 import { decodeScalar, sign } from "../src/protocol/group.ts";
@@ -265,7 +265,8 @@ test("the receipt page says that the result covers a ballot once the paper count
     status: 200,
     body: readFileSync(`${folder}/mirror${path}`),
   }));
-  const { proof } = (await record.ballotInMirror(5)) ?? assert.fail();
+  const found = await Promise.all(times(manifest.members, (i) => record.ballotInMirror(i)));
+  const { proof } = found.find(Boolean) ?? assert.fail("the record has no ballot");
   await page.getByLabel("Or paste the receipt").fill(proof);
   const verdict = page.getByText(/part of the count|the published result covers it/);
   const check = async () => {
