@@ -92,6 +92,7 @@ export function outcomeView(
         title: "invalid.title",
         body: [
           notice("bad", t("invalid.text")),
+          news,
           actions(button(t("again"), retry), button(t("leave.posting"), finish, true)),
         ],
       };

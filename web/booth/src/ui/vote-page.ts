@@ -189,7 +189,7 @@ export class VotePage {
   }
 
   private spells(link: string, secret: string | undefined): boolean {
-    const key = readCode(this.site.manifest, possibleCodes(link).join(" "));
+    const key = readCode(this.site.manifest, this.wellTyped(possibleCodes(link)).join(" "));
     return !("slip" in key) && secretOf(key) === secret;
   }
 
@@ -220,11 +220,14 @@ export class VotePage {
     this.redraw = () => this.askCode(why, { code: field?.value ?? "" });
   }
 
+  private wellTyped(tries: string[]): string[] {
+    return tries.filter((one) => !("slip" in readOneCode(this.site.manifest, one))).map(plain);
+  }
+
   private enter(typed: string): Mistyped | undefined {
     const { manifest } = this.site;
     const tries = possibleCodes(typed);
-    const right = tries.filter((one) => !("slip" in readOneCode(manifest, one)));
-    const [code = "", ...others] = right.map(plain);
+    const [code = "", ...others] = this.wellTyped(tries);
     if (code === "")
       return findSlip(manifest, tries[0]) ?? (readOneCode(manifest, tries[0]) as Mistyped);
     if (manifest.registrars < 2) return this.use(code);
