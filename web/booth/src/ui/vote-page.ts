@@ -189,7 +189,10 @@ export class VotePage {
   }
 
   private spells(link: string, secret: string | undefined): boolean {
-    const key = readCode(this.site.manifest, this.wellTyped(possibleCodes(link)).join(" "));
+    const key = readCode(
+      this.site.manifest,
+      [...new Set(this.wellTyped(possibleCodes(link)))].join(" "),
+    );
     return !("slip" in key) && secretOf(key) === secret;
   }
 
