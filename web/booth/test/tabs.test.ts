@@ -222,7 +222,7 @@ for (const [storage, script] of Object.entries({
     await heading(left, "You have already voted");
     assert.match(await main(left), /in this tab were not used/);
     await press(used, "Finish");
-    await heading(left, "Enter your voting code");
+    for (const tab of [used, left]) await heading(tab, "Enter your voting code");
     assert.deepEqual(await left.evaluate("Object.values(sessionStorage)"), ["{}"]);
     assert.ok(ballots.size <= 1);
   });

@@ -277,19 +277,19 @@ export class VotePage {
   private leave(): void {
     const { member } = this.tab.visit;
     if (member !== undefined) this.otherTabs.tellLeft(member);
-    this.casting?.dropAnswers();
+    const { casting } = this;
+    const stay = () => {
+      casting?.dropAnswers();
+      this.forgetMember("code");
+      this.askCode();
+    };
     // A reload that failed would leave no page to send her ballot, or an earlier member's.
     const mustStay = this.posting !== undefined || this.site.isNeeded;
     this.blank();
     this.tab.replace({});
     // Otherwise a reload leaves nothing of her in memory.
-    if (mustStay) this.askNextMember();
-    else this.run(this.reload(() => this.askNextMember()));
-  }
-
-  private askNextMember(): void {
-    this.forgetMember("code");
-    this.askCode();
+    if (mustStay) stay();
+    else this.run(this.reload(stay));
   }
 
   /** Offline, a reload would leave her at the browser's error page. */
