@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quorate.lab.crowd.Counts.Count;
 
 /** Each loop that made version 0.3.0 collapse breaks a bound that the product keeps. */
+@Tag("simulator")
 final class PlantedLoopsTest {
   @Test
   void answeringSlownessWithNewConnections() {
@@ -42,19 +44,6 @@ final class PlantedLoopsTest {
   /** Both runs accept every connection, as 0.3.0 did. Otherwise strangers never fill the loops. */
   @Test
   void framesThatShareLoopsWithStrangers() {
-    assertFinds(
-        Variant.SHARES_LOOPS,
-        () ->
-            Runs.storm(3, 25)
-                .at(0, Scenarios::makeUnequal)
-                .with(Variant.ACCEPTS_ALL)
-                .with(Variant.VERSION_2),
-        PlantedLoopsTest::keepsUpWithEveryMask);
-  }
-
-  /** These are the speeds that version 2 draws. The same seed gives version 3 slower machines. */
-  @Test
-  void framesThatShareLoopsWithStrangersInVersion3() {
     Consumer<Crowd> unequal =
         crowd -> {
           var speeds = List.of(1.08, 0.64, 1.41, 1.47, 1.07, 0.92, 0.75).iterator();

@@ -10,8 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -19,6 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.replica.SourceEdit;
 
 /** The quick fixed set of seeds, and the proof that this simulator can fail. */
+@Tag("simulator")
 class WholeBoardTest {
   private static SimElection election;
   private static SimLoader product;
@@ -49,6 +52,7 @@ class WholeBoardTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ResourceLock("product")
   void aSeedKeepsEveryPromise(long seed) throws Throwable {
     run(product, election, seed);
   }
@@ -64,6 +68,7 @@ class WholeBoardTest {
     "5000,replica",
     "5000,workers"
   })
+  @ResourceLock("product")
   void slowDisksSlowTheBoardInProportion(int syncMs, String slow) throws Throwable {
     long median =
         (long)
@@ -76,6 +81,7 @@ class WholeBoardTest {
   }
 
   @Test
+  @ResourceLock("product")
   void aSeedGivesTheSameRunWhateverTheKeys() throws Throwable {
     SimElection other = SimElection.create(folder.resolve("other"));
     assertEquals(run(product, election, 1), run(product, other, 1));

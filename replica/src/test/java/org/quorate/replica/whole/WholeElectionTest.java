@@ -10,14 +10,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.replica.SourceEdit;
 
 /** A few seeds of {@link ElectionRun}, and the proof that it can fail. */
+@Tag("simulator")
 class WholeElectionTest {
   private static SimElection election;
   private static SimLoader product;
@@ -47,6 +50,7 @@ class WholeElectionTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @ResourceLock("product")
   void statusIsTrueAndTheCloseGivesOneTally(long seed) throws Throwable {
     run(product, seed);
   }

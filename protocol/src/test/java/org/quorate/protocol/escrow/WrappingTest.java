@@ -1,4 +1,4 @@
-package org.quorate.protocol.standby;
+package org.quorate.protocol.escrow;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,10 +15,13 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.quorate.group.Entropy;
 import org.quorate.lab.fixture.memory.Unwrapped;
+import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.batch.Result;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.masking.Authentic;
+import org.quorate.protocol.masking.Authenticator;
+import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskOrder;
@@ -31,15 +34,15 @@ import org.quorate.protocol.masking.Wrapping;
 import org.quorate.protocol.scheme.BallotScheme;
 
 class WrappingTest {
-  private final Attempt attempt = new Attempt(1);
+  private final Sitting attempt = new Sitting(Sitting.NONE);
   private final Parameters parameters = attempt.manifest.parameters();
   private final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
   private final MaskJob job =
-      new MaskJob(1, Attempt.SEALER, attempt.opened.session().id(), key.wrapKey());
+      new MaskJob(1, Sitting.SEALER, attempt.opened.session().id(), key.wrapKey());
 
   @Test
   void aNoteOpensOnlyForItsAuthoritySessionAndKeys() {
-    byte[] wrapped = attempt.note(3, job).value();
+    byte[] wrapped = Sitting.note(3, job, mask -> mask);
     assertEquals(Set.of(3), unwrap(Map.of(3, wrapped, 4, wrapped)).keySet());
 
     WrapKey other = UnwrapKey.draw(1, Entropy.secure()).getFirst().wrapKey();
@@ -48,21 +51,21 @@ class WrappingTest {
         List.of(
             new MaskJob(0, job.sealer(), job.session(), own),
             new MaskJob(1, 5, job.session(), own),
-            new MaskJob(1, job.sealer(), new Attempt(1).opened.session().id(), own),
+            new MaskJob(1, job.sealer(), new Sitting(Sitting.NONE).opened.session().id(), own),
             new MaskJob(1, job.sealer(), job.session(), new WrapKey(other.group(), own.kem())),
             new MaskJob(1, job.sealer(), job.session(), new WrapKey(own.group(), other.kem())))) {
-      assertEquals(Map.of(), unwrap(Map.of(3, attempt.note(3, changed).value())));
+      assertEquals(Map.of(), unwrap(Map.of(3, Sitting.note(3, changed, mask -> mask))));
     }
     for (int at = 0; at < wrapped.length; at += 13) {
-      assertEquals(Map.of(), unwrap(Map.of(3, Fixtures.flipped(wrapped, at))));
+      assertEquals(Map.of(), unwrap(Map.of(3, flipped(wrapped, at))));
       assertEquals(Map.of(), unwrap(Map.of(3, Arrays.copyOf(wrapped, at))));
     }
   }
 
   @Test
   void aReplayedJobGetsANewSerialAndANewKey() {
-    byte[] first = attempt.note(3, job).value();
-    byte[] second = attempt.note(3, job).value();
+    byte[] first = Sitting.note(3, job, mask -> mask);
+    byte[] second = Sitting.note(3, job, mask -> mask);
     assertFalse(Arrays.equals(first, 0, Sizes.SERIAL, second, 0, Sizes.SERIAL));
     Wrapping wrapping = key.wrapping(attempt.manifest, job, 3, first);
     assertThrows(IllegalArgumentException.class, () -> wrapping.unwrap(second));
@@ -70,7 +73,7 @@ class WrappingTest {
 
   @Test
   void sessionsOpenedInOneBatchEachHaveTheirOwnK() {
-    Authentic open = attempt.authentic(Attempt.SEALER, attempt.openRequest).value();
+    Authentic open = Sitting.authentic(attempt.openRequest);
     var sessions = attempt.sealer.open(Collections.nCopies(40, open));
     assertEquals(
         40,
@@ -82,7 +85,7 @@ class WrappingTest {
 
   @Test
   void nothingThatIsSignedChangesWhenSheWrapsAnotherMaskUnderOtherKeys() {
-    byte[] wrapped = attempt.note(3, job).value();
+    byte[] wrapped = Sitting.note(3, job, mask -> mask);
     Wrapping wrapping = key.wrapping(attempt.manifest, job, 3, wrapped);
     assertArrayEquals(wrapped, wrapping.wrapInstead(wrapping.unwrap(wrapped)));
 
@@ -99,7 +102,8 @@ class WrappingTest {
     byte[] note = unwrap(Map.of(3, wrapping.wrapInstead(Unwrapped.note(forged).encode()))).get(3);
     assertArrayEquals(forged.encode(), MaskNote.decode(parameters, note).mask());
     // The slot's signature holds with no wrapping at all, so it covers none of her keys.
-    assertEquals(List.of(), attempt.take(3, forged));
+    attempt.masks.put(3, forged);
+    assertEquals(List.of(), attempt.takeMasks());
   }
 
   @Test
@@ -120,17 +124,40 @@ class WrappingTest {
 
   @Test
   void noOrderMakesARelayCarryAnUnwrappedMask() {
-    assertTrue(reads(Attempt.SEALER, new MaskOrder(List.of(1, 3), key.wrapKey())));
-    assertFalse(reads(Attempt.SEALER, new MaskOrder(List.of(1, 3), null)));
+    assertTrue(reads(Sitting.SEALER, new MaskOrder(List.of(1, 3), key.wrapKey())));
+    assertFalse(reads(Sitting.SEALER, new MaskOrder(List.of(1, 3), null)));
     assertTrue(reads(3, new MaskOrder(List.of(1, 3), key.wrapKey())));
     assertFalse(reads(3, new MaskOrder(List.of(1), null)));
+  }
+
+  @Test
+  void aRequestIsSignedWholeAndForOneRecipient() {
+    Map<Integer, MaskOrder> order = Map.of(3, new MaskOrder(List.of(3), key.wrapKey()));
+    byte[] request = attempt.step(attempt.voter::requestMasks, order).value().get(3);
+    assertEquals(1, Sitting.authentic(request).request().member());
+    assertEquals(
+        Refusal.UNAUTHENTICATED,
+        new Authenticator(attempt.manifest, 4, attempt.election)
+            .authenticate(List.of(CastingRequest.decode(parameters, request)))
+            .getFirst()
+            .refusal());
+    for (int at = 0; at < request.length; at++) {
+      byte[] changed = flipped(request, at);
+      assertThrows(IllegalArgumentException.class, () -> Sitting.authentic(changed), "byte " + at);
+    }
+  }
+
+  private static byte[] flipped(byte[] bytes, int index) {
+    byte[] changed = bytes.clone();
+    changed[index] ^= 1;
+    return changed;
   }
 
   private boolean reads(int recipient, MaskOrder order) {
     byte[] request =
         attempt.step(attempt.voter::requestMasks, Map.of(recipient, order)).value().get(recipient);
     try {
-      return MaskRequest.of(parameters, attempt.decode(request))
+      return MaskRequest.of(parameters, CastingRequest.decode(parameters, request))
           .order()
           .wanted()
           .equals(order.wanted());
