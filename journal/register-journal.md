@@ -46,6 +46,7 @@ One hole is left, and the model excludes it: a disk is emptied and refilled duri
 
 The three searches keep the property in 893,367, 1,628,343 and 464,647 states, and each of nine planted faults breaks it.
 Of the seeded test's planted faults, "all seven lie at random" was never caught in 20 seeds, since random liars do not agree. "All seven go back together" took its place.
+Three faults were also put into the code itself. The seeded test caught an append of an older term at once. It missed both adopting the longest chain and trusting an adopted chain, which need a tail that grows at one authority over several failed claims. `JournalWriterTest` now plays that course.
 
 ## The order of the log
 

@@ -10,16 +10,20 @@ import static org.quorate.client.journal.Registrars.line;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.client.journal.Registrars.File;
 import org.quorate.lab.fixture.MemoryJournals;
+import org.quorate.net.Unreachable;
 import org.quorate.protocol.journal.Contents;
 import org.quorate.protocol.journal.JournalRequest;
 import org.quorate.protocol.journal.TermClaim;
@@ -139,6 +143,65 @@ class JournalWriterTest {
     wrote(new File(), "another");
     assertThrows(JournalWriter.Diverged.class, writer::claim);
     assertEquals(List.of("one", "two"), file.lines());
+  }
+
+  /** From now on only these authorities get more than one message. */
+  private void cutOffAfterTheClaimAllBut(Set<Integer> reached) {
+    Set<Integer> asked = new HashSet<>();
+    authorities.intercept(
+        (j, deliver) ->
+            asked.add(j) || reached.contains(j)
+                ? deliver.get()
+                : CompletableFuture.failedFuture(new Unreachable("cut off", true)));
+  }
+
+  @Test
+  void aLongTailThatWasNeverStoredReachesNoFileAndLosesToALaterTerm() throws IOException {
+    wrote(file);
+    for (int i = 0; i < 4; i++) {
+      now = now.plusSeconds(60);
+      cutOffAfterTheClaimAllBut(Set.of(7));
+      assertThrows(JournalWriter.Unavailable.class, () -> wrote(file));
+    }
+    assertEquals(5, authorities.state(7, 1).size());
+    assertEquals(1, file.size());
+    authorities.intercept((_, deliver) -> deliver.get());
+    authorities.stop(7);
+    wrote(file, "one");
+    authorities.start(7);
+
+    File fresh = new File();
+    wrote(fresh);
+    assertEquals(List.of("one"), fresh.lines());
+  }
+
+  @Test
+  void emptiedAuthoritiesDoNotHelpToBeginATerm() throws IOException {
+    wrote(file, "one");
+    numbers(5, 7).forEach(authorities::empty);
+    cutOffAfterTheClaimAllBut(Set.of(1, 5, 6, 7));
+
+    assertThrows(JournalWriter.Unavailable.class, () -> wrote(file));
+    assertFalse(authorities.state(5, 1).isWitness());
+  }
+
+  @Test
+  void aClaimWaitsForSlowAuthoritiesWhichMayKnowMore() throws IOException {
+    JournalWriter writer = wrote(file);
+    Runnable goBack = authorities.snapshot(4);
+    numbers(5, 7).forEach(authorities::stop);
+    writer.append(line("one"));
+    numbers(5, 7).forEach(authorities::start);
+    goBack.run();
+    Executor later = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
+    authorities.intercept(
+        (j, deliver) ->
+            j > 3 ? deliver.get() : deliver.get().thenApplyAsync(reply -> reply, later));
+
+    now = now.plusSeconds(60);
+    File fresh = new File();
+    wrote(fresh);
+    assertEquals(List.of("one"), fresh.lines());
   }
 
   @Test
