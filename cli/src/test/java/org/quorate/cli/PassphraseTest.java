@@ -110,11 +110,14 @@ class PassphraseTest {
   @Test
   void aLockedRegisterOfAnEarlierReleaseStaysLocked() throws Exception {
     Path frozen = Path.of("../testdata/vectors/registrars");
-    Files.copy(frozen.resolve("election/manifest"), dir.resolve("manifest"));
+    Files.copy(
+        frozen.resolve("election/manifest"),
+        Files.createDirectory(dir.resolve("election")).resolve("manifest"));
     Path secret = Files.copy(frozen.resolve("register-locked-by-0.5.0"), dir.resolve("secret"));
     Files.setPosixFilePermissions(secret, PosixFilePermissions.fromString("rw-------"));
     Files.writeString(dir.resolve("calls.csv"), "id\n007\n");
-    String convert = "roll convert calls.csv --id-column id --election . --secret secret --out ";
+    String convert =
+        "roll convert calls.csv --id-column id --election election --secret secret --out ";
     assertHolds("passphrase is wrong", run(1, "another long phrase", "", convert + "1.csv"));
     assertEquals(-1, Files.mismatch(frozen.resolve("register-locked-by-0.5.0"), secret));
     assertHolds("a newer format", run(0, "for tests only", "", convert + "1.csv"));
