@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.organiser.Database;
 
 class MemberSearchTest {
-  private static final Comparator<Holder> BY_CODE = Comparator.comparing(Holder::index);
+  private static final Comparator<Holder> BY_CODE = Comparator.comparingInt(Holder::index);
 
   private final Random random = new Random(7);
 
@@ -78,6 +78,7 @@ class MemberSearchTest {
           Di O´Dale    | O'Dale    | true  | true
           Di O´Dale    | odale     | true  | true
           Di ODale     | O Dale    | true  | true
+          ʿAli Said    | ali said  | true  | true
           Alan Davies  | ada       | false | false
           Di Tisdale   | dale      | false | false
           Léa Lebœuf   | Leboeuf   | true  | true
