@@ -37,6 +37,7 @@ The design was Raft's log with the registrar as leader. These points were added 
 |---|---|
 | **An emptied store is refilled only after the witnesses have stored the term's first transaction.** The first code sent to all at once. A paused writer could then make a quorum with a store that had forgotten a later term. | While writing the model. Spin shows it in 9,007 states (`REFILLS_FIRST`). |
 | **The first claim needs no witness among the answers, or every answer.** The first code began a journal whenever the register and the newest chain in sight were empty. Three stores that had only the first, empty transaction, one emptied store, and an old backup began a second chain. | The seeded test, at its eighth seed, once it silenced those who knew most. With random silence it found nothing in 30 seeds. |
+| **A store that was put back from files is no witness.** The design took care of empty stores alone. With three authorities, one missed a correction, a second started on an old copy of its folder, the third was down, and an old register went on without it. | A model as an outside checker, on the real programs. The store now has a sequencer's stamp. |
 | A reader claims no term if a quorum agrees. Otherwise two desks append empty transactions at each other for ever. They must agree in the transaction's own term, as in Raft's figure 8. | The need, by reading. The condition is the planted fault `READS_ANY_TERM`, which takes four terms. |
 | A term is the time with random bits. A counter shows the signed claim when it refuses. | With a liar, two processes could be granted one number. A liar could also name a huge one. |
 | Each request is signed for one authority. | Otherwise a liar could replay an old term to an emptied store, and make it a witness. |

@@ -139,6 +139,33 @@ class JournalRoutesTest {
   }
 
   @Test
+  void aStoreThatIsPutBackFromACopyKeepsItsChainAndIsNoWitness() throws Exception {
+    Transaction first = after(null, 5, revocation());
+    Transaction second = after(first, 5, Contents.NONE);
+    claim(5);
+    ask(append(5, first));
+    copy(file.getParent(), folder.resolve("backup"));
+    ask(append(5, second));
+    node.close();
+    copy(folder.resolve("backup"), file.getParent());
+    start();
+
+    assertFalse(ask(new JournalRequest.Read(0)).isWitness());
+    restart();
+    assertEquals(1, ask(new JournalRequest.Read(1)).transactions().size());
+    assertEquals(Result.UNCLAIMED, ask(append(5, second)).result());
+    claim(6);
+    assertTrue(ask(append(6, second, after(second, 6, Contents.NONE))).isWitness());
+    restart();
+    assertTrue(ask(new JournalRequest.Read(0)).isWitness());
+  }
+
+  private static void copy(Path from, Path to) throws Exception {
+    assertEquals(
+        0, new ProcessBuilder("cp", "-aT", from.toString(), to.toString()).start().waitFor());
+  }
+
+  @Test
   void aFullStoreRefusesMoreAndStillGivesWhatItHas() {
     Contents longest = new Contents(List.of(), List.of(), new byte[Contents.MAX_BYTES]);
     claim(5);

@@ -9,6 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.FolderStamp;
 import org.quorate.base.PendingFile;
 import org.quorate.base.RecordLog;
 import org.quorate.protocol.definition.Manifest;
@@ -20,17 +21,23 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One registrar's journal, in a counter's data folder. A file that is damaged is emptied, since an
- * empty store is no witness and her next claim refills it. After a failure the file is read anew.
- * Thread-safe.
+ * empty store is no witness and her next claim refills it. One that was put back from files is no
+ * witness either. After a failure the file is read anew. Thread-safe.
  */
 final class JournalStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JournalStore.class);
 
-  private record Opened(JournalKeeper keeper, RecordLog log) implements JournalKeeper.Records {
+  private record Opened(JournalKeeper keeper, RecordLog log, FolderStamp stamp)
+      implements JournalKeeper.Records {
     @Override
     public long[] append(List<byte[]> records) {
       long[] places = log.append(records);
       log.sync();
+      try {
+        stamp.renew(log.size());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
       return places;
     }
 
@@ -96,7 +103,13 @@ final class JournalStore implements AutoCloseable {
     }
     if (opened == null) {
       try {
-        opened = read(new FolderDisk(folder));
+        FolderStamp stamp = new FolderStamp(folder, name + ".stamp");
+        boolean isCopy = stamp.showsCopy();
+        opened = read(new FolderDisk(folder), stamp);
+        if (isCopy) {
+          LOG.warn("{} is a copy. It counts again once the registrar has refilled it.", folder);
+          opened.keeper().wasCopied(opened);
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
@@ -104,21 +117,22 @@ final class JournalStore implements AutoCloseable {
     return opened;
   }
 
-  private Opened read(FolderDisk disk) {
+  private Opened read(FolderDisk disk, FolderStamp stamp) {
     String title = "quorate/journal/1 " + manifest.idHex() + " " + name;
     long room = JournalKeeper.room(manifest.definition());
     JournalKeeper keeper = new JournalKeeper(room);
     try {
       RecordLog log = RecordLog.open(disk, name, title, keeper::replay);
       if (!log.isDamaged()) {
-        return new Opened(keeper, log);
+        return new Opened(keeper, log, stamp);
       }
       log.close();
     } catch (IllegalArgumentException brokenChain) {
       // The same damage, met sooner.
     }
     LOG.warn("{} is damaged, and is emptied. The registrar refills it.", folder.resolve(name));
-    return new Opened(new JournalKeeper(room), RecordLog.rewrite(disk, name, title, List.of()));
+    return new Opened(
+        new JournalKeeper(room), RecordLog.rewrite(disk, name, title, List.of()), stamp);
   }
 
   private void forget() {

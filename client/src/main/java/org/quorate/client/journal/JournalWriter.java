@@ -221,6 +221,7 @@ public final class JournalWriter implements AutoCloseable {
         .filter(
             end ->
                 replies.stream()
+                        .filter(JournalReply::isWitness)
                         .filter(one -> one.term() == end.term() && JournalCalls.endsAt(one, end))
                         .count()
                     >= quorum);

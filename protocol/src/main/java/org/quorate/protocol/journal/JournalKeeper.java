@@ -1,6 +1,9 @@
 package org.quorate.protocol.journal;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +22,18 @@ import org.quorate.tlog.Hash;
  *   <li>A term is granted once, and only if it is above every term granted before.
  *   <li>An append is taken only in the granted term or a later one, and only where it continues the
  *       chain. It replaces a tail that differs, and never one that agrees.
- *   <li>A store that began empty takes an append only in a term that it has granted. It is no
- *       witness until it holds a transaction of that term, and so all that was stored before.
+ *   <li>A store that began empty, or is a copy, takes an append only in a term that it has granted
+ *       since. It is no witness until it holds a transaction of that term, and so all that was
+ *       stored before.
  *   <li>Every change is synced before it is answered.
  * </ol>
  *
  * <p>It has no clock, thread or file, and is not thread-safe.
  */
 public final class JournalKeeper {
+  /** The record that says that those before it may be an old copy. */
+  private static final byte[] COPIED = "copied".getBytes(US_ASCII);
+
   private static final long LEAST_ROOM = 64L << 20;
   private static final long ROOM_PER_ROLL_ENTRY = 1024;
 
@@ -45,6 +52,7 @@ public final class JournalKeeper {
   private @Nullable TermClaim granted;
   private @Nullable TransactionHeader last;
   private boolean isWitness;
+  private boolean awaitsClaim;
   private boolean amends;
   private long used;
 
@@ -69,7 +77,13 @@ public final class JournalKeeper {
   /** Takes back a record that it wrote, or throws IllegalArgumentException. */
   public void replay(byte[] record, long place) {
     used += record.length;
+    if (Arrays.equals(record, COPIED)) {
+      isWitness = false;
+      awaitsClaim = true;
+      return;
+    }
     if (Format.JOURNAL_TERM.begins(record)) {
+      awaitsClaim = false;
       granted = TermClaim.decode(record);
       return;
     }
@@ -81,6 +95,11 @@ public final class JournalKeeper {
     last = header;
     isWitness |= header.term() == term();
     amends |= !transaction.entries().isEmpty();
+  }
+
+  /** Notes that its records are from a copy, and so may lack what it has confirmed. */
+  public void wasCopied(Records records) {
+    replay(COPIED, records.append(List.of(COPIED))[0]);
   }
 
   /** Whether it has ever been given an amendment, which a board may then have logged. */
@@ -118,7 +137,7 @@ public final class JournalKeeper {
     if (term < term()) {
       return Result.SUPERSEDED;
     }
-    if (term > term() && !isWitness) {
+    if (awaitsClaim || (term > term() && !isWitness)) {
       return Result.UNCLAIMED;
     }
     if (!continuesChain(append.transactions().getFirst().header())) {

@@ -28,7 +28,7 @@ public record JournalReply(
     SUPERSEDED,
     /** Its chain lacks the transaction that these follow. */
     GAP,
-    /** It has no journal, and has not granted this term. */
+    /** It is no witness, and needs a new claim. */
     UNCLAIMED
   }
 

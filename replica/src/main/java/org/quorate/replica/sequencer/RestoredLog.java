@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.FolderStamp;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Digest;
 import org.quorate.protocol.entries.LogRule;

@@ -17,6 +17,7 @@ import java.util.function.Consumer;
 import org.quorate.base.Disk;
 import org.quorate.base.DiskWatch;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.FolderStamp;
 import org.quorate.base.RepeatedTask;
 import org.quorate.base.Require;
 import org.quorate.consensus.Membership;

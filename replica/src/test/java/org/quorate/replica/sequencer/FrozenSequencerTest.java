@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Disk;
 import org.quorate.base.FolderDisk;
+import org.quorate.base.FolderStamp;
 import org.quorate.consensus.Block;
 import org.quorate.consensus.BlockId;
 import org.quorate.consensus.Digest;

@@ -1,4 +1,4 @@
-package org.quorate.replica.sequencer;
+package org.quorate.base;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,10 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.quorate.base.BirthTime;
-import org.quorate.base.FolderDisk;
-import org.quorate.base.Ownership;
-import org.quorate.base.PendingFile;
 
 /**
  * Tells a folder that was put back from files. The stamp is a file that states its own {@link
@@ -21,7 +17,7 @@ import org.quorate.base.PendingFile;
  * A hard link shares the birth time, so a stamp that has one is falsified once it has been
  * replaced.
  */
-final class FolderStamp {
+public final class FolderStamp {
   /** The time is there twice, so that a damaged stamp is not taken for a copied one. */
   private static final Pattern FORMAT = Pattern.compile("quorate/stamp/1 (-?[0-9]+) \\1\n");
 
@@ -29,13 +25,18 @@ final class FolderStamp {
   private final Path file;
   private long stampedSize = -1;
 
-  FolderStamp(Path folder) {
+  public FolderStamp(Path folder) {
+    this(folder, "stamp");
+  }
+
+  /** For one of several logs in a folder. */
+  public FolderStamp(Path folder, String name) {
     this.folder = folder;
-    this.file = folder.resolve("stamp");
+    this.file = folder.resolve(name);
   }
 
   /** False if there is no whole stamp, as in a new folder, or one of release 0.3.0. */
-  boolean showsCopy() throws IOException {
+  public boolean showsCopy() throws IOException {
     if (!Files.exists(file)) {
       return false;
     }
@@ -44,11 +45,11 @@ final class FolderStamp {
   }
 
   /** Stamps the folder, unless it was stamped at this size of the log. */
-  synchronized void renew(long logSize) throws IOException {
+  public synchronized void renew(long logSize) throws IOException {
     if (logSize == stampedSize) {
       return;
     }
-    Path next = folder.resolve("stamp.next");
+    Path next = folder.resolve(file.getFileName() + ".next");
     Files.deleteIfExists(next);
     Ownership.PUBLIC.create(next, file).close();
     BirthTime.state(next, FolderStamp::stating);
