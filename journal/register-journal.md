@@ -38,14 +38,15 @@ The design was Raft's log with the registrar as leader. These points were added 
 | **An emptied store is refilled only after the witnesses have stored the term's first transaction.** The first code sent to all at once. A paused writer could then make a quorum with a store that had forgotten a later term. | While writing the model. Spin shows it in 9,007 states (`REFILLS_FIRST`). |
 | **The first claim needs no witness among the answers, or every answer.** The first code began a journal whenever the register and the newest chain in sight were empty. Three stores that had only the first, empty transaction, one emptied store, and an old backup began a second chain. | The seeded test, at its eighth seed, once it silenced those who knew most. With random silence it found nothing in 30 seeds. |
 | **A store that was put back from files is no witness.** The design took care of empty stores alone. With three authorities, one missed a correction, a second started on an old copy of its folder, the third was down, and an old register went on without it. | A model as an outside checker, on the real programs. The store now has a sequencer's stamp. |
+| **A counter that is no witness catches up with the others.** The design left that to the registrar's next claim. So moving the authorities to new disks, one after another and with no change meanwhile, lost the whole journal while all were healthy. | The same checker. The search `JOURNAL_PEERS` covers it. |
 | A reader claims no term if a quorum agrees. Otherwise two desks append empty transactions at each other for ever. They must agree in the transaction's own term, as in Raft's figure 8. | The need, by reading. The condition is the planted fault `READS_ANY_TERM`, which takes four terms. |
 | A term is the time with random bits. A counter shows the signed claim when it refuses. | With a liar, two processes could be granted one number. A liar could also name a huge one. |
 | Each request is signed for one authority. | Otherwise a liar could replay an old term to an emptied store, and make it a witness. |
 | A witness takes a later term with the append. | Otherwise a counter that was down at the claim would stay behind until the desk restarts. |
 
-One hole is left, and the model excludes it: a disk is emptied and refilled during a single claim that it had granted, while three others are silent.
+One hole is left, and the model excludes it: a disk is emptied and refilled during a single claim that it had granted, while three others are silent. The same goes for one that is emptied, and catches up, during a single append that it had taken.
 
-The three searches keep the property in 893,367, 1,628,343 and 464,647 states, and each of nine planted faults breaks it.
+The first three searches keep the property in 893,367, 1,628,343 and 464,647 states, and each of ten planted faults breaks it.
 Of the seeded test's planted faults, "all seven lie at random" was never caught in 20 seeds, since random liars do not agree. "All seven go back together" took its place.
 Three faults were also put into the code itself. The seeded test caught an append of an older term at once. It missed both adopting the longest chain and trusting an adopted chain, which need a tail that grows at one authority over several failed claims. `JournalWriterTest` now plays that course.
 
@@ -74,6 +75,8 @@ B1300's page argued that a first late start and a second have the same bytes, so
 | Write a mark when the log begins | A lost disk loses the mark, which reads as "never began". So does a folder of 0.6.0. |
 | **Write a note at the signing, and delete it when the log begins** | Chosen. A lost disk then shows nothing. |
 | The same, valid wherever it is found | A backup of the keys' folder from just after the set-up brings the note back. So the note states its own birth time, as a sequencer's stamp does. |
+
+The first code asked the counters alone. The outside checker kept them down while servers gave a receipt, lost the board, and started the counters first: a second log began. So an authority's servers must answer too.
 
 Where the keys were copied to another machine, the note is not valid, and a missed opening needs `replica restore` with no copy. That is why a counter that runs before the opening writes a second note.
 

@@ -7,6 +7,8 @@
  *
  * JOURNAL: any authority may be silent, and LOSSES disks are emptied. One is not emptied while a writer
  * that it has answered has yet to store its first transaction.
+ * JOURNAL_PEERS: an emptied authority may also catch up with the others. It is not emptied while a writer
+ * counts on its answer to an append either.
  * JOURNAL_LIAR: authority 0 lies or is put back from snapshots, and the others answer each claim.
  *
  * -D picks at most one planted fault (FAULT_*). With a fault, ONLY names the one property that is checked.
@@ -133,7 +135,22 @@ inline keep(c) {
   :: d_step { phase[t] == WRITING && two(acks[t]) && size(chain[t]) < LONGEST -> \
        keep(chain[t]); extend(t) }
 
+#ifdef JOURNAL_PEERS
+#define awaits(t, a) ((phase[t] != WRITING && (grants[t] >> a & 1)) || ((acks[t] >> a & 1) && !two(acks[t])))
+#else
 #define awaits(t, a) (phase[t] != WRITING && (grants[t] >> a & 1))
+#endif
+
+#ifdef FAULT_CATCHES_UP_WITH_ONE
+#define TAKE(a, b) skip
+#else
+#define TAKE(a, b) NEWER(a, b)
+#endif
+#define NEWER(a, b) \
+  granted[a] = (granted[b] > granted[a] -> granted[b] : granted[a]); \
+  held[a] = (rank(held[b]) > rank(held[a]) -> held[b] : held[a])
+#define CATCH_UP(a, b, c) :: d_step { witnesses == 7 - (1 << a) -> NEWER(a, b); TAKE(a, c); witnesses = 7 }
+
 #define EMPTY(a) \
   :: d_step { losses < LOSSES && !awaits(1, a) && !awaits(2, a) && !awaits(3, a) -> \
        losses++; granted[a] = 0; held[a] = 0; witnesses = witnesses & ~(1 << a) }
@@ -149,6 +166,9 @@ active proctype journal() {
 #endif
   EMPTY(0) EMPTY(1) EMPTY(2)
   READ(0, 1) READ(0, 2) READ(1, 2)
+#ifdef JOURNAL_PEERS
+  CATCH_UP(0, 1, 2) CATCH_UP(1, 2, 0) CATCH_UP(2, 0, 1)
+#endif
 #ifdef JOURNAL_LIAR
   /* From there, old appends give it any chain that was ever sent. */
   :: d_step { granted[0] = 0; held[0] = 0 }

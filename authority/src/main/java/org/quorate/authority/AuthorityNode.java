@@ -12,6 +12,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -82,6 +83,9 @@ public final class AuthorityNode implements AutoCloseable {
    * one more for each this many entries that it is behind.
    */
   private static final int BACKLOG_PER_CORE = 4096;
+
+  /** How often a counter that lacks a registrar's journal asks the others for it. */
+  private static final Duration JOURNALS_EVERY = Duration.ofSeconds(5);
 
   /** Above this share of its cores, members' requests queue in a process. */
   private static final double CROWDED_CPU = 0.75;
@@ -370,6 +374,7 @@ public final class AuthorityNode implements AutoCloseable {
         HealthChecks.of(
             () -> network.place(address, self.keys().tls()), config.certificate(), board, metrics);
     Supplier<Health> shards = elsewhere == null ? watchShards() : () -> Health.READY;
+    JournalRoutes journals = elsewhere == null ? own(new JournalRoutes(self, counterFiles)) : null;
     Supplier<Health> around =
         () ->
             outside
@@ -377,19 +382,30 @@ public final class AuthorityNode implements AutoCloseable {
                 .and(files.health())
                 .and(space.health())
                 .and(keys.health())
-                .and(shards.get());
+                .and(shards.get())
+                .and(journals == null ? Health.READY : journals.health());
     Supplier<Health> counting;
-    if (elsewhere == null) {
+    if (journals != null) {
       Counter counter = own(newCounter(counterFiles, metrics, casting));
+
       counter.addTo(routes, metrics, around);
       new RestoredRounds(self.manifest(), data).addTo(routes);
-      own(new JournalRoutes(self, counterFiles)).addTo(routes);
+      journals.addTo(routes);
+      own(
+          new RepeatedTask(
+              "catch-up-journals",
+              Duration.ZERO,
+              () -> {
+                journals.catchUp(network);
+                Thread.sleep(JOURNALS_EVERY);
+              },
+              failure -> LOG.warn("it no longer fetches the register's journal", failure)));
       hours.counterFound(counter.countedDeadline().deadline());
       counter.start();
       counting = () -> counter.status().health();
     } else {
       routes.post(Shard.PATH, newShard().refusingOthers());
-      counting = elsewhere;
+      counting = Objects.requireNonNull(elsewhere);
     }
     HaltGate gate = new HaltGate(counting);
     Supplier<Health> health =

@@ -180,12 +180,16 @@ class JournalRoutesTest {
   }
 
   @Test
-  void onlyAReplicaReadsWithNoSignature() {
+  void onlyANodeReadsWithNoSignature() {
     byte[] read = JournalRequest.unsigned(1, new JournalRequest.Read(1));
     Map<Pin, Integer> statuses =
         Map.of(
-            Pin.of(fixture.definition.replica(2).pin()), 200,
-            Pin.of(fixture.definition.authority(2).pin()), 422);
+            Pin.of(fixture.definition.replica(2).pin()),
+            200,
+            Pin.of(fixture.definition.authority(2).pin()),
+            200,
+            Pin.of(new byte[32]),
+            422);
 
     statuses.forEach(
         (pin, status) -> {

@@ -6,11 +6,22 @@ import static org.quorate.cli.SmallElection.SITE;
 import static org.quorate.cli.SmallElection.assertHolds;
 import static org.quorate.cli.SmallElection.codesIn;
 
+import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.base.Futures;
+import org.quorate.base.testing.Eventually;
+import org.quorate.client.addresses.Endpoints;
+import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
+import org.quorate.net.Endpoint;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.protocol.definition.Definition;
 
 /** A board is restored from a copy that lacks the registrar's last amendments. */
 @Timeout(240)
@@ -92,6 +103,35 @@ class RestoredRollTest extends RestoreFixture {
     assertEquals(1, codesIn(roll(0, 1, rename)).size());
     assertEquals(2, small.states().revoked().cardinality());
     assertHolds("has not voted", roll(0, 0, "lookup", "N1"));
+  }
+
+  @Test
+  void theJournalOutlastsTheLossOfEveryAuthorityInTurn() throws Exception {
+    open(1, 10, "");
+    mirror("copy", 1);
+    backUp(1);
+    String hers = codesIn(roll(0, 1, "add", "N1", "--name=Newcomer", SITE)).getFirst();
+    lose(secret(1));
+    for (String authority : AUTHORITIES) {
+      loseMachines(authority);
+      Eventually.holds(authority + " is healthy", () -> isHealthy(authority));
+    }
+    loseDisksUnseen();
+
+    restoreAll(2, from("copy"));
+
+    assertHolds("Newcomer", roll(0, 0, "lookup", "N1"));
+    small.vote(0, hers);
+  }
+
+  private boolean isHealthy(String authority) throws IOException {
+    Definition definition = ElectionFolder.readManifest(small.election).definition();
+    Endpoint counter = Endpoints.counter(definition, 1 + List.of(AUTHORITIES).indexOf(authority));
+    Duration limit = Duration.ofSeconds(30);
+    try (Network network = HttpNetwork.client(1)) {
+      return Futures.awaitIo(network.send(counter, Request.get("/health"), limit), limit).status()
+          == 200;
+    }
   }
 
   /** B968: only a replica has seen the change, which came after the board had stopped once. */

@@ -8,10 +8,14 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Overloaded;
 import org.quorate.base.Require;
+import org.quorate.client.journal.JournalReader;
 import org.quorate.election.NotYetNote;
+import org.quorate.net.Health;
+import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -30,18 +34,22 @@ public final class JournalRoutes implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JournalRoutes.class);
   private static final Duration RETRY = Duration.ofSeconds(5);
 
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
   private final Authority self;
-  private final Set<Pin> replicas;
+  private final Set<Pin> nodes;
   private final List<JournalStore> stores;
   private final NotYetNotes notYet;
+  private volatile boolean hasAsked;
 
   /** It opens no file until it is asked. */
   public JournalRoutes(Authority self, CounterFiles files) {
     this.self = self;
     notYet = files.notYet();
-    replicas =
-        self.definition().replicas().stream()
-            .map(replica -> Pin.of(replica.pin()))
+    nodes =
+        Stream.concat(
+                self.definition().replicas().stream().map(one -> Pin.of(one.pin())),
+                self.definition().authorities().stream().map(one -> Pin.of(one.pin())))
             .collect(Collectors.toSet());
     stores =
         IntStream.rangeClosed(1, self.definition().registrars())
@@ -57,6 +65,30 @@ public final class JournalRoutes implements AutoCloseable {
     routes.get(
         NotYetNote.NO_LOG_PATH,
         _ -> CompletableFuture.supplyAsync(this::showNoLog, Thread::startVirtualThread));
+  }
+
+  /** Fills each store that is no witness from the other counters, if it can. For one thread. */
+  public void catchUp(Network network) {
+    try {
+      for (int k = 1; k <= stores.size() && self.definition().makesBallots(); k++) {
+        JournalStore store = stores.get(k - 1);
+        if (!store.answer(new JournalRequest.Read(0)).isWitness()) {
+          JournalAuthor author = JournalAuthor.of(self.manifest(), self.election(), k);
+          new JournalReader(author, network, PATIENCE).askOthers().ifPresent(store::catchUp);
+          noteAmendments(List.of(store));
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("it cannot fetch the register's journal just now: {}", e.toString());
+    }
+    hasAsked = true;
+  }
+
+  /** An operator who moves one authority after another waits for this. */
+  public Health health() {
+    return hasAsked || stores.isEmpty()
+        ? Health.READY
+        : Health.starting("it is asking the other authorities for the register's journal");
   }
 
   private Response showNoLog() {
@@ -86,7 +118,7 @@ public final class JournalRoutes implements AutoCloseable {
           JournalRequest.decode(
               JournalAuthor.of(self.manifest(), self.election(), registrar),
               self.number(),
-              replicas.contains(request.caller().pin()),
+              nodes.contains(request.caller().pin()),
               request.body());
       JournalStore store = stores.get(registrar - 1);
       JournalReply reply = store.answer(asked);

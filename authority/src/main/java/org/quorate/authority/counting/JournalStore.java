@@ -12,6 +12,7 @@ import org.quorate.base.FolderDisk;
 import org.quorate.base.FolderStamp;
 import org.quorate.base.PendingFile;
 import org.quorate.base.RecordLog;
+import org.quorate.client.journal.JournalReader;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.journal.JournalKeeper;
 import org.quorate.protocol.journal.JournalReply;
@@ -21,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One registrar's journal, in a counter's data folder. A file that is damaged is emptied, since an
- * empty store is no witness and her next claim refills it. One that was put back from files is no
- * witness either. After a failure the file is read anew. Thread-safe.
+ * empty store is no witness and is filled again. One that was put back from files is no witness
+ * either. After a failure the file is read anew. Thread-safe.
  */
 final class JournalStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(JournalStore.class);
@@ -78,6 +79,16 @@ final class JournalStore implements AutoCloseable {
     return locked(() -> open().keeper().hasAmendments());
   }
 
+  /** As {@link JournalKeeper#catchUp}. Throws UncheckedIOException if the disk fails. */
+  void catchUp(JournalReader.Others others) {
+    locked(
+        () -> {
+          Opened store = open();
+          store.keeper().catchUp(others.latest(), others.chain(), store);
+          return store;
+        });
+  }
+
   /** Deletes the file of a store that is not in use. */
   void delete() throws IOException {
     if (Files.deleteIfExists(folder.resolve(name))) {
@@ -107,7 +118,7 @@ final class JournalStore implements AutoCloseable {
         boolean isCopy = stamp.showsCopy();
         opened = read(new FolderDisk(folder), stamp);
         if (isCopy) {
-          LOG.warn("{} is a copy. It counts again once the registrar has refilled it.", folder);
+          LOG.warn("{} is a copy.  It counts again once it has caught up.", folder);
           opened.keeper().wasCopied(opened);
         }
       } catch (IOException e) {
@@ -130,7 +141,9 @@ final class JournalStore implements AutoCloseable {
     } catch (IllegalArgumentException brokenChain) {
       // The same damage, met sooner.
     }
-    LOG.warn("{} is damaged, and is emptied. The registrar refills it.", folder.resolve(name));
+    LOG.warn(
+        "{} is damaged, and is emptied.  It is filled again from the others.",
+        folder.resolve(name));
     return new Opened(
         new JournalKeeper(room), RecordLog.rewrite(disk, name, title, List.of()), stamp);
   }

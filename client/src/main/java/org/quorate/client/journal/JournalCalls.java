@@ -107,6 +107,10 @@ record JournalCalls(
         .max(TransactionHeader.NEWEST_LAST);
   }
 
+  static long witnesses(Collection<JournalReply> replies) {
+    return replies.stream().filter(JournalReply::isWitness).count();
+  }
+
   static boolean endsAt(JournalReply reply, TransactionHeader end) {
     return reply.last().filter(last -> last.hash().equals(end.hash())).isPresent();
   }

@@ -2,6 +2,7 @@ package org.quorate.client.journal;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,21 +17,23 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.journal.JournalAuthor;
+import org.quorate.protocol.journal.JournalKeeper;
 import org.quorate.protocol.journal.JournalReply;
 import org.quorate.protocol.journal.JournalRequest;
+import org.quorate.protocol.journal.TermClaim;
 import org.quorate.protocol.journal.Transaction;
 import org.quorate.protocol.journal.TransactionHeader;
 
 /**
- * Reads the amendments in one registrar's journal, for a replica. The caller puts the {@link
- * #question} to each counter, and so decides whom to wait for. Not thread-safe.
+ * Reads one registrar's journal, for a node. A restore puts the {@link #question} to each counter,
+ * and so decides whom to wait for. Not thread-safe.
  */
 public final class JournalReader {
   private final JournalCalls calls;
   private final SortedMap<Integer, JournalReply> replies = new TreeMap<>();
   private final Set<Integer> neverStoredOne = new HashSet<>();
 
-  /** The network must present a replica's TLS key. */
+  /** The network must present a node's TLS key. */
   public JournalReader(JournalAuthor author, Network network, Duration patience) {
     calls =
         new JournalCalls(
@@ -61,12 +64,42 @@ public final class JournalReader {
 
   /** The entries of the newest chain that an authority gives, less the refused, in their order. */
   public List<byte[]> amendments() throws IOException {
+    return fold(newestChain());
+  }
+
+  /** What a counter that is no witness takes from the others. */
+  public record Others(TermClaim latest, List<Transaction> chain) {}
+
+  /**
+   * Asks every counter. It is empty unless enough witnesses answer, of which the caller is none.
+   */
+  public Optional<Others> askOthers() throws IOException {
+    int needed = JournalKeeper.toCatchUp(calls.definition());
+    replies.putAll(
+        calls.askAll(
+            new JournalRequest.Read(0),
+            some -> JournalCalls.witnesses(some) >= needed,
+            _ -> false));
+    if (JournalCalls.witnesses(replies.values()) < needed) {
+      return Optional.empty();
+    }
+    Optional<TermClaim> latest =
+        replies.values().stream()
+            .flatMap(one -> one.claim().stream())
+            .max(Comparator.comparingLong(TermClaim::term));
+    List<Transaction> chain = newestChain();
+    return latest
+        .filter(_ -> !chain.isEmpty() && JournalCalls.witnesses(replies.values()) >= needed)
+        .map(claim -> new Others(claim, chain));
+  }
+
+  private List<Transaction> newestChain() throws IOException {
     for (Optional<TransactionHeader> end = JournalCalls.newest(replies.values());
         end.isPresent();
         end = JournalCalls.newest(replies.values())) {
       Optional<List<Transaction>> chain = calls.fetch(1, end.get(), replies);
       if (chain.isPresent()) {
-        return fold(chain.get());
+        return chain.get();
       }
     }
     return List.of();

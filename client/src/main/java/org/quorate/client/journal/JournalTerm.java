@@ -81,7 +81,7 @@ final class JournalTerm {
     this.claim = claim;
     this.chain = chain;
     this.size = size;
-    long witnesses = grants.values().stream().filter(JournalReply::isWitness).count();
+    long witnesses = JournalCalls.witnesses(grants.values());
     boolean witnessesSuffice = witnesses >= JournalKeeper.quorum(calls.definition());
     for (int j = 1; j <= calls.authorities(); j++) {
       JournalReply grant = grants.get(j);

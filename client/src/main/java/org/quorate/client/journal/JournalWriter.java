@@ -265,11 +265,7 @@ public final class JournalWriter implements AutoCloseable {
   }
 
   private boolean isEnough(Collection<JournalReply> replies) {
-    return witnesses(replies) >= quorum;
-  }
-
-  private static long witnesses(Collection<JournalReply> replies) {
-    return replies.stream().filter(JournalReply::isWitness).count();
+    return JournalCalls.witnesses(replies) >= quorum;
   }
 
   /** What the newest chain has after the cache. */
@@ -292,7 +288,7 @@ public final class JournalWriter implements AutoCloseable {
     } else if (!isEnough(grants.values()) && !hasNotBegun(grants.values(), rest.get())) {
       throw new JournalLost(
           "Only %d of the authorities that answered have the register's journal, and %d must."
-              .formatted(witnesses(grants.values()), quorum));
+              .formatted(JournalCalls.witnesses(grants.values()), quorum));
     }
     return rest.get();
   }
@@ -302,7 +298,7 @@ public final class JournalWriter implements AutoCloseable {
       throws IOException {
     return cache.size() == 0
         && chain.stream().allMatch(Transaction::isEmpty)
-        && (witnesses(grants) == 0 || grants.size() == calls.authorities());
+        && (JournalCalls.witnesses(grants) == 0 || grants.size() == calls.authorities());
   }
 
   private boolean isBehindCache(Optional<TransactionHeader> end) throws IOException {

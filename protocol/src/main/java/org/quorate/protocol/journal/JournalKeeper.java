@@ -24,7 +24,7 @@ import org.quorate.tlog.Hash;
  *       chain. It replaces a tail that differs, and never one that agrees.
  *   <li>A store that began empty, or is a copy, takes an append only in a term that it has granted
  *       since. It is no witness until it holds a transaction of that term, and so all that was
- *       stored before.
+ *       stored before, or has caught up with the others.
  *   <li>Every change is synced before it is answered.
  * </ol>
  *
@@ -33,6 +33,9 @@ import org.quorate.tlog.Hash;
 public final class JournalKeeper {
   /** The record that says that those before it may be an old copy. */
   private static final byte[] COPIED = "copied".getBytes(US_ASCII);
+
+  /** The record that says that it has caught up with the other authorities. */
+  private static final byte[] CAUGHT_UP = "caught up".getBytes(US_ASCII);
 
   private static final long LEAST_ROOM = 64L << 20;
   private static final long ROOM_PER_ROLL_ENTRY = 1024;
@@ -77,9 +80,9 @@ public final class JournalKeeper {
   /** Takes back a record that it wrote, or throws IllegalArgumentException. */
   public void replay(byte[] record, long place) {
     used += record.length;
-    if (Arrays.equals(record, COPIED)) {
-      isWitness = false;
-      awaitsClaim = true;
+    if (Arrays.equals(record, COPIED) || Arrays.equals(record, CAUGHT_UP)) {
+      awaitsClaim = Arrays.equals(record, COPIED);
+      isWitness = !awaitsClaim;
       return;
     }
     if (Format.JOURNAL_TERM.begins(record)) {
@@ -93,13 +96,40 @@ public final class JournalKeeper {
     chain.subList((int) header.number() - 1, chain.size()).clear();
     chain.add(new Held(header.hash(), place));
     last = header;
-    isWitness |= header.term() == term();
+    isWitness |= !awaitsClaim && header.term() == term();
     amends |= !transaction.entries().isEmpty();
   }
 
   /** Notes that its records are from a copy, and so may lack what it has confirmed. */
   public void wasCopied(Records records) {
     replay(COPIED, records.append(List.of(COPIED))[0]);
+  }
+
+  /** How many other witnesses it must hear to catch up. One of them was in any quorum with it. */
+  public static int toCatchUp(Definition definition) {
+    return definition.authorities().size() - quorum(definition) + 1;
+  }
+
+  /**
+   * Becomes a witness, unless it is one.
+   *
+   * @param latest the highest term that {@link #toCatchUp} other witnesses have granted
+   * @param newest the newest of their chains, whole
+   */
+  public void catchUp(TermClaim latest, List<Transaction> newest, Records records) {
+    if (isWitness) {
+      return;
+    }
+    List<byte[]> fresh = new ArrayList<>();
+    if (last == null
+        || TransactionHeader.NEWEST_LAST.compare(newest.getLast().header(), last) > 0) {
+      fresh.addAll(lacked(newest));
+    }
+    if (latest.term() > term()) {
+      fresh.add(latest.encode());
+    }
+    fresh.add(CAUGHT_UP);
+    write(fresh, records);
   }
 
   /** Whether it has ever been given an amendment, which a board may then have logged. */
@@ -147,13 +177,18 @@ public final class JournalKeeper {
     if (term > term()) {
       fresh.add(append.claim().encode());
     }
-    append.transactions().stream()
-        .dropWhile(one -> holds(one.header().number(), one.header().hash()))
-        .forEachOrdered(one -> fresh.add(one.encode()));
+    fresh.addAll(lacked(append.transactions()));
     if (!fresh.isEmpty()) {
       write(fresh, records);
     }
     return Result.DONE;
+  }
+
+  private List<byte[]> lacked(List<Transaction> linked) {
+    return linked.stream()
+        .dropWhile(one -> holds(one.header().number(), one.header().hash()))
+        .map(Transaction::encode)
+        .toList();
   }
 
   private boolean continuesChain(TransactionHeader header) {

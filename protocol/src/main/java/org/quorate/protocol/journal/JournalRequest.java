@@ -30,7 +30,7 @@ public sealed interface JournalRequest {
   /** Linked transactions, none of a later term than the claim. */
   record Append(TermClaim claim, List<Transaction> transactions) implements JournalRequest {}
 
-  /** A read with no signature, which a counter answers only for a replica's TLS key. */
+  /** A read with no signature, which a counter answers only for a node's TLS key. */
   static byte[] unsigned(int registrar, Read read) {
     return body(registrar, read).raw(new byte[Sizes.SIGNATURE]).bytes();
   }
@@ -48,14 +48,14 @@ public sealed interface JournalRequest {
   /**
    * Reads a request to this authority, or throws IllegalArgumentException.
    *
-   * @param fromReplica whether the caller has proven a replica's key, and so may read
+   * @param fromNode whether the caller has proven a node's key, and so may read
    */
   static JournalRequest decode(
-      JournalAuthor author, int authority, boolean fromReplica, byte[] bytes) {
+      JournalAuthor author, int authority, boolean fromNode, byte[] bytes) {
     ByteReader in = Format.JOURNAL_REQUEST.reader(bytes);
     Require.that(in.u8() == author.registrar(), "it is about another registrar's journal");
     int kind = in.oneOf(List.of(0, 1, 2));
-    if (kind != 0 || !fromReplica) {
+    if (kind != 0 || !fromNode) {
       // Before the rest is parsed, so that a stranger costs little.
       ByteReader whole = new ByteReader("journal request", bytes);
       byte[] signed = statement(authority, whole.raw(bytes.length - Sizes.SIGNATURE));

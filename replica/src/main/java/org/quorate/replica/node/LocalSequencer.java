@@ -19,7 +19,6 @@ import org.quorate.consensus.Timing;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
-import org.quorate.net.Network;
 import org.quorate.net.NodeFault;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -265,9 +264,9 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     return new WitnessPoll(manifest, network, peers, local, witnesses, sequencer::isUnderWay);
   }
 
-  MissedOpening missedOpening(Definition definition, Network network) {
+  MissedOpening missedOpening(Manifest manifest, Directory network) {
     return new MissedOpening(
-        definition, network, () -> !permit.isGranted() && sequencer.committedSize() <= 1, permit);
+        manifest, network, () -> !permit.isGranted() && sequencer.committedSize() <= 1, permit);
   }
 
   void beginLog() {

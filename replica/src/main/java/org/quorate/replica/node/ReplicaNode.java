@@ -261,7 +261,7 @@ public final class ReplicaNode implements AutoCloseable {
       witnesses.start();
     }
     if (ownSequencer != null) {
-      own(ownSequencer.missedOpening(manifest.definition(), network)).ask();
+      own(ownSequencer.missedOpening(manifest, network)).ask();
     }
   }
 
