@@ -645,3 +645,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2096](B2096.md) | The idle lock ends a wait for the servers | fixed |
 | [B2097](B2097.md) | Leave and a change of language lose her place | fixed |
 | [B2098](B2098.md) | Five of the page's messages mislead | fixed |
+| [B2099](B2099.md) | The page's test of the line fails on a busy machine | fixed |

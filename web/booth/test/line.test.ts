@@ -25,7 +25,7 @@ import { Cluster } from "./support/cluster.ts";
 import { manifestOf, nodeNetwork } from "./support/member.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
-/** The gate of a server with one core lets in so many. */
+/** The gate of a server with one core lets in so many, and fewer once a step has been slow. */
 const LET_IN = 96;
 const AHEAD = 40;
 
@@ -61,6 +61,13 @@ async function shutGate(ahead: number): Promise<void> {
   };
   await Promise.all(cluster.codes.slice(0, LET_IN).map(join));
   await Promise.all(cluster.codes.slice(LET_IN, LET_IN + ahead).map(join));
+  const joined = await line();
+  const { waiting } = await eventually("a gate that is shut", async () => {
+    const now = await line();
+    return now.short_of === "authorities" && now.longest_wait_ms > joined.longest_wait_ms && now;
+  });
+  // On a busy machine an earlier test has narrowed the gate, so too many are waiting.
+  for (const member of crowd.splice(crowd.length - (waiting - ahead))) member.abort();
   await untilWaiting(ahead);
 }
 

@@ -47,6 +47,13 @@ export interface Plan {
 /** As in "authority-3" or "replica-1". */
 export type NodeName = `${"authority" | "replica"}-${number}`;
 
+interface Line {
+  readonly waiting: number;
+  readonly longest_wait_ms: number;
+  readonly short_of: string;
+  readonly silent: number[];
+}
+
 export class Cluster {
   id = "";
   codes: string[] = [];
@@ -198,7 +205,7 @@ export class Cluster {
   }
 
   /** An authority's line, as its operator sees it. */
-  async line(name: NodeName): Promise<{ waiting: number; silent: number[] }> {
+  async line(name: NodeName): Promise<Line> {
     return JSON.parse(await text(await this.get(name, "/line")));
   }
 
