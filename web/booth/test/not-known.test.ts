@@ -169,7 +169,7 @@ describe("her next try waits for no gap once she is back", { concurrency: true }
       await press(page, "Continue");
       await page.getByText(says).waitFor();
       await scan(page, name.replaceAll(" ", "-"));
-      const nextTry = () => page.waitForRequest(NODES);
+      const nextTry = () => page.waitForEvent("requestfailed", (call) => NODES.test(call.url()));
       for (let gap = 0; gap < LONG_GAP; ) {
         const since = Date.now();
         await nextTry();
