@@ -46,7 +46,8 @@ That would revoke one member's code because the registrar helped another, perhap
 **Readers do not claim.** A claim appends a transaction. Two idle desks that each claimed every 5 s would have filled the store by answering each other.
 
 **No second journal by accident.** If every authority has lost the journal, a copy from before any change looks like a new register. A mere `lookup` on it would have begun a second journal, which the newest copy can never follow.
-So a command that sees amendments on the board begins none, and asks for `roll repost`. `roll correct` and the desk's log ask no board, and still can.
+So a file's first write looks at the board, and if that shows amendments it begins none, and asks for `roll repost`. At first `roll correct` did not look, and a model that checked the release found that it lost a late member in silence.
+A second journal can still begin if the board is down too, or the lost one held only corrections and staff.
 
 **The staff.** The desk's file exists before the register, and takes removals while the authorities are down. So it cannot be a plain cache. Its lines can be taken twice and in any order: each name has a version, and each line of the log a key.
 Replaying a queue of unsent changes was the first idea. A snapshot would bring back the queue, with the addition of a clerk who was removed since.
@@ -67,7 +68,7 @@ The exceptions are an organiser while the file has no journal, a desk that has s
 | The journal, and groups of 256 | 838 ms | 1,281 ms, with erasing | 41 s |
 | The board's head is asked for during the claim | 795 ms | 995 ms, and 1,066 with erasing | 50 s |
 
-Each row is one run on a busy machine, so the lists' 41 and 50 s are noise. The list gains because 256 entries share a round of ordering, where 32 did.
+Each row is one run on a busy machine, so the lists' 41 and 50 s are noise. A second run of the last row gave 901 ms, 1,306 ms and 47 s, and the cause of that rise was not found. The list gains because 256 entries share a round of ordering, where 32 did.
 One code pays four appends, for `promised`, `entry`, `held` and `handing`, and one round trip to see that the process is still the writer. A command also pays for its connections and its claim.
 Asking for the board's states during the claim would save one more round trip, and was not built: states that are older than the journal make a logged change look lost.
 

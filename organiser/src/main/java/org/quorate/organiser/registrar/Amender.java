@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +152,7 @@ public final class Amender {
 
   /** A mistake about any of the members, who must all differ, changes nothing for any of them. */
   public Report run(List<Holder> members, Delivery delivery) throws IOException {
-    Future<?> head = desk.askForHead();
+    CompletableFuture<?> head = desk.askForHead();
     return desk.amending(
         register -> run(register, desk.catchUp(register, head), members, delivery, null));
   }
@@ -161,14 +161,14 @@ public final class Amender {
   public Report rename(String former, Holder member, Delivery delivery) throws IOException {
     Holder before = Holder.named(former, "", "");
     IdChange change = new IdChange(before.id(), member.id());
-    Future<?> head = desk.askForHead();
+    CompletableFuture<?> head = desk.askForHead();
     return desk.amending(
         register -> run(register, desk.catchUp(register, head), List.of(member), delivery, change));
   }
 
   /** The same for a {@link LaterList}. */
   public Report run(MemberList list, Delivery delivery) throws IOException {
-    Future<?> head = desk.askForHead();
+    CompletableFuture<?> head = desk.askForHead();
     return desk.amending(
         register -> {
           LaterList later = new LaterList(list, desk.warn());

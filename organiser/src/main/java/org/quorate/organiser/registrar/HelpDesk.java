@@ -12,8 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
@@ -330,13 +329,12 @@ public record HelpDesk(
    * The states name no election, and a rehearsal's replicas may have these keys. A head does. Asked
    * for early, it also connects to the replicas while the journal is claimed.
    */
-  Future<?> askForHead() {
-    FutureTask<?> head = new FutureTask<>(() -> board.highestHead(patience));
-    Thread.ofVirtual().start(head);
-    return head;
+  CompletableFuture<?> askForHead() {
+    BoardQuestion<?> head = () -> board.highestHead(patience);
+    return head.askIn(Thread::startVirtualThread);
   }
 
-  View catchUp(Register register, Future<?> head) throws IOException {
+  View catchUp(Register register, CompletableFuture<?> head) throws IOException {
     TimeToVote time = new TimeToVote(this);
     int seen = register.journal().logged().size();
     CredentialStates states =
@@ -344,14 +342,12 @@ public record HelpDesk(
             () -> {
               // A replica gives its states only once it has every entry with a receipt.
               CredentialStates answer = CredentialStates.ask(board, patience);
-              var _ = Futures.awaitIo(head);
+              var _ = Futures.awaitIo(head, patience.multipliedBy(2));
               time.learnDeadline();
               return answer;
             });
     markNewer(register, seen, states);
-    if (!states.activated().isEmpty() || !states.revoked().isEmpty()) {
-      register.file.beginNoJournal();
-    }
+    register.file.sawBoard(states);
     if (register.file.onlyReads()) {
       if (register.file.isAmending() && !states.closed()) {
         register.file.requireCurrent();

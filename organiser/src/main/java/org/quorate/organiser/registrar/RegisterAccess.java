@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.LockFile;
 import org.quorate.client.journal.JournalWriter;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.Database;
 import org.quorate.protocol.entries.Amendment;
 
@@ -30,6 +31,8 @@ final class RegisterAccess implements AutoCloseable {
 
   /** Why the file could not be brought up to date, if it could not. */
   private @Nullable IOException behind;
+
+  private boolean hasSeenBoard;
 
   /** The amendments whose entries the open transaction has stored in order to post them. */
   private final List<Amendment> aboutToPost = new ArrayList<>();
@@ -66,11 +69,14 @@ final class RegisterAccess implements AutoCloseable {
   }
 
   /**
-   * Call it if the board shows amendments. A journal must then exist, and a new one would shut out
-   * the copy of the file that still has it.
+   * If the board shows amendments, a journal must exist already, and a new one would shut out the
+   * copy of the file that still has it.
    */
-  void beginNoJournal() throws IOException {
-    if (!onlyReads() && totals().transactions() == 0) {
+  void sawBoard(CredentialStates states) throws IOException {
+    hasSeenBoard = true;
+    if (!onlyReads()
+        && isBeforeJournal()
+        && !(states.activated().isEmpty() && states.revoked().isEmpty())) {
       behind =
           new IOException(
               "the board has changes to the roll, but neither this file nor the authorities have their journal. Run `quorate roll repost` with the newest copy of the file, or with this one if no other is left.");
@@ -193,6 +199,12 @@ final class RegisterAccess implements AutoCloseable {
     if (turn.hasFailed()) {
       throw new IOException("an earlier write to " + turns.path + " failed.");
     }
+    if (!hasSeenBoard && !onlyReads() && isBeforeJournal()) {
+      Optional<CredentialStates> states = turns.statesIfBoardRuns();
+      if (states.isPresent()) {
+        sawBoard(states.get());
+      }
+    }
     requireCurrent();
     turns.stored.claimUnlessWriter(turn);
     requireNotOvertaken();
@@ -207,6 +219,10 @@ final class RegisterAccess implements AutoCloseable {
   /** Finishes the migration of a register that has no journal at the authorities. */
   void locally(Database.Work changes) throws IOException {
     turn.transaction(changes);
+  }
+
+  private boolean isBeforeJournal() throws IOException {
+    return totals().transactions() == 0;
   }
 
   private void requireNotOvertaken() throws IOException {

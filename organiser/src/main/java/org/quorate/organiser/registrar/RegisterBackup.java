@@ -1,6 +1,7 @@
 package org.quorate.organiser.registrar;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -101,8 +102,14 @@ public final class RegisterBackup {
           Outside.of(path).isPresent(),
           path
               + " has an earlier release's format. Run `quorate roll waiting` first, which migrates it.");
-      Files.copy(path, draft.stream());
+      copyBytes(path, draft);
       draft.commit();
+    }
+  }
+
+  private static void copyBytes(Path file, SecretDraft draft) throws IOException {
+    try (InputStream in = Files.newInputStream(file)) {
+      in.transferTo(draft.stream());
     }
   }
 
@@ -138,7 +145,7 @@ public final class RegisterBackup {
     requireSound(snapshot, path);
     try (SecretDraft draft = SecretDraft.openCopy(target, path)) {
       if (isLocked(snapshot)) {
-        Files.copy(snapshot, draft.stream());
+        copyBytes(snapshot, draft);
       } else {
         RegisterKey key = RegisterKey.generate(passphrase.get());
         try (RegisterTables plain = RegisterTables.open(snapshot, RegisterKey.NONE)) {

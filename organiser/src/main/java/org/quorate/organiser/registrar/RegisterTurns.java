@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,6 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.base.LockFile;
+import org.quorate.client.reading.BoardQuery;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import org.slf4j.LoggerFactory;
@@ -46,6 +49,7 @@ public final class RegisterTurns implements AutoCloseable {
   final Manifest manifest;
   final HeldNotes tell;
   final StoredJournal stored;
+  private final BoardQuery board;
   private final Duration patience;
 
   /**
@@ -72,6 +76,7 @@ public final class RegisterTurns implements AutoCloseable {
     long millis =
         Math.clamp(
             patience.toMillis(), LEAST_FOR_AUTHORITIES.toMillis(), MOST_FOR_AUTHORITIES.toMillis());
+    board = new BoardQuery(manifest, network);
     stored = new StoredJournal(path, manifest, network, Duration.ofMillis(millis));
   }
 
@@ -109,6 +114,15 @@ public final class RegisterTurns implements AutoCloseable {
   Register openToAmend() throws IOException {
     requireJournal();
     return open(true, patience);
+  }
+
+  /** For a first write that needs no board, and so waits only briefly for it. */
+  Optional<CredentialStates> statesIfBoardRuns() {
+    try {
+      return Optional.of(CredentialStates.ask(board, LEAST_FOR_AUTHORITIES));
+    } catch (IOException noQuorum) {
+      return Optional.empty();
+    }
   }
 
   void requireJournal() {

@@ -7,11 +7,9 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -53,7 +51,7 @@ record UnansweredChanges(HelpDesk desk, Register register, CredentialStates stat
   private void keep(
       BitSet codes,
       Function<Amendment, Integer> codeOf,
-      IntFunction<Callable<BoardQuery.Logged>> entryOf)
+      IntFunction<BoardQuestion<BoardQuery.Logged>> entryOf)
       throws IOException {
     Set<Integer> kept =
         register.journal().entries().entrySet().stream()
@@ -108,12 +106,12 @@ record UnansweredChanges(HelpDesk desk, Register register, CredentialStates stat
 
   /** Of changes whose spares the log has activated, those whose own signatures it has. */
   private List<Change> takenByTheLog(List<Change> changes) throws IOException {
-    List<Callable<Boolean>> questions = changes.stream().map(this::isOwn).toList();
+    List<BoardQuestion<Boolean>> questions = changes.stream().map(this::isOwn).toList();
     Iterator<Boolean> answers = askAll(questions).iterator();
     return changes.stream().filter(_ -> answers.next()).toList();
   }
 
-  private Callable<Boolean> isOwn(Change change) {
+  private BoardQuestion<Boolean> isOwn(Change change) {
     byte[] own = register.signer.signature(change);
     int registrar = register.signer.number();
     KeptEntry kept = register.journal().entries().get(change.amendment());
@@ -169,7 +167,7 @@ record UnansweredChanges(HelpDesk desk, Register register, CredentialStates stat
   }
 
   /** Asks several questions at a time, and no more once one has gone unanswered. */
-  private <T> List<T> askAll(List<Callable<T>> questions) throws IOException {
+  private <T> List<T> askAll(List<BoardQuestion<T>> questions) throws IOException {
     if (questions.isEmpty()) {
       return List.of();
     }
@@ -179,15 +177,15 @@ record UnansweredChanges(HelpDesk desk, Register register, CredentialStates stat
               Executors.newFixedThreadPool(QUESTIONS_AT_ONCE, Thread.ofVirtual().factory());
           try {
             List<T> answers = new ArrayList<>();
-            for (Future<T> answer : questions.stream().map(pool::submit).toList()) {
-              answers.add(answer.get());
+            // Each has begun by the time that the one before it has ended.
+            for (CompletableFuture<T> answer :
+                questions.stream().map(one -> one.askIn(pool)).toList()) {
+              answers.add(Futures.awaitIo(answer, desk.patience().multipliedBy(2)));
             }
             return answers;
-          } catch (ExecutionException e) {
+          } catch (IOException | RuntimeException e) {
             throw new IOException(
                 "the board did not show an earlier change in time. Run the same command again.", e);
-          } catch (InterruptedException e) {
-            throw Futures.interrupted();
           } finally {
             pool.shutdownNow();
           }

@@ -163,6 +163,7 @@ class OldCopyTest {
     assertHolds("has not voted", roll.desk(1).lookUp("M1"));
     assertHolds("roll repost", roll.notes);
     assertRefused("roll repost", () -> roll.amend(Action.REPLACE, M1));
+    assertRefused("roll repost", () -> roll.correct(CORRECTED));
 
     Files.write(roll.secret(1), newest);
     roll.repost(1);
