@@ -50,7 +50,6 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.SigningRecord;
 import org.quorate.group.Group;
 import org.quorate.net.Endpoint;
-import org.quorate.net.HandshakeLimit;
 import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
@@ -398,12 +397,10 @@ public final class AuthorityNode implements AutoCloseable {
     int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
-            .withKnownPeers(nodeKeys())
-            .withHandshakes(
-                HandshakeLimit.HALF.byTurns(() -> casting == null || casting.takeHandshake()));
+            .withKnownPeers(nodeKeys());
     own(
         network.listen(
-            options,
+            casting == null ? options : casting.guard(options),
             gate.around(
                 relayed.around(routes.observed(metrics, self.manifest().idHex(), health)))));
     return counting;

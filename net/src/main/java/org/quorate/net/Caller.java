@@ -8,8 +8,16 @@ import org.jspecify.annotations.Nullable;
  * @param connection distinguishes the connections that this process has accepted
  * @param pin the caller's proven TLS key. On a port for peers it is always one of theirs. On a
  *     public port nodes have one, and so may anyone, so compare it with the definition
+ * @param source distinguishes the networks that callers come from
+ * @param hasWaited whether this is the first request of a connection that came through the members'
+ *     line, and so has had its turn there
  */
-public record Caller(long connection, @Nullable Pin pin) {
+public record Caller(long connection, @Nullable Pin pin, long source, boolean hasWaited) {
   /** The caller of a request that has not been sent yet. */
   public static final Caller NONE = new Caller(0, null);
+
+  /** One that has come through no socket. */
+  public Caller(long connection, @Nullable Pin pin) {
+    this(connection, pin, 0, false);
+  }
 }

@@ -11,6 +11,7 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a client's TLS hello, and waits for its turn before any cryptography is done. */
@@ -18,10 +19,14 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   /** Chromium's hello is under 2 KiB, with its ML-KEM key. */
   private static final int MAX_HELLO_BYTES = 16 << 10;
 
+  static final LongAdder STARTED = new LongAdder();
+  static final LongAdder SHED = new LongAdder();
+
   private final Channel channel;
   private final ServerConnection connection;
   private final PortLoop port;
   private final Promise<Boolean> admitted;
+  private @Nullable HelloTurn turn;
   private @Nullable HandshakeQueue queue;
   private boolean node;
   private int received;
@@ -47,22 +52,29 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   @Override
   protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String name) {
     // Netty offers a refused hello once more as its connection closes.
-    if (queue == null && channel.isActive()) {
+    if (queue != null || turn != null || !channel.isActive()) {
+      admitted.trySuccess(false);
+    } else if (port.door != null) {
+      turn = new HelloTurn(port, connection, this);
+      turn.join(port.door, name);
+    } else {
       node = Tls.PEER_NAME.equals(name);
       queue = port.handshakes(connection, node);
       queue.enter(this);
-    } else {
-      admitted.trySuccess(false);
     }
     return admitted;
   }
 
   /** Its turn has come. The server's half of the handshake is done before this returns. */
+  void start() {
+    STARTED.increment();
+    admitted.trySuccess(true);
+  }
+
   @Override
   public void shakeHands() {
-    if (channel.isActive() && (node || port.admit(connection))) {
-      HandshakeQueue.STARTED.increment();
-      admitted.trySuccess(true);
+    if (channel.isActive() && (node || port.admit(connection, PortLoop.Stage.BUSY))) {
+      start();
     } else {
       shed();
     }
@@ -78,13 +90,16 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   @Override
   public void shed() {
     if (admitted.trySuccess(false)) {
-      HandshakeQueue.SHED.increment();
+      SHED.increment();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
-    if (queue != null) {
+    if (turn != null) {
+      turn.leave();
+      shed();
+    } else if (queue != null) {
       queue.forget(this);
       shed();
     }
@@ -94,7 +109,7 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   @Override
   protected void onLookupComplete(
       ChannelHandlerContext context, @Nullable String name, Future<Boolean> outcome) {
-    if (queue != null && Boolean.TRUE.equals(outcome.getNow())) {
+    if (Boolean.TRUE.equals(outcome.getNow())) {
       SslHandler tls =
           Tls.accepting(port.keys.forName(name), context.alloc(), connection.halfRecord);
       tls.setHandshakeTimeoutMillis(0);
@@ -112,12 +127,12 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
     private static final Duration SETTINGS_WAIT = Duration.ofMillis(200);
 
     private final ServerConnection connection;
-    private final HandshakeQueue queue;
+    private final @Nullable HandshakeQueue queue;
     private final SslHandler tls;
     private boolean reading;
     private @Nullable Cancel withholding;
 
-    Meter(ServerConnection connection, HandshakeQueue queue, SslHandler tls) {
+    Meter(ServerConnection connection, @Nullable HandshakeQueue queue, SslHandler tls) {
       this.connection = connection;
       this.queue = queue;
       this.tls = tls;
@@ -126,7 +141,7 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       reading = true;
-      if (tls.handshakeFuture().isDone()) {
+      if (queue == null || tls.handshakeFuture().isDone()) {
         context.fireChannelRead(bytes);
       } else {
         long before = HandshakeQueue.threadCpu();

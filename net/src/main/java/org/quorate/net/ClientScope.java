@@ -101,9 +101,13 @@ public final class ClientScope implements Network {
   }
 
   Cancel dial(
-      EventLoop loop, Endpoint to, Consumer<Channel> connected, Consumer<Unreachable> failed) {
+      EventLoop loop,
+      Endpoint to,
+      Entrance entrance,
+      Consumer<Channel> connected,
+      Consumer<Unreachable> failed) {
     made.incrementAndGet();
-    return dialer.dial(loop, to, wire, oneOfMany, connected, failed);
+    return dialer.dial(loop, to, entrance, wire, oneOfMany, connected, failed);
   }
 
   UnfinishedAnswers unfinishedFrom(Pin organisation) {

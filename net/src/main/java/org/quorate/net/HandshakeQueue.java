@@ -7,7 +7,6 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Decides when one event loop pays for a TLS handshake. Handshakes get a share of the CPU, and the
@@ -21,9 +20,6 @@ final class HandshakeQueue {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final OperatingSystemMXBean PROCESS =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-
-  static final LongAdder STARTED = new LongAdder();
-  static final LongAdder SHED = new LongAdder();
 
   /** A client that waits for its handshake. */
   interface Hello {

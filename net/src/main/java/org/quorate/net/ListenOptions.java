@@ -17,7 +17,9 @@ public record ListenOptions(
     @Nullable PublicCertificate publicCertificate,
     Set<Pin> knownPeers,
     HandshakeLimit handshakes,
-    @Nullable String local) {
+    @Nullable String local,
+    @Nullable Door door,
+    TcpFilters filters) {
   /** The largest body that a known peer may send to a public port. */
   public static final int PEER_BODY_BYTES = 4 << 20;
 
@@ -35,7 +37,9 @@ public record ListenOptions(
         publicCertificate,
         Set.of(),
         HandshakeLimit.HALF,
-        null);
+        null,
+        null,
+        TcpFilters.NONE);
   }
 
   /** HTTPS for anyone, pages of any origin included. */
@@ -62,28 +66,95 @@ public record ListenOptions(
         publicCertificate,
         Set.copyOf(pins),
         handshakes,
-        local);
+        local,
+        door,
+        filters);
   }
 
   public ListenOptions withHandshakes(HandshakeLimit limit) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, limit, local);
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        limit,
+        local,
+        door,
+        filters);
+  }
+
+  /** Callers wait at this door for their handshakes. */
+  public ListenOptions behind(@Nullable Door other) {
+    return new ListenOptions(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        other,
+        filters);
+  }
+
+  public ListenOptions withFilters(TcpFilters others) {
+    return new ListenOptions(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        door,
+        others);
   }
 
   public ListenOptions takingBodiesOf(int bytes) {
     int most = Math.max(maxBodyBytes, bytes);
     return new ListenOptions(
-        address, identity, most, peers, publicCertificate, knownPeers, handshakes, local);
+        address,
+        identity,
+        most,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        door,
+        filters);
   }
 
   public ListenOptions publishedAt(String other) {
     return new ListenOptions(
-        other, identity, maxBodyBytes, peers, publicCertificate, knownPeers, handshakes, local);
+        other,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        door,
+        filters);
   }
 
   /** Binds exactly this {@code host:port} in place of the published address. */
   public ListenOptions boundTo(String other) {
     return new ListenOptions(
-        address, identity, maxBodyBytes, peers, publicCertificate, knownPeers, handshakes, other);
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        other,
+        door,
+        filters);
   }
 }

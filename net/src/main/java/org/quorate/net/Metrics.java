@@ -54,10 +54,10 @@ public final class Metrics {
         Metrics::peakResidentBytes);
     gauge("quorate.connections.open", "Strangers' open connections", ConnectionLimit.PUBLIC::open);
     gauge("quorate.connections.limit", "The most that may be open", ConnectionLimit.PUBLIC::most);
-    FunctionCounter.builder("quorate.handshakes", HandshakeQueue.STARTED, LongAdder::sum)
+    FunctionCounter.builder("quorate.handshakes", ClientHello.STARTED, LongAdder::sum)
         .description("TLS handshakes begun")
         .register(registry);
-    FunctionCounter.builder("quorate.connections.shed", HandshakeQueue.SHED, LongAdder::sum)
+    FunctionCounter.builder("quorate.connections.shed", ClientHello.SHED, LongAdder::sum)
         .description("Connections that ended while they waited for a handshake")
         .register(registry);
   }

@@ -74,7 +74,7 @@ final class OneWay {
       connection.account.hold(more);
       return;
     }
-    Request request = new Request("POST", path, body.bytes(), Map.of(), connection.caller());
+    Request request = new Request("POST", path, body.bytes(), Map.of(), connection.nextCaller());
     connection.account.release(held);
     held = 0;
     path = null;

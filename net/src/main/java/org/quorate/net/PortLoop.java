@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** The connections of one port that one event loop serves. Confined to that loop. */
 final class PortLoop {
@@ -30,6 +31,8 @@ final class PortLoop {
     NEW,
     /** It has asked as a node does, and has not proved its key yet. */
     NEW_NODE,
+    /** A stranger's, in a line for its handshake. */
+    WAITING,
     /** A stranger's, with its handshake or a request under way. */
     BUSY,
     IDLE,
@@ -41,6 +44,10 @@ final class PortLoop {
   final EventLoop loop;
   final Exchanges exchanges;
   final ServerKeys keys;
+
+  /** Null unless {@link org.quorate.base.NewDoor} is on. */
+  final @Nullable Door door;
+
   private final ConnectionLimit limit;
   private final HandshakeQueue ofStrangers;
   private final HandshakeQueue ofNodes;
@@ -55,7 +62,14 @@ final class PortLoop {
   private boolean closed;
 
   /** It is one of that many loops. */
-  PortLoop(EventLoop loop, int loops, Exchanges exchanges, ServerKeys keys, ConnectionLimit limit) {
+  PortLoop(
+      EventLoop loop,
+      int loops,
+      Exchanges exchanges,
+      ServerKeys keys,
+      @Nullable Door door,
+      ConnectionLimit limit) {
+    this.door = door;
     this.loop = loop;
     this.exchanges = exchanges;
     this.keys = keys;
@@ -109,14 +123,14 @@ final class PortLoop {
   }
 
   /** Gives a stranger a place, an idle one's if need be. False if there is none. */
-  boolean admit(ServerConnection connection) {
+  boolean admit(ServerConnection connection, Stage as) {
     if (limit.isNearlyFull()) {
       closeOldest(Stage.IDLE);
     }
     if (limit.open() >= limit.most()) {
       return false;
     }
-    move(connection, Stage.BUSY);
+    move(connection, as);
     return true;
   }
 
@@ -152,7 +166,7 @@ final class PortLoop {
   }
 
   private static int oneIfStranger(Stage stage) {
-    return stage == Stage.BUSY || stage == Stage.IDLE ? 1 : 0;
+    return stage == Stage.WAITING || stage == Stage.BUSY || stage == Stage.IDLE ? 1 : 0;
   }
 
   private List<ServerConnection> allAt(Stage... some) {

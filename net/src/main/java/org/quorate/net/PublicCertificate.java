@@ -92,6 +92,12 @@ public final class PublicCertificate {
     return current.covers(host) ? Health.READY : bad("is for " + current.names() + ", not " + host);
   }
 
+  /** Whether browsers may ask for the server at this {@code host:port} by its second name. */
+  public boolean coversCastName(String address) {
+    var parts = Addresses.parse(address);
+    return parts.literal() == null && current.covers(Entrance.CAST_PREFIX + parts.host());
+  }
+
   private static Health bad(String why) {
     return Health.of(
         NodeFault.Kind.BAD_CERTIFICATE, "its certificate " + why + ", so browsers refuse it");

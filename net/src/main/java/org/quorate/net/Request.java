@@ -21,7 +21,8 @@ public record Request(
     Caller caller,
     @Nullable Progress progress,
     int longestAnswer,
-    Hold hold) {
+    Hold hold,
+    Entrance entrance) {
   /** With the value 1, it tells a server to keep the connection, which serves many members. */
   public static final String SHARED = "shared";
 
@@ -49,7 +50,7 @@ public record Request(
 
   public Request(
       String method, String path, byte[] body, Map<String, String> headers, Caller caller) {
-    this(method, path, body, headers, caller, null, USUAL_ANSWER, new Hold());
+    this(method, path, body, headers, caller, null, USUAL_ANSWER, new Hold(), Entrance.SIDE);
   }
 
   public static Request get(String path) {
@@ -63,17 +64,18 @@ public record Request(
   public Request withHeader(String name, String value) {
     Map<String, String> more = new HashMap<>(headers);
     more.put(name, value);
-    return new Request(method, path, body, more, caller, progress, longestAnswer, hold);
+    return new Request(method, path, body, more, caller, progress, longestAnswer, hold, entrance);
   }
 
   public Request withBody(byte[] other) {
-    return new Request(method, path, other, headers, caller, progress, longestAnswer, hold);
+    return new Request(
+        method, path, other, headers, caller, progress, longestAnswer, hold, entrance);
   }
 
   /** Lets the answer be longer than usual. One that is longer still is treated as no answer. */
   public Request allowingAnswerOf(long bytes) {
     int longest = Math.clamp(bytes, USUAL_ANSWER, LONGEST_ANSWER);
-    return new Request(method, path, body, headers, caller, progress, longest, hold);
+    return new Request(method, path, body, headers, caller, progress, longest, hold, entrance);
   }
 
   /**
@@ -87,12 +89,17 @@ public record Request(
   /** The same, and tells an event loop's listener the size of each piece of the answer. */
   public Request untilStalled(Duration silence, IntConsumer listener) {
     Progress watch = new Progress(silence, listener);
-    return new Request(method, path, body, headers, caller, watch, longestAnswer, hold);
+    return new Request(method, path, body, headers, caller, watch, longestAnswer, hold, entrance);
   }
 
   /** The same request, with a hold that the client keeps. A hold serves one sending. */
   public Request withHold(Hold own) {
-    return new Request(method, path, body, headers, caller, progress, longestAnswer, own);
+    return new Request(method, path, body, headers, caller, progress, longestAnswer, own, entrance);
+  }
+
+  /** If the request has to make a connection, that asks to be let in this way. */
+  public Request through(Entrance way) {
+    return new Request(method, path, body, headers, caller, progress, longestAnswer, hold, way);
   }
 
   boolean watched() {

@@ -12,6 +12,8 @@ final class ServerKeys {
   private record Shown(CertifiedKey key, SslContext context) {}
 
   private final @Nullable PublicCertificate certificate;
+  private final boolean isPeerPort;
+  private final String castName;
   private final SslContext forNodes;
   private final SslContext pinned;
   private final List<SslContext> made = new ArrayList<>();
@@ -21,6 +23,8 @@ final class ServerKeys {
     certificate = options.publicCertificate();
     CertifiedKey own = options.identity().certified();
     Set<Pin> peers = options.peers();
+    isPeerPort = peers != null;
+    castName = Entrance.CAST_PREFIX + Addresses.parse(options.address()).host();
     forNodes = keep(Tls.server(own, peers == null ? _ -> true : peers::contains));
     pinned = peers == null ? keep(Tls.server(own, null)) : forNodes;
     refresh();
@@ -48,7 +52,17 @@ final class ServerKeys {
       return forNodes;
     }
     Shown forBrowsers = shown;
-    return forBrowsers == null || Tls.PINNED_NAME.equals(name) ? pinned : forBrowsers.context();
+    boolean pins =
+        Tls.PINNED_NAME.equals(name) || Tls.MEMBER_NAME.equals(name) || Tls.CAST_NAME.equals(name);
+    return forBrowsers == null || pins ? pinned : forBrowsers.context();
+  }
+
+  Entrance entrance(@Nullable String name) {
+    if (isPeerPort || Tls.PEER_NAME.equals(name) || Tls.PINNED_NAME.equals(name)) {
+      return Entrance.SIDE;
+    }
+    boolean hasCast = Tls.CAST_NAME.equals(name) || castName.equalsIgnoreCase(name);
+    return hasCast ? Entrance.CAST : Entrance.MEMBER;
   }
 
   /** Call it once no handshake can start. Open connections keep what they need. */

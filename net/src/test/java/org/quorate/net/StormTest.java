@@ -127,9 +127,9 @@ class StormTest {
     var calls =
         Stream.generate(() -> held(client.withOwnConnections(), to, "/hold")).limit(10).toList();
     assertTrue(limit.isShort());
-    long handshakes = HandshakeQueue.STARTED.sum();
+    long handshakes = ClientHello.STARTED.sum();
     assertThrows(CompletionException.class, client.send(to, GET, PATIENT)::join);
-    assertEquals(handshakes, HandshakeQueue.STARTED.sum());
+    assertEquals(handshakes, ClientHello.STARTED.sum());
     assertEquals(200, peer.send(to, GET, PATIENT).join().status());
     answer.complete(Response.text(201, ""));
     calls.forEach(call -> assertEquals(201, call.join().status()));

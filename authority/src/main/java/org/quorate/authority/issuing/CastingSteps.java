@@ -63,7 +63,7 @@ final class CastingSteps implements AutoCloseable {
 
   private final Authority self;
   private final Deliveries deliveries;
-  private final Doorway door;
+  private final FrontDoor door;
   private final AuthorityLinks peers;
   private final PostDesk posts;
   private final Authenticator authenticator;
@@ -78,7 +78,7 @@ final class CastingSteps implements AutoCloseable {
   CastingSteps(
       Authority self,
       Deliveries deliveries,
-      Doorway door,
+      FrontDoor door,
       AuthorityLinks peers,
       PostDesk posts,
       SessionStock stock,
@@ -193,9 +193,14 @@ final class CastingSteps implements AutoCloseable {
       open(admitted, wishes);
     } catch (RuntimeException e) {
       LOG.error("cannot open sessions", e);
-      admitted.forEach(entrant -> door.turnBack(entrant, FULL));
+      admitted.forEach(entrant -> turnBack(entrant, FULL));
     }
     return wishes;
+  }
+
+  private void turnBack(Entrant admitted, Response why) {
+    door.masked();
+    admitted.waiting().answer(why);
   }
 
   /** Takes each from the queue once she has a wish, or an answer. */
@@ -211,7 +216,7 @@ final class CastingSteps implements AutoCloseable {
       SealerSession session = opened.session();
       // Installing is atomic: of two copies of an open, one loses here.
       if (!sessions.install(entrant.open().stamp(), session)) {
-        door.turnBack(entrant, STALE_OPEN);
+        turnBack(entrant, STALE_OPEN);
         continue;
       }
       var order = entrant.open().order();

@@ -3,11 +3,8 @@ package org.quorate.authority.issuing;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.quorate.authority.line.Gate;
 import org.quorate.client.health.LineStatus;
 import org.quorate.net.Metrics;
-import org.quorate.net.Sockets;
-import org.quorate.protocol.line.Beat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,7 +13,7 @@ final class LineReport {
   private static final Logger LOG = LoggerFactory.getLogger(LineReport.class);
   private static final long LOG_EVERY = 10_000;
 
-  private final WorkLoop work;
+  private final FrontDoor door;
 
   private final AuthorityLinks peers;
   private final VotingHours hours;
@@ -27,12 +24,12 @@ final class LineReport {
   private boolean logged;
 
   LineReport(
-      WorkLoop work,
+      FrontDoor door,
       AuthorityLinks peers,
       VotingHours hours,
       LongSupplier uptime,
       Metrics metrics) {
-    this.work = work;
+    this.door = door;
 
     this.peers = peers;
     this.hours = hours;
@@ -89,7 +86,7 @@ final class LineReport {
   /** Call it from one timer. */
   void refresh() {
     long now = uptime.getAsLong();
-    latest = work.askGate(gate -> read(gate, now));
+    latest = door.status(peers.silent(), hours.hasEnded() ? List.of() : peers.unreached());
 
     if (now - loggedAt >= LOG_EVERY && (hasLine() || logged)) {
       loggedAt = now;
@@ -104,28 +101,5 @@ final class LineReport {
 
   private boolean isShortOf(String what) {
     return what.equals("sockets") ? latest.shortOfSockets() : latest.shortOf().equals(what);
-  }
-
-  private LineStatus read(Gate<Entrant> gate, long now) {
-    Beat back = gate.beatAtBack(now);
-    boolean line = gate.hasLine(now);
-    String shortOf =
-        switch (back.cause()) {
-          case WORK, CROWD -> "cpu";
-          case AUTHORITIES -> "authorities";
-          case BOARD -> "board";
-          case EARLY, LATE -> "hours";
-        };
-    return new LineStatus(
-        gate.waiting(),
-        gate.away(now),
-        gate.longestWait(now),
-        line ? back.quote() : 0,
-        line ? shortOf : "",
-        Sockets.areShort() || gate.away(now) > 0,
-        peers.silent(),
-        hours.closed() != null || hours.phase() == VotingHours.Phase.CLOSED
-            ? List.of()
-            : peers.unreached());
   }
 }

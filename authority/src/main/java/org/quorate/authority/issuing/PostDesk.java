@@ -33,6 +33,7 @@ final class PostDesk {
   private final BoardRelay board;
   private final NotCastProofs notCast;
   private final WorkLoop work;
+  private final FrontDoor door;
   private final RecentSeals seals;
   private final UnfinishedMembers unfinished;
   private final RateLimit forgeries;
@@ -45,6 +46,7 @@ final class PostDesk {
       BoardRelay board,
       NotCastProofs notCast,
       WorkLoop work,
+      FrontDoor door,
       RecentSeals seals,
       UnfinishedMembers unfinished,
       RateLimit forgeries,
@@ -54,6 +56,7 @@ final class PostDesk {
     this.board = board;
     this.notCast = notCast;
     this.work = work;
+    this.door = door;
     this.seals = seals;
     this.unfinished = unfinished;
     this.forgeries = forgeries;
@@ -68,7 +71,6 @@ final class PostDesk {
   void take(Request http, HeldRequest waiting) {
     Ballot ballot = scheme.decode(http.body());
     unfinished.post(ballot.member(), waiting);
-    waiting.tell(() -> work.askGate(gate -> gate.beatForPost(uptime.getAsLong())));
     if (sealedPosts.tryAcquire()) {
       if (seals.spend(ballot.seal())) {
         postSealed(ballot.member(), http.body(), waiting);
@@ -85,12 +87,12 @@ final class PostDesk {
 
   private void postSealed(int member, byte[] ballot, HeldRequest waiting) {
     long since = uptime.getAsLong();
-    work.tellGate(gate -> gate.posting(since));
+    door.posting(since);
     Futures.then(
         post(member, ballot, waiting),
         (reply, _) -> {
           sealedPosts.release();
-          work.tellGate(gate -> gate.posted(since, reply != null, uptime.getAsLong()));
+          door.posted(since, reply != null);
         });
   }
 
@@ -120,7 +122,7 @@ final class PostDesk {
   /** Call it at every tick. */
   void sendCarried() {
     long now = uptime.getAsLong();
-    for (Job.Carried post : takeDue(work.askGate(gate -> gate.isBoardStalled(now)), now)) {
+    for (Job.Carried post : takeDue(door.isBoardStalled(), now)) {
       var _ = post(post.member(), post.ballot(), post.waiting());
     }
   }

@@ -6,20 +6,20 @@ import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.quorate.authority.issuing.OrderedMasks.Part;
 import org.quorate.authority.line.BodyRoom;
-import org.quorate.authority.line.Gate;
 import org.quorate.authority.line.Rounds;
 import org.quorate.authority.line.Rounds.Lane;
 import org.quorate.authority.line.Rounds.Round;
 
-/** Runs a server's {@link Rounds} on its arithmetic threads, and guards its {@link Gate}. */
+/**
+ * Runs a server's {@link Rounds} on its arithmetic threads, and guards the opens that await one.
+ */
 final class WorkLoop implements AutoCloseable {
   private final Rounds<Job, Part> rounds;
-  private final Gate<Entrant> gate;
-  private final LongSupplier uptime;
+  private final IntUnaryOperator admissible;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition due = lock.newCondition();
 
@@ -29,10 +29,10 @@ final class WorkLoop implements AutoCloseable {
   private boolean closed;
   private int idleThreads;
 
-  WorkLoop(int authorities, BodyRoom room, Gate<Entrant> gate, LongSupplier uptime) {
-    this.uptime = uptime;
+  /** {@code admissible} is as {@link FrontDoor#admissible}. */
+  WorkLoop(int authorities, BodyRoom room, IntUnaryOperator admissible) {
     this.rounds = new Rounds<>(authorities, room);
-    this.gate = gate;
+    this.admissible = admissible;
   }
 
   void start(int threads, Consumer<List<Job>> serve, Consumer<List<Part>> issue) {
@@ -52,25 +52,25 @@ final class WorkLoop implements AutoCloseable {
     return queue(() -> rounds.addFrame(frame.sender, parts, ahead));
   }
 
-  <T> T askGate(Function<Gate<Entrant>, T> question) {
+  <T> T ask(Supplier<T> question) {
     lock.lock();
     try {
-      return question.apply(gate);
+      return question.get();
     } finally {
       lock.unlock();
     }
   }
 
-  /** How many members this thread's round lets in. Call it while asking the gate. */
+  /** How many members this thread's round lets in. Call it within {@link #ask}. */
   int opens() {
     return Rounds.opens(idleThreads);
   }
 
   /** Makes a change that may let members in. */
-  void tellGate(Consumer<Gate<Entrant>> change) {
+  void tell(Runnable change) {
     lock.lock();
     try {
-      change.accept(gate);
+      change.run();
       wakeIfDue();
     } finally {
       lock.unlock();
@@ -112,7 +112,7 @@ final class WorkLoop implements AutoCloseable {
   }
 
   private long dueAt() {
-    return rounds.dueAt(gate.admissible(Rounds.OPENS, uptime.getAsLong()));
+    return rounds.dueAt(admissible.applyAsInt(Rounds.OPENS));
   }
 
   private void run(Consumer<List<Job>> serve, Consumer<List<Part>> issue) {
@@ -127,7 +127,7 @@ final class WorkLoop implements AutoCloseable {
           }
           idleThreads--;
           round = rounds.take(millis());
-          // Members at the gate are this thread's to let in.
+          // Members who await a round are this thread's to let in.
           watchedUntil = rounds.dueAt(0);
           if (watchedUntil != Long.MAX_VALUE) {
             due.signal();

@@ -8,8 +8,8 @@ import org.quorate.protocol.line.CastingLimits;
 class GreeterTest {
   @Test
   void theMorePagesAreOpenTheLessOftenEachSaysHello() {
-    assertEquals(CastingLimits.HOURS_GAP, Greeter.hoursGap(250));
-    assertEquals(40_000, Greeter.hoursGap(1_000));
-    assertEquals(CastingLimits.CROWDED_HOURS_GAP, Greeter.hoursGap(Integer.MAX_VALUE));
+    assertEquals(CastingLimits.HOURS_GAP, Doorway.hoursGap(250));
+    assertEquals(40_000, Doorway.hoursGap(1_000));
+    assertEquals(CastingLimits.CROWDED_HOURS_GAP, Doorway.hoursGap(Integer.MAX_VALUE));
   }
 }

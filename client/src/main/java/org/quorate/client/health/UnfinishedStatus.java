@@ -20,6 +20,11 @@ public record UnfinishedStatus(int members, long longestWaitMs) {
     Claimed.counts(members, longestWaitMs);
   }
 
+  public UnfinishedStatus and(UnfinishedStatus others) {
+    return new UnfinishedStatus(
+        members + others.members, Math.max(longestWaitMs, others.longestWaitMs));
+  }
+
   /** What it comes to so many milliseconds later, if nobody has finished. */
   public UnfinishedStatus after(long millis) {
     return longestWaitMs == 0

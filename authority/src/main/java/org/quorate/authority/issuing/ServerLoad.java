@@ -1,0 +1,16 @@
+package org.quorate.authority.issuing;
+
+import java.util.List;
+
+/**
+ * What a server can tell all members of itself at one moment.
+ *
+ * @param lineMs what a member who came now would wait before her session opens
+ * @param boardMs how long receipts have lately taken at worst, or zero if it has had none
+ * @param silent the authorities that it finds silent
+ * @param deadline the one in force, in milliseconds since 1970
+ * @param closed whether it has the certified close entry
+ * @param quiet whether it has no line, and its process uses under half of its cores
+ */
+public record ServerLoad(
+    int lineMs, int boardMs, List<Integer> silent, long deadline, boolean closed, boolean quiet) {}

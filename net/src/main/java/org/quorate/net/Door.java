@@ -1,0 +1,238 @@
+package org.quorate.net;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import org.quorate.base.Tasks;
+import org.quorate.net.admission.Seats;
+import org.quorate.net.admission.WaitingLine;
+import org.quorate.net.admission.WaitingLine.Waiter;
+
+/**
+ * Runs a port's two lines: the members', and a small one for everybody else, which nothing that
+ * members do can stop. No handshake is paid for before its turn. Thread-safe.
+ */
+public final class Door {
+  /** A quarter of a warm core's second, and about all of a cold one's. */
+  private static final int SEALERS_SEATS_PER_CORE = 64;
+
+  /** Where only handshakes take seats, these come to a sixth of a core's time. */
+  private static final int PLAIN_SEATS_PER_CORE = 24;
+
+  /** More than can be on their way from the kernel's queue to the line. */
+  private static final int SPARE_PLACES = 64;
+
+  /** How often a line looks for free seats. */
+  private static final Duration LOOK_EVERY = Duration.ofMillis(5);
+
+  /** What a caller waits to do. One of the two is called, once, on any thread. */
+  public interface Turn {
+    /** It must not block, and owes one call of {@link Pass#begun}. */
+    void take(Pass pass);
+
+    /** The line has no place for her, or she has waited too long. */
+    void refuse();
+  }
+
+  /**
+   * The members' line at one moment.
+   *
+   * @param waiting members in it, without a flood's callers
+   * @param waitMs what a newcomer would wait
+   * @param keptWaiting how many callers have ever had to wait in it
+   */
+  public record State(
+      int waiting,
+      int untrusted,
+      int waitMs,
+      long longestWaitMs,
+      long keptWaiting,
+      int seats,
+      int taken,
+      int takenByPosts,
+      long given) {}
+
+  /** One caller's place in a line, and then her seat. */
+  public final class Pass {
+    private final WaitingLine<Pass> line;
+    private final Turn turn;
+    private final long source;
+    private final Waiter<Pass> waiter;
+
+    private Pass(WaitingLine<Pass> line, Turn turn, long source, boolean hasCast) {
+      this.line = line;
+      this.turn = turn;
+      this.source = source;
+      waiter = line.join(this, source, hasCast, millis.getAsLong());
+    }
+
+    /** False if her turn has come, or she has been refused. */
+    public boolean leave() {
+      synchronized (Door.this) {
+        return line.leave(waiter, millis.getAsLong());
+      }
+    }
+
+    /** The server has done its part of her turn. */
+    public void begun() {
+      synchronized (Door.this) {
+        line.seats.begun(waiter, millis.getAsLong());
+      }
+    }
+
+    /** Peers need no seats, so only those who fail to prove a peer's key slow their line. */
+    void provedPeer() {
+      synchronized (Door.this) {
+        line.seats.giveBack(waiter);
+        line.trust(source, millis.getAsLong());
+      }
+    }
+  }
+
+  private final WaitingLine<Pass> members;
+  private final WaitingLine<Pass> side;
+  private final int sparePlaces;
+  private final LongSupplier millis;
+  private final BiConsumer<Duration, Runnable> timer;
+  private boolean looking;
+  private long keptWaiting;
+
+  /** The members' line may fill half of the {@code sockets}. The rest are for those inside. */
+  Door(
+      Seats seats,
+      int cores,
+      int sockets,
+      LongSupplier millis,
+      BiConsumer<Duration, Runnable> timer) {
+    this.millis = millis;
+    this.timer = timer;
+    members = new WaitingLine<>(seats, Math.ceilDiv(sockets, 2));
+    side = new WaitingLine<>(new Seats(PLAIN_SEATS_PER_CORE, cores), Math.max(256, sockets / 16));
+    sparePlaces = Math.min(SPARE_PLACES, sockets / 16);
+  }
+
+  /** For a server that reports its work, so that its seats follow its speed. */
+  public static Door forSealer(int cores, LongSupplier millis, Network network) {
+    Seats seats = new Seats(SEALERS_SEATS_PER_CORE, cores);
+    return new Door(seats, cores, Sockets.limit(), millis, network::after);
+  }
+
+  /** For a port whose strangers matter less than the process's other work. */
+  public static Door plain(int cores, BiConsumer<Duration, Runnable> timer) {
+    long start = System.nanoTime();
+    LongSupplier millis = () -> (System.nanoTime() - start) / 1_000_000;
+    return new Door(new Seats(PLAIN_SEATS_PER_CORE, cores), cores, Sockets.limit(), millis, timer);
+  }
+
+  /** Her turn may be taken before this returns. {@code source} is as in {@link Caller}. */
+  public Pass join(Entrance entrance, long source, Turn turn) {
+    List<Runnable> due = new ArrayList<>(1);
+    Pass pass;
+    synchronized (this) {
+      WaitingLine<Pass> line = entrance == Entrance.SIDE ? side : members;
+      pass = new Pass(line, turn, source, entrance == Entrance.CAST);
+      long before = line.given();
+      boolean wasEmpty = line.size() == 1;
+      advance(line, due);
+      if (entrance != Entrance.SIDE && !(wasEmpty && line.given() > before)) {
+        keptWaiting++;
+      }
+      lookLater(due);
+    }
+    Tasks.runEach(due);
+    return pass;
+  }
+
+  private void advance(WaitingLine<Pass> line, List<Runnable> due) {
+    long now = millis.getAsLong();
+    for (Waiter<Pass> next; (next = line.next(now)) != null; ) {
+      Pass pass = next.who;
+      due.add(() -> pass.turn.take(pass));
+    }
+    line.trim(now).forEach(out -> due.add(out.who.turn::refuse));
+  }
+
+  private void lookLater(List<Runnable> due) {
+    if (!looking && members.size() + side.size() > 0) {
+      looking = true;
+      due.add(() -> timer.accept(LOOK_EVERY, this::look));
+    }
+  }
+
+  private void look() {
+    List<Runnable> due = new ArrayList<>();
+    synchronized (this) {
+      looking = false;
+      advance(side, due);
+      advance(members, due);
+      lookLater(due);
+    }
+    Tasks.runEach(due);
+  }
+
+  /** Takes a seat for a request, free or not. The task gives it back, however often it is run. */
+  public synchronized Runnable hold() {
+    members.seats.hold();
+    AtomicBoolean held = new AtomicBoolean(true);
+    return () -> {
+      if (held.getAndSet(false)) {
+        synchronized (this) {
+          members.seats.release();
+        }
+      }
+    };
+  }
+
+  /** See {@link Seats#served}. */
+  public synchronized void served() {
+    members.seats.served(millis.getAsLong());
+  }
+
+  /** See {@link Seats#setLatePosts}. */
+  public synchronized void setLatePosts(int count) {
+    members.seats.setLatePosts(count);
+  }
+
+  /** A caller from this source has proved that she is a member. */
+  public synchronized void trust(long source) {
+    members.trust(source, millis.getAsLong());
+  }
+
+  /** While members fill the line, newcomers are better left in the kernel's queue. */
+  synchronized boolean hasRoom() {
+    return members.room() > sparePlaces;
+  }
+
+  public synchronized State state() {
+    long now = millis.getAsLong();
+    return new State(
+        members.trustedSize(),
+        members.size() - members.trustedSize(),
+        members.waitMs(now),
+        members.longestWait(now),
+        keptWaiting,
+        members.seats.count(now),
+        members.seats.taken(now),
+        members.seats.heldByPosts(now),
+        members.given());
+  }
+
+  public void addTo(Metrics metrics) {
+    metrics.gauge("quorate.door.waiting", "Members in the line", () -> state().waiting());
+    metrics.gauge(
+        "quorate.door.untrusted",
+        "Callers in the line whose networks bring too few members",
+        () -> state().untrusted());
+    metrics.gauge(
+        "quorate.door.wait.seconds", "What a newcomer would wait", () -> state().waitMs() / 1e3);
+    metrics.gauge("quorate.door.seats", "The seats that there are", () -> state().seats());
+    metrics.gauge("quorate.door.seats.taken", "The seats in use", () -> state().taken());
+    FunctionCounter.builder("quorate.door.admitted", this, door -> door.state().given())
+        .description("Seats given to callers from the members' line")
+        .register(metrics.registry());
+  }
+}

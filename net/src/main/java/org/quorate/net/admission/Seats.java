@@ -1,0 +1,107 @@
+package org.quorate.net.admission;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Set;
+
+/**
+ * A port's one limit on its work. A seat is lent to each caller whose turn has come, and held by
+ * each request that is being worked on. Only a loan needs a free seat, so no admitted member waits
+ * for one. A loan ends by time alone, so no idle or slow client keeps one.
+ *
+ * <p>There are as many seats as members were served in the best recent second. So the work in hand
+ * takes about a second on any machine, cold or warm: while it takes less, each second serves more
+ * members than there were seats.
+ */
+public final class Seats {
+  /** From the server's half of a handshake until about when her first request has come. */
+  static final int LOAN = 100;
+
+  /** Loans whose work has not begun, for each core. More would keep an event loop from reading. */
+  private static final int STARTING_PER_CORE = 16;
+
+  /** Loans to sources that have no credit, for each core: a tenth of its time in handshakes. */
+  static final int UNTRUSTED_PER_CORE = 16;
+
+  private final int least;
+  private final int cores;
+  private final RecentCount served = new RecentCount();
+  private final Set<Object> starting = new HashSet<>();
+
+  /** When each loan that has begun ends, the earliest first. */
+  private final LinkedHashMap<Object, Long> lent = new LinkedHashMap<>();
+
+  private final Set<Object> untrusted = new HashSet<>();
+  private int held;
+  private int latePosts;
+
+  /** There are always {@code leastPerCore} for each core. */
+  public Seats(int leastPerCore, int cores) {
+    this.least = leastPerCore * cores;
+    this.cores = cores;
+  }
+
+  public int count(long now) {
+    return Math.max(least, served.bestSecond(now));
+  }
+
+  /** It may be more than {@link #count}. */
+  public int taken(long now) {
+    while (!lent.isEmpty() && lent.firstEntry().getValue() <= now) {
+      untrusted.remove(lent.pollFirstEntry().getKey());
+    }
+    return starting.size() + lent.size() + held + heldByPosts(now);
+  }
+
+  /** Posts leave one seat, since only a new ballot can show that the board moves again. */
+  public int heldByPosts(long now) {
+    return latePosts == 0 ? 0 : Math.min(latePosts, count(now) - 1);
+  }
+
+  /** A request is being worked on. The caller owes one call of {@link #release}. */
+  public void hold() {
+    held++;
+  }
+
+  public void release() {
+    held--;
+  }
+
+  /** So many ballots have awaited their receipts for too long. */
+  public void setLatePosts(int count) {
+    latePosts = count;
+  }
+
+  /** A member has got what she came through the line for. */
+  public void served(long now) {
+    served.add(now);
+  }
+
+  /** The server has done its part of this caller's turn, so the loan's time starts. */
+  public void begun(Object caller, long now) {
+    if (starting.remove(caller)) {
+      lent.put(caller, now + LOAN);
+    }
+  }
+
+  /** Ends a loan early, for a caller who has turned out to need no seat. */
+  public void giveBack(Object caller) {
+    lent.remove(caller);
+    untrusted.remove(caller);
+  }
+
+  boolean isOneFree(long now) {
+    return taken(now) < count(now) && starting.size() < STARTING_PER_CORE * cores;
+  }
+
+  boolean hasRoomForUntrusted() {
+    return untrusted.size() < UNTRUSTED_PER_CORE * cores;
+  }
+
+  void lend(Object caller, boolean trusted) {
+    starting.add(caller);
+    if (!trusted) {
+      untrusted.add(caller);
+    }
+  }
+}
