@@ -15,6 +15,7 @@ import org.quorate.net.NativeCode;
 import org.quorate.net.Network;
 import org.quorate.net.OperatorPort;
 import org.quorate.net.PublicCertificate;
+import org.quorate.net.TcpFilters;
 import org.quorate.net.TlsIdentity;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.ArgGroup;
@@ -56,6 +57,13 @@ final class NodeOptions {
         "With several public ports, repeat it as PUBLISHED=HOST:PORT."
       })
   private List<String> listen = new ArrayList<>();
+
+  @Option(
+      names = "--proxy-from",
+      paramLabel = "ADDRESS[/BITS]",
+      description =
+          "Connections from here begin with a PROXY header, which names the caller. Repeat it as needed.")
+  private List<String> proxies = new ArrayList<>();
 
   // Keeps the metrics from strangers, and answers while the public port sheds connections. That
   // gain was not measured. Off, since the port has no password and only the operator knows a
@@ -102,7 +110,9 @@ final class NodeOptions {
     CountDownLatch stopped = new CountDownLatch(1);
     Fatal.stopIfAThreadDies();
     NativeCode.warnIfMissing();
-    LocalAddresses sockets = new LocalAddresses(HttpNetwork.node(identity, threads), listen);
+    TcpFilters filters = new TcpFilters(proxies);
+    LocalAddresses sockets =
+        new LocalAddresses(filters.before(HttpNetwork.node(identity, threads)), listen);
     try (Network network = metrics == null ? sockets : new OperatorPort(sockets, metrics);
         AutoCloseable node = starter.start(network)) {
       sockets.requireAllUsed();

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.quorate.base.testing.Eventually;
 
@@ -72,11 +73,16 @@ final class Programs implements AutoCloseable {
 
   /** Runs a recipe of deploy/ as it is, but for its addresses, its user, its files and its size. */
   void proxy(String program, String front, String back) throws IOException, InterruptedException {
+    proxy(program, front, back, UnaryOperator.identity());
+  }
+
+  void proxy(String program, String front, String back, UnaryOperator<String> edit)
+      throws IOException, InterruptedException {
     boolean nginx = program.equals("nginx");
     Path recipe = Path.of("../deploy", program, nginx ? "nginx.conf" : "haproxy.cfg");
     Path own = Files.createTempDirectory(dir, program);
     String text =
-        Files.readString(recipe)
+        edit.apply(Files.readString(recipe))
             .replace("127.0.0.1:8443", back)
             .replace("bind :443", "bind " + front)
             .replace("listen 443", "listen " + front)

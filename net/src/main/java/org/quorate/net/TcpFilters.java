@@ -37,6 +37,16 @@ public final class TcpFilters {
         "\"" + network + "\" is not an IP address, or a network such as 10.0.0.0/24");
   }
 
+  /** That network, with these filters in front of each of its ports. */
+  public Network before(Network inner) {
+    return new ForwardingNetwork(inner) {
+      @Override
+      public Listener listen(ListenOptions options, Handler handler) {
+        return super.listen(options.withFilters(TcpFilters.this), handler);
+      }
+    };
+  }
+
   boolean has(@Nullable SocketAddress remote) {
     return remote instanceof InetSocketAddress socket
         && networks.stream().anyMatch(network -> network.matches(socket));

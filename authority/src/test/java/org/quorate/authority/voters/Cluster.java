@@ -29,6 +29,7 @@ import org.quorate.authority.identity.Authority;
 import org.quorate.authority.issuing.BoardRelay;
 import org.quorate.authority.issuing.CastingServer;
 import org.quorate.authority.issuing.CloseWatch;
+import org.quorate.authority.issuing.ServerLoad;
 import org.quorate.authority.issuing.VotingHours;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
@@ -182,6 +183,10 @@ final class Cluster implements AutoCloseable {
   LineStatus line(int authority) {
     Response reply = node(authority).routes.handle(Request.get(LineStatus.PATH)).join();
     return Json.read(reply.body(), LineStatus.class);
+  }
+
+  ServerLoad load(int authority) {
+    return node(authority).server.load();
   }
 
   Metrics metrics(int authority) {

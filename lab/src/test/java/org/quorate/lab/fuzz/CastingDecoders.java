@@ -1,5 +1,7 @@
 package org.quorate.lab.fuzz;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -9,7 +11,9 @@ import org.quorate.lab.fixture.memory.LocalAuthority;
 import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.lab.fuzz.Decoders.Decode;
 import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.CastAck;
 import org.quorate.protocol.line.Greeting;
+import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.Authenticator;
 import org.quorate.protocol.masking.CastingRequest;
@@ -104,6 +108,12 @@ final class CastingDecoders extends Samples {
         new Greeting(new Ticket(1, 9, new byte[64]), List.of(2), new byte[5]),
         Greeting::encode,
         input -> Greeting.decode(parameters, input));
+    canonical(
+        "ticket-header",
+        new Ticket(1, 9, new byte[64]),
+        ticket -> OpenHeaders.encode(ticket).getBytes(US_ASCII),
+        input -> OpenHeaders.ticket(parameters, new String(input, US_ASCII)));
+    canonical("ack", CastAck.NO_BOARD, CastAck::encode, CastAck::decode);
     canonical("beat", new Beat(Beat.Cause.CROWD, 900, 5000), Beat::encode, Beat::decode);
     canonical(
         "mask-note",

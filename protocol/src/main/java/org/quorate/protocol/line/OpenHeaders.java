@@ -34,6 +34,10 @@ public final class OpenHeaders {
     } catch (IllegalArgumentException e) {
       throw new Malformed("a ticket must be in base64");
     }
-    return ByteReader.whole("ticket", bytes, in -> Ticket.read(parameters, in));
+    Ticket ticket = ByteReader.whole("ticket", bytes, in -> Ticket.read(parameters, in));
+    if (!encode(ticket).equals(value)) {
+      throw new Malformed("a ticket's base64 has one spelling");
+    }
+    return ticket;
   }
 }

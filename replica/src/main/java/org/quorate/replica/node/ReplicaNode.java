@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
+import org.quorate.base.NewDoor;
 import org.quorate.base.PendingFile;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
@@ -30,6 +31,7 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.group.Group;
 import org.quorate.group.VerifyingKey;
+import org.quorate.net.Door;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.HandshakeLimit;
@@ -223,6 +225,10 @@ public final class ReplicaNode implements AutoCloseable {
               replica.manifest().parameters().maxBallotBytes(),
               TallyScheme.of(replica.manifest()).maxOpeningBytes());
       int maxBody = Math.max(4096, largestEntry);
+      Door door = NewDoor.isOn() ? Door.plain(config.threads(), network::after) : null;
+      if (door != null) {
+        door.addTo(replica.metrics());
+      }
       own(
           network.listen(
               new ListenOptions(
@@ -231,6 +237,7 @@ public final class ReplicaNode implements AutoCloseable {
                   // Members come to a replica only when sealers fail them, and must not slow the
                   // board.
                   .withHandshakes(HandshakeLimit.SIXTH)
+                  .behind(door)
                   .withKnownPeers(sealers),
               publicRoutes));
       LOG.info(

@@ -1,0 +1,258 @@
+package org.quorate.authority.voters;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.authority.Fixture.eventually;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.quorate.authority.Attempt;
+import org.quorate.base.Json;
+import org.quorate.base.NewDoor;
+import org.quorate.client.health.UnfinishedStatus;
+import org.quorate.client.reading.Proven;
+import org.quorate.net.Caller;
+import org.quorate.net.Hold;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.line.CastAck;
+import org.quorate.protocol.line.Greeting;
+import org.quorate.protocol.line.OpenHeaders;
+import org.quorate.protocol.line.Ticket;
+
+/** Authority 1 behind the new door: acks, seats, hours, and what rides on an open. */
+class SeatedDoorTest extends ClusterFixture {
+  private static final int SEATS = 64;
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  private record Sent(Hold hold, CompletableFuture<Response> reply, List<CastAck> acks) {
+    int status() {
+      return reply.join().status();
+    }
+
+    @Nullable String header(String name) {
+      return reply.join().headers().get(name);
+    }
+  }
+
+  private CompletableFuture<Boolean> released = new CompletableFuture<>();
+
+  @Override
+  @BeforeEach
+  void startCluster() {
+    released = new CompletableFuture<>();
+    try (var _ = NewDoor.turnedOn()) {
+      super.startCluster();
+    }
+  }
+
+  /** Each member has a source and a connection of her own. */
+  private Sent send(int member, String path, byte[] body, boolean hasWaited) {
+    List<CastAck> acks = new CopyOnWriteArrayList<>();
+    Hold hold = new Hold(beat -> acks.add(CastAck.decode(beat)));
+    Request request =
+        new Request("POST", path, body, Map.of(), new Caller(member, null, member, hasWaited));
+    return new Sent(hold, cluster.handle(1, request.withHold(hold)), acks);
+  }
+
+  private Sent open(int member, String path, @Nullable Ticket ticket, boolean hasWaited) {
+    Attempt voter = attempt(member);
+    return send(member, path, voter.openRequest(voter.order(Parties.ALL), ticket), hasWaited);
+  }
+
+  private Sent open(int member, @Nullable Ticket ticket) {
+    return open(member, "/open", ticket, true);
+  }
+
+  private byte[] ballot(int member) {
+    Attempt voter = attempt(member);
+    return voter.finishFrom(send(member, "/open", voter.openRequest(), true).reply.join().body());
+  }
+
+  private Ticket ticket(int authority, int member) {
+    Response hello = cluster.handle(authority, Request.get("/hello/" + member)).join();
+    return Greeting.decode(parameters, hello.body()).ticket();
+  }
+
+  private void awaitTaken(int seats) {
+    eventually(seats + " seats taken", () -> gauge("door.seats.taken") == seats);
+  }
+
+  /** Opens whose masks do not come take every seat. */
+  private List<Sent> fillSeats() {
+    cluster.conduct = (call, honest) -> call.is("/relay") ? held(honest.get()) : honest.get();
+    List<Sent> inside = IntStream.range(100, 100 + SEATS).mapToObj(i -> open(i, null)).toList();
+    eventually("their sessions", () -> gauge("booth.sessions") == SEATS);
+    awaitTaken(SEATS);
+    return inside;
+  }
+
+  private CompletableFuture<Response> held(CompletableFuture<Response> reply) {
+    return released.thenCompose(_ -> reply);
+  }
+
+  @Test
+  void anOpenAfterCastGetsOneAckAndNoOtherStepGetsAny() {
+    List<Sent> inside = fillSeats();
+    Sent ahead = open(3, "/ahead/open", null, true);
+    for (int i = 0; i < 10; i++) {
+      cluster.pass(TICK);
+    }
+    released.complete(true);
+    cluster.runClock();
+    assertEquals(200, ahead.status());
+    assertEquals(List.of(), ahead.acks);
+    for (Sent sent : inside) {
+      assertEquals(200, sent.status());
+      assertEquals(List.of(CastAck.WORKING), sent.acks);
+    }
+    awaitTaken(0);
+  }
+
+  @Test
+  void aWholeVisitLeavesNoSeatTakenAndNorDoRefusalsOrThoseWhoLeave() {
+    cluster.runClock();
+    byte[] ballot = ballot(3);
+    assertEquals(200, send(3, "/ballots", ballot, false).status());
+    byte[] forged = attempt(4).openRequest();
+    forged[forged.length - 40] ^= 1;
+    assertTrue(List.of(400, 403).contains(send(4, "/open", forged, true).status()));
+    byte[] once = attempt(5).openRequest();
+    assertEquals(200, send(5, "/open", once, true).status());
+    assertEquals(409, send(5, "/open", once, true).status());
+    IntStream.range(10, 40).forEach(i -> open(i, "/open", null, i % 2 == 0).hold.leave());
+    awaitTaken(0);
+  }
+
+  @Test
+  void anOpenOnAConnectionThatExistsWaitsInTheLineAndCountsForTheOfficer() {
+    fillSeats();
+    Sent leaver = open(3, "/open", null, false);
+    Sent booth = open(4, "/open", null, false);
+    assertEquals(List.of(CastAck.WORKING), booth.acks);
+    assertEquals(2, gauge("door.waiting"));
+    leaver.hold.leave();
+    assertEquals(1, gauge("door.waiting"));
+    Response status = cluster.handle(1, Request.get(UnfinishedStatus.PATH)).join();
+    assertTrue(Json.read(status.body(), UnfinishedStatus.class).members() > SEATS);
+    assertEquals(SEATS, gauge("booth.sessions"));
+    released.complete(true);
+    cluster.runClock();
+    assertEquals(200, booth.status());
+  }
+
+  @Test
+  void aPostTakesASeatOnceItIsASecondOldAndItsAckSaysIfNoReplicaAnswers() {
+    cluster.runClock();
+    byte[] ballot = ballot(3);
+    cluster.conduct = (call, honest) -> call.is("/ballots") ? held(honest.get()) : honest.get();
+    cluster.serversReachBoard = false;
+    Sent post = send(3, "/ballots", ballot, false);
+    assertEquals(List.of(CastAck.NO_BOARD), post.acks);
+    awaitTaken(1);
+    assertTrue(cluster.load(1).boardMs() >= 1_000, cluster.load(1).toString());
+    released.complete(true);
+    assertEquals(200, post.status());
+    assertEquals(1, post.acks.size());
+    awaitTaken(0);
+  }
+
+  @Test
+  void anOpenWithNoTicketGetsOneThatAnotherSealerTakesAfterTheDeadline() {
+    cluster.runClock();
+    cluster.clock.now = Parties.CLOSES.minusMillis(1);
+    String header = Objects.requireNonNull(open(3, null).header(OpenHeaders.TICKET));
+    Ticket ticket = OpenHeaders.ticket(parameters, header);
+    assertNull(open(3, ticket).header(OpenHeaders.TICKET));
+    cluster.clock.now = Parties.CLOSES.plusSeconds(1);
+    Attempt voter = attempt(3, 2);
+    assertAllFresh(
+        voter.finishFrom(voter.ask("/open", voter.openRequest(voter.order(Parties.ALL), ticket))));
+  }
+
+  @Test
+  void onlyHerOwnTicketFromBeforeTheDeadlineLetsHerStartInTheGracePeriod() {
+    cluster.runClock();
+    cluster.clock.now = Parties.OPENS.minusMillis(1);
+    assertEquals(OpenHeaders.TOO_EARLY, open(3, null).status());
+    cluster.clock.now = Parties.CLOSES.minusMillis(1);
+    Ticket inTime = ticket(2, 3);
+    cluster.clock.now = Parties.CLOSES;
+    Ticket backdated = new Ticket(2, inTime.time(), ticket(2, 6).signature());
+    for (Sent late :
+        List.of(open(4, inTime), open(5, ticket(2, 5)), open(6, backdated), open(7, null))) {
+      assertEquals(410, late.status());
+    }
+    assertEquals(200, open(3, inTime).status());
+    cluster.clock.now = Parties.CLOSES.plus(Parties.GRACE);
+    assertEquals(410, open(3, inTime).status());
+    awaitTaken(0);
+  }
+
+  @Test
+  void aServerThatKeptAnyoneWaitingAtTheDeadlineRefusesNobodyAsLate() {
+    cluster.clock.now = Parties.CLOSES.minusMillis(1);
+    fillSeats();
+    Sent waited = open(3, "/open", null, false);
+    cluster.clock.now = Parties.CLOSES.plusSeconds(1);
+    // As one whose hello waited does. No tick has passed.
+    Sent seatedLate = open(4, null);
+    released.complete(true);
+    cluster.runClock();
+    assertEquals(List.of(200, 200), List.of(waited.status(), seatedLate.status()));
+    assertEquals(Parties.CLOSES.toEpochMilli() - 1, ticket(1, 5).time());
+  }
+
+  @Test
+  void aServerThatStoodStillAtTheDeadlineLetsInThoseWithNoTicket() {
+    cluster.clock.now = Parties.CLOSES.plusSeconds(1);
+    cluster.pass(Duration.ofSeconds(5));
+    cluster.runClock();
+    assertEquals(200, open(7, null).status());
+  }
+
+  @Test
+  void aLookUpProvesHerEarlierBallotOrSaysWhetherTheBoardWasHeard() {
+    cluster.runClock();
+    String path = "/ahead/open" + OpenHeaders.LOOK_UP;
+    assertEquals("1", open(3, path, null, true).header(OpenHeaders.LOOKED_UP));
+    assertNull(open(3, "/ahead/open", null, true).header(OpenHeaders.LOOKED_UP));
+    assertEquals(200, status("/ballots", ballot(3)));
+    Response voted = open(3, path, null, true).reply.join();
+    assertEquals(409, voted.status());
+    assertEquals(1, Proven.decode(voted.body()).verify(parties.manifest.policy()).index());
+
+    cluster.conduct = (call, honest) -> call.is("/hints") ? Cluster.dead() : honest.get();
+    Sent unchecked = open(3, path, null, true);
+    assertEquals(200, unchecked.status());
+    assertNull(unchecked.header(OpenHeaders.LOOKED_UP));
+    Response hello = cluster.handle(1, Request.get("/hello/3/look-up")).join();
+    assertFalse(hello.headers().containsKey(OpenHeaders.LOOKED_UP));
+  }
+
+  @Test
+  void theCloseIsProvenToAllWhoWaitInTheLineOrForMasks() {
+    List<Sent> inside = fillSeats();
+    Sent inLine = open(3, "/open", null, false);
+    cluster.board.close();
+    cluster.doChores();
+    cluster.runClock();
+    for (Sent sent : List.of(inside.getFirst(), inside.getLast(), inLine)) {
+      Response reply = sent.reply.join();
+      assertEquals(410, reply.status());
+      assertEquals(1, Proven.decode(reply.body()).verify(parties.manifest.policy()).index());
+    }
+    assertTrue(cluster.load(1).closed());
+    awaitTaken(0);
+  }
+}
