@@ -1,0 +1,90 @@
+# The front door
+
+Members now wait before the TLS handshake, in one line, and a server admits only what it can finish. [The specification](../docs/spec/front-door.md) has the rules.
+This page is about the server. The design has two more parts, and works only with them: the member connects once, near the end of the paper, and learns of load from signed *lights* on the site.
+All three are behind one switch, `QUORATE_DOOR=new`. It is off until the voting page follows the new rules.
+
+## The problem
+
+Release 0.6.0 collapsed in a drill at Kestrel's own load: 128 server cores, up to 9,000 members a second, and sites that failed for some seconds each, never more than three at once.
+Receipts fell from 8,700 a second to between 1,700 and 4,000, and stayed there until arrivals ended. 744,073 members waited at once, and the p99 was about 300 s. 3.06 million visits tried 54 million connections.
+
+A smaller rig showed why. It had seven real servers, three cut off and four on one core each, 60 ms from each other and from the members. Its board was a stand-in that took 280 ms.
+The host's speed drifted by up to 15%, and most figures are one run, so a gap under 10% means nothing.
+
+| 0.6.0, offered this much of its capacity | 0.85 | 1.3 | 3 | 10 |
+|---|---|---|---|---|
+| Receipts a second | 982 | 1,074 | 872 | 713 |
+| Handshakes for a receipt | 1.03 | 1.57 | 1.77 | 2.63 |
+| SYN packets for a receipt | 1.03 | 17 | 34 | 58 |
+| Members' event loops, µs for a receipt | 1,290 | 1,450 | 1,840 | 2,320 |
+| Arithmetic, µs for a receipt | 2,020 | 1,830 | 2,230 | 2,720 |
+
+The server could queue a member only after her handshake. So it paid for members whom it did not serve, and left the rest to the kernel, which dropped up to 46,000 packets a second in no order.
+Of those who pressed Cast in one second, a tenth waited under 4.7 s and a tenth over 60 s. A member could not tell a busy server from a dead one, so she dialled again.
+
+**A wrong guess, for four rounds, was that hedges caused this.** Members who never doubted a live server got 927 receipts a second against 955, with 1.8 handshakes for each in both.
+
+## The prototype
+
+On that rig, at three times capacity:
+
+| | receipts a second | handshakes for each | SYNs for each | kernel's drops a second |
+|---|---|---|---|---|
+| 0.6.0 | 872 | 1.77 | 34 | 35,000 |
+| Only connecting late | 580 | 3.31 | 42 | 29,000 |
+| Only the line and seats | 815 | 1.70 | 22 | 17,000 |
+| Those, and a member who keeps her place | 1,208 | 1.01 | 7.4 | 9,000 |
+| And lights that keep nobody at home | 1,157 | 1.00 | 7.6 | 10,000 |
+| All | 1,173 | 1.00 | 0.94 | 0 |
+
+So the seats and the patient member give the rate, and keeping members at home gives the order. Seats alone fail since the old member leaves a silent line after 390 ms.
+At 1.3 and 10 times capacity the prototype gave 1,140 and 1,249 a second, with p99 of 14 and 45 s, against over 53 and 68 s. Below capacity it used about 6% less CPU: 29 packets a visit for 40, and 1,650 sockets for 5,900.
+
+When three of seven servers failed at once, leaving the rest 85 to 95% busy, the p99 of the worst 5 s was 2.4 s with 0.6.0, 2.2 s with one host name, and 1.7 to 1.8 s with a second name for members who have pressed Cast.
+
+Chromium 156 and Firefox 153 both kept a hello that was held for 20 s, and gave up after 30 and 31 s. That fixes the longest wait in the line. Chromium finishes the handshake of a `fetch` that was aborted.
+
+| tried or weighed | why not |
+|---|---|
+| She goes to whichever server calls her first | Built. Members herded: 2.8 to 3.7 dials each, and up to 25,000 drops a second |
+| Event loops that rest for 4 ms | Built. 5 to 9% of the loops' time, which is near the noise |
+| Signed appointments | Each needs a handshake, a fifth of a ballot's cost. At five times capacity they would take the whole server (estimated) |
+| A CDN that ends TLS | One party could stop all authorities, and record every session for a coercer |
+| An authority's own TLS proxy | The server's loops did 66% less, but the proxy pays that on the same cores, and before any seat is free |
+| A fixed share of CPU for handshakes | 0.6.0 has it. It only bounds the waste |
+
+## From the prototype to the product
+
+These choices were argued, and tested on a simulated machine in `WaitingLineTest`. The rejected ones were not built.
+
+### How many seats
+
+The prototype had 300 for a core. 200 left the core 77 to 92% busy, and no constant suits both a cold process and a warm one.
+By Little's law, seats divided by the rate is the time that a member spends in them. So a server has as many seats as it served members in its best recent second.
+While a member takes under a second, each second serves more than there were seats, and they grow. At capacity they stop.
+
+- The best of ten seconds, not the mean, so that a freeze of a few seconds does not leave the server with few seats just as the backlog arrives.
+- Only members count, not handshakes. Otherwise a flood would grow the seats until handshakes took all the CPU.
+- An open gives its seat back when it has enough masks, and a commit when its arithmetic is done. The wait for a late authority's mask, or for the peers' word against snapshots, costs no CPU. If it held a seat, a failing site would cut the rate.
+- Rounds still take only 12 opens each. That keeps the second of waiting in front of the open, and not in front of commits or of other servers' masks.
+
+### A side line
+
+In the prototype only peers passed the line. A stalled board would then have shut out `quorate status`, the officer's commands and whatever gathers the lights, just when they are needed.
+Anyone can also ask under the peers' name, since a key is proved only inside the handshake. So all who are not members at home share a second line with a few seats of its own.
+A real peer gets its seat back as it proves its key. An open that comes that way joins the members' line, so the side line gains a cheat nothing.
+
+Replicas hold no seats for posts. A post that waits costs a replica no CPU, and anyone could shut a replica's port with ballots that the board never answers.
+
+### Telling a flood from an employer
+
+Taking turns among addresses stops a flood. But in an honest overload, it gives an employer's one address one seat for each pass of the line, which is one member in several seconds. A cap on places for each address does the same.
+What differs is what comes of the seats: an employer's bring authentic opens. So a source pays for seats with credit that its members earn, and all sources with credit share one order.
+
+Posts earn nothing, since anybody can copy a ballot from the log. One code earns once in 30 s, so a few stolen codes cannot pay for a flood.
+
+### The deadline
+
+A server cannot read a ticket before the handshake, so a ticket no longer orders the line. Nor can it know when a member at home began to wait.
+So any wait at all in the last minute, counted as the caller joins, makes the server admit everyone in the grace period. An open that carries no ticket gets one with its masks, for the member who changes her answers after the deadline.
