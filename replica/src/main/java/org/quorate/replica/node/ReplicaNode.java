@@ -240,6 +240,9 @@ public final class ReplicaNode implements AutoCloseable {
                   .behind(door)
                   .withKnownPeers(sealers),
               publicRoutes));
+      if (!replica.manifest().definition().makesBallots()) {
+        LOG.warn(replica.manifest().definition().whyNoBallots());
+      }
       LOG.info(
           "replica {}, worker {}, is listening on {}",
           replica.peers().self(),
