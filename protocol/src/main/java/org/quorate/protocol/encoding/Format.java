@@ -37,6 +37,8 @@ public enum Format {
   RELAY_REPLY(0x28, "reply to a relay frame", 8192),
   GREETING(0x29, "greeting", 128),
   NOT_CAST(0x2a, "proof of no ballot", 4096),
+  LIGHT(0x2b, "light", 128),
+  LIGHTS(0x2c, "file of lights", 2048),
   TEST_REPLY(0x2f, "test reply", 64),
   AUTHORITY_SECRETS(0x30, "authority's secrets", 160),
   PUBLIC_SUMS(0x31, "public sums", 1024),

@@ -44,6 +44,7 @@ public enum Label {
   ESCROW_KEY_FILE,
   MANIFEST,
   TICKET,
+  LIGHT,
   WAITING,
   REQUEST,
   SLOT,
