@@ -61,6 +61,14 @@ public final class PendingFile implements AutoCloseable {
     replace(target, content, Ownership.PUBLIC);
   }
 
+  /** As {@link #replace}, for a file that is soon out of date. A power cut may leave it damaged. */
+  public static void replaceUnsynced(Path target, byte[] content) throws IOException {
+    try (PendingFile file = open(target)) {
+      file.write(0, content);
+      Files.move(file.temporary, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
   /** As {@link #replace}, for a file that only its owner may read. */
   public static void replaceSecret(Path target, byte[] content) throws IOException {
     replace(target, content, Ownership.SECRET);
@@ -146,6 +154,11 @@ public final class PendingFile implements AutoCloseable {
         Files.deleteIfExists(file);
       }
     }
+  }
+
+  /** Whether this is the temporary name of a file that is being written. */
+  public static boolean isUnfinished(Path file) {
+    return file.toString().endsWith(SUFFIX);
   }
 
   private static Path folderOf(Path file) {

@@ -13,6 +13,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import java.nio.file.Files;
+import org.quorate.base.Require;
+import org.quorate.client.lights.LightFeed;
+import org.quorate.protocol.lights.LightParts;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -26,7 +30,8 @@ import picocli.CommandLine.Spec;
       "%nExamples:",
       "  quorate site --election election --election-file election.toml --out site",
       "  cp site/texts.json it.json    # translate it, then:",
-      "  quorate site --election election --texts it.json --out site-2"
+      "  quorate site --election election --texts it.json --out site-2",
+      "  quorate site --election election --out site --lights"
     })
 final class SiteCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -38,14 +43,24 @@ final class SiteCommand implements Callable<Integer> {
       description = "The election folder, with its signed manifest.")
   Path election;
 
-  @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder.")
+  @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder. With --lights, any that the site serves.")
   Path out;
+
+  @Option(
+      names = "--lights",
+      description =
+          "Write no pages. Keep the servers' signed reports of their load up to date in that"
+              + " folder, until stopped.")
+  boolean lights;
 
   @Mixin SiteOptions options;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Manifest manifest = ElectionFolder.readManifest(election);
+    if (lights) {
+      return gatherLights(manifest);
+    }
     PrintWriter err = spec.commandLine().getErr();
     options.site(manifest, err::println).writeTo(out);
     AddressBook book =
@@ -60,5 +75,22 @@ final class SiteCommand implements Callable<Integer> {
         .printf("Wrote the pages to %s, for the election id %s%n", out, manifest.idHex())
         .flush();
     return 0;
+  }
+
+  private int gatherLights(Manifest manifest) throws IOException, InterruptedException {
+    Require.that(
+        !Files.exists(out.resolve("manifest"))
+            || ElectionFolder.readManifest(out).idHex().equals(manifest.idHex()),
+        out + " holds another election's pages; give this election's folder, or a new one");
+    // So that a folder which cannot be written is an error now, and not a warning later.
+    PendingFile.open(out.resolve(LightParts.name(0))).close();
+    LightFeed feed = LightFeed.into(out, manifest, election);
+    Runtime.getRuntime().addShutdownHook(new Thread(feed::close));
+    spec.commandLine()
+        .getOut()
+        .printf("Keeping the lights in %s up to date. Press Ctrl-C to stop.%n", out)
+        .flush();
+    feed.awaitFailure();
+    return 1;
   }
 }

@@ -15,6 +15,12 @@ import org.quorate.organiser.operators.StatusTable;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
 import picocli.CommandLine.Command;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.NewDoor;
+import org.quorate.client.lights.LightCheck;
+import java.time.InstantSource;
+import tools.jackson.databind.node.ObjectNode;
+import org.quorate.election.SafeText;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -37,6 +43,13 @@ final class StatusCommand implements Callable<Integer> {
       description = "Where the manifest is: the election folder, or the voting page's address.")
   private String place;
 
+  @Option(
+      names = "--site",
+      paramLabel = "DIR_OR_URL",
+      converter = VotingSite.Address.class,
+      description = "The voting site, whose lights it checks. Default: --election, if that is one.")
+  private @Nullable String site;
+
   @Option(names = "--json", description = "Print one line of JSON.")
   private boolean json;
 
@@ -54,16 +67,33 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
+  /** Null if it knows of no site. Members of the old front door read no lights. */
+  private @Nullable LightCheck lights(Manifest manifest) throws IOException {
+    String where = site != null ? site : NewDoor.isOn() && VotingSite.isAt(place) ? place : null;
+    if (where == null) {
+      return null;
+    }
+    try (PublicRecord files = PublicRecord.at(where)) {
+      return LightCheck.of(manifest, files.sources().getFirst(), InstantSource.system());
+    }
+  }
+
   @Override
   public Integer call() throws IOException {
     Manifest manifest = manifest();
     try (Network network = VotingSite.network(HttpNetwork.knocking(), manifest, place)) {
       ClusterStatus found = new StatusProbe(manifest, network).ask(Instant.now());
       ClusterStatus status = allUp ? found.needingAllUp() : found;
-      System.out.println(
-          json
-              ? Json.MAPPER.writeValueAsString(status)
-              : StatusTable.of(manifest.definition(), status));
+      LightCheck lights = lights(manifest);
+      if (json) {
+        ObjectNode fields = Json.MAPPER.valueToTree(status);
+        System.out.println(Json.MAPPER.writeValueAsString(fields.putPOJO("lights", lights)));
+      } else {
+        System.out.println(StatusTable.of(manifest.definition(), status));
+        if (lights != null) {
+          System.out.println("\n" + SafeText.spelled(lights.text()));
+        }
+      }
       return status.problems().isEmpty() ? 0 : 1;
     }
   }

@@ -22,6 +22,10 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.NewDoor;
+import org.quorate.client.lights.LightFeed;
 import org.quorate.protocol.encoding.Entry;
 
 /**
@@ -59,9 +63,10 @@ public final class DemoSite implements AutoCloseable {
   private final Network network;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpServer server;
+  private final @Nullable LightFeed lights;
 
   private DemoSite(Manifest manifest, Network network, int port) throws IOException {
-    this.files = Site.relayed(manifest, RELAY).files();
+    this.files = new ConcurrentHashMap<>(Site.relayed(manifest, RELAY).files());
     this.network = network;
     Site.nodes(manifest.definition()).forEach(node -> nodes.put(node.address(), node));
     try {
@@ -73,6 +78,7 @@ public final class DemoSite implements AutoCloseable {
     }
     server.setExecutor(threads);
     server.createContext("/", this::handle);
+    lights = NewDoor.isOn() ? LightFeed.start(manifest, network, files::put) : null;
   }
 
   /** Starts serving on the port, or on any free one for 0. The caller closes the network. */
@@ -94,6 +100,9 @@ public final class DemoSite implements AutoCloseable {
 
   @Override
   public void close() {
+    if (lights != null) {
+ lights.close();
+}
     server.stop(0);
     threads.shutdownNow();
   }

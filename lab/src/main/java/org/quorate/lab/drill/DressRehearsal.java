@@ -125,6 +125,7 @@ public final class DressRehearsal {
       throws IOException, InterruptedException {
     rig.awaitReady(generators, workload);
     Instant start = Instant.now();
+    rig.loadBegins(start);
     try (FaultPlayer faults =
         new FaultPlayer(
             workload.faults(), rig.cluster(), new LoadClock(start), rig.probe()::leader, _ -> {})) {

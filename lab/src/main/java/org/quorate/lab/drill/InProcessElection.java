@@ -79,7 +79,7 @@ public final class InProcessElection {
     Manifest manifest = election.folder().manifest();
     List<RunningNode> nodes = new ArrayList<>();
     try (LoadGenerator voters =
-        new LoadGenerator(WORKLOAD, manifest, election.credentials()::credential, half, 2)) {
+        new LoadGenerator(WORKLOAD, manifest, election.credentials()::credential, half, 2, null)) {
       for (NodeSpec spec : specs) {
         String data = work.resolve(spec.name()).toString();
         Conduct honest =

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.quorate.election.Progress;
-import org.quorate.lab.drill.cluster.Cluster;
 import org.quorate.lab.drill.cluster.FaultPlayer;
 import org.quorate.lab.drill.cluster.NodeProcess.Crash;
 import org.quorate.lab.drill.cluster.UsageMeter;
@@ -108,9 +107,10 @@ public final class LocalDrill {
     rig.awaitReady(generators, workload);
     rig.cluster().confine();
     UsageMeter meter = new UsageMeter();
-    meter.add(rig.cluster().samples());
+    meter.add(rig.samples());
     meter.loadBegins();
     Instant start = Instant.now().plusMillis(LEAD_MS);
+    rig.loadBegins(start);
     LoadClock clock = new LoadClock(start);
     Narrator say = new Narrator(clock, lines);
     lines.accept("Voting starts at " + start);
@@ -126,17 +126,17 @@ public final class LocalDrill {
                 "extension", () -> Extender.play(workload, rig.election(), clock, say));
         Background<Boolean> _ =
             new Background<>(
-                "warmed", () -> meter.markWarmed(clock, workload, rig.cluster()::samples));
+                "warmed", () -> meter.markWarmed(clock, workload, rig::samples));
         Background<List<LoadSummary.WithHistory>> load =
             new Background<>("load", () -> generators.play(start, say))) {
       var officerKey = rig.election().officerKeys().signing();
       return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
-          .run(new ThisMachine(rig.cluster(), load, faults, meter), out, notes);
+          .run(new ThisMachine(rig, load, faults, meter), out, notes);
     }
   }
 
   private record ThisMachine(
-      Cluster cluster,
+      LocalRig rig,
       Background<List<LoadSummary.WithHistory>> load,
       FaultPlayer faults,
       UsageMeter meter)
@@ -160,18 +160,18 @@ public final class LocalDrill {
 
     @Override
     public List<Usage> usage() {
-      meter.add(cluster.samples());
+      meter.add(rig.samples());
       return meter.usage();
     }
 
     @Override
     public List<String> crashes() {
-      return cluster.crashes().stream().map(Crash::description).toList();
+      return rig.cluster().crashes().stream().map(Crash::description).toList();
     }
 
     @Override
     public void release() throws IOException {
-      cluster.close();
+      rig.cluster().close();
     }
   }
 }

@@ -16,6 +16,11 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
+import org.jspecify.annotations.Nullable;
+import org.quorate.lab.drill.lights.LightSite;
+import java.util.Objects;
+import java.util.ArrayList;
+import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.protocol.definition.Manifest;
 
 /** A fresh election with all its nodes running on this machine, and a network to ask them by. */
@@ -35,6 +40,7 @@ public final class LocalRig implements AutoCloseable {
   private final Path logs;
   private LocalElection election;
   private Path setUp;
+  private @Nullable LightSite site;
 
   private LocalRig(
       PortBlock ports, Layout layout, Cluster cluster, Cores voterCores, Path logs, Path setUp) {
@@ -122,15 +128,32 @@ public final class LocalRig implements AutoCloseable {
   /** Returns once the nodes, and the generators of this workload, are ready. */
   void awaitReady(GeneratorPool generators, Workload workload)
       throws IOException, InterruptedException {
+    if (site == null) {
+ site = new LightSite("lights", voterCores, logs);
+}
+    site.serve(manifest(), workload, LightSite.folderOf(setUp));
     generators.prepare(workload, setUp);
     awaitReady();
     generators.connect();
   }
 
+  /** Call it once after each {@link #awaitReady(GeneratorPool, Workload)}. */
+  void loadBegins(Instant start) throws IOException {
+    Objects.requireNonNull(site).loadBegins(start);
+  }
+
+  /** A sample of every process but the generators, which measure themselves. */
+  List<Sample> samples() {
+    List<Sample> all = new ArrayList<>(cluster.samples());
+    all.addAll(site == null ? List.of() : site.samples());
+    return all;
+  }
+
   @Override
   public void close() throws IOException {
     try (ports;
-        network) {
+        network;
+        LightSite _ = site) {
       cluster.close();
     }
   }

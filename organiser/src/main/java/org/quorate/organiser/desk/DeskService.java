@@ -28,6 +28,8 @@ import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.LiveDesk;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.base.NewDoor;
+import org.quorate.client.lights.LightFeed;
 import org.slf4j.LoggerFactory;
 
 /** The running help desk: its ports, and its watch on the board. Voting never depends on it. */
@@ -92,6 +94,9 @@ public final class DeskService implements AutoCloseable {
           opened.push(network::close);
           HelpDesk desk = HelpDesk.of(folder.election, folder.secret, network, PATIENCE, warn);
           open(desk, given.smtp(), messages, given.site());
+          if (NewDoor.isOn()) {
+            opened.push(LightFeed.into(folder.site, desk.board().manifest(), folder.election)::close);
+          }
           return desk;
         };
     OrganiserSteps preparation = new OrganiserSteps(folder, given, opener);

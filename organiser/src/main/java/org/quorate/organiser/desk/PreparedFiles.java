@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import org.apache.commons.io.function.Uncheck;
+import org.quorate.client.lights.LightFeed;
 import org.quorate.organiser.prepare.OrganiserSteps;
 
 /**
@@ -103,7 +105,9 @@ record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
   }
 
   private void sendSite(PageCall call) throws IOException {
-    try (Stream<Path> all = Files.walk(work.folder.site)) {
+    // The lights change while it reads, and would be out of date wherever the archive goes.
+    try (Stream<Path> top = Files.list(work.folder.site);
+        Stream<Path> all = top.filter(file -> !LightFeed.isPassing(file)).flatMap(path -> Uncheck.get(() -> Files.walk(path)))) {
       // After a failure the archive is left unfinished, so that it cannot pass for a whole one.
       ZipOutputStream zip = new ZipOutputStream(call.stream("application/zip", POLICY));
       zip.setLevel(Deflater.NO_COMPRESSION);

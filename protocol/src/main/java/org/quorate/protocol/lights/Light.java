@@ -25,6 +25,7 @@ import org.quorate.protocol.encoding.Sizes;
  * @param silent the authorities that it would not wait for, in ascending order
  * @param deadline the latest deadline of which it has the proof
  * @param quiet whether it is under half busy
+ * @param castName whether its public certificate covers the name for members who have pressed Cast
  */
 public record Light(
     int authority,
@@ -37,6 +38,7 @@ public record Light(
     long deadline,
     boolean closed,
     boolean quiet,
+    boolean castName,
     byte[] signature) {
   /** The longest span, about three days. Sums and small multiples of spans stay within an int. */
   public static final int LONGEST = (1 << 28) - 1;
@@ -46,8 +48,14 @@ public record Light(
 
   public static final int MAX_SERVER = 255;
 
+  /** A server answers with its latest light. */
+  public static final String PATH = "/light";
+
+  /** With a light's time after it, the answer waits for the next light. */
+  public static final String AFTER = "/light/after/";
+
   public static final int MAX_BYTES =
-      Sizes.HEADER + 33 + Parameters.MAX_AUTHORITIES + Sizes.SIGNATURE;
+      Sizes.HEADER + 34 + Parameters.MAX_AUTHORITIES + Sizes.SIGNATURE;
 
   public Light {
     Parameters.within(server, 1, MAX_SERVER, "a light's server");
@@ -57,7 +65,7 @@ public record Light(
     silent = List.copyOf(silent);
   }
 
-  /** One that is not signed yet. */
+  /** One that is not signed yet, of a server with one name. */
   public Light(
       int authority,
       int server,
@@ -70,7 +78,7 @@ public record Light(
       boolean closed,
       boolean quiet) {
     byte[] blank = new byte[Sizes.SIGNATURE];
-    this(authority, server, time, line, behind, board, silent, deadline, closed, quiet, blank);
+    this(authority, server, time, line, behind, board, silent, deadline, closed, quiet, false, blank);
   }
 
   /** A newcomer's whole wait: at home, and then in the line. */
@@ -83,10 +91,14 @@ public record Light(
     return behind == 0 || since <= time - behind;
   }
 
+  public Light withCastName(boolean has) {
+    return new Light(authority, server, time, line, behind, board, silent, deadline, closed, quiet, has, signature);
+  }
+
   public Light signed(Manifest manifest, AuthoritySigner signer) {
     byte[] made = signer.sign(Label.LIGHT, manifest.statement(fields().bytes()));
     return new Light(
-        authority, server, time, line, behind, board, silent, deadline, closed, quiet, made);
+        authority, server, time, line, behind, board, silent, deadline, closed, quiet, castName, made);
   }
 
   /** What must verify for this to be its authority's word. */
@@ -114,6 +126,7 @@ public record Light(
                 time(in),
                 in.flag(),
                 in.flag(),
+                in.flag(),
                 FieldCodec.signature(in)));
   }
 
@@ -132,6 +145,6 @@ public record Light(
   private ByteWriter fields() {
     ByteWriter out = Format.LIGHT.writer().u8(authority).u8(server);
     out.u64(time).u32(line).u32(behind).u32(board);
-    return AuthoritySet.write(out, silent).u64(deadline).flag(closed).flag(quiet);
+    return AuthoritySet.write(out, silent).u64(deadline).flag(closed).flag(quiet).flag(castName);
   }
 }

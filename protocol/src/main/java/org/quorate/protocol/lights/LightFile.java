@@ -21,9 +21,8 @@ import org.quorate.protocol.encoding.Format;
 public final class LightFile {
   private static final int TAG_BYTES = 16;
 
-  /** Room for every server of every authority. */
   public static final int MAX_BYTES =
-      64 + Parameters.MAX_AUTHORITIES * Light.MAX_SERVER * (1 + Light.MAX_BYTES);
+      64 + Parameters.MAX_AUTHORITIES * LightParts.MOST_SERVERS * (1 + Light.MAX_BYTES);
 
   private static final Comparator<Light> ORDER =
       Comparator.comparingInt(Light::authority).thenComparingInt(Light::server);

@@ -14,6 +14,12 @@ public final class LightParts {
   /** A file has about this many servers of each authority. */
   static final int SERVERS = 4;
 
+  /** It has no more than this many, so that a liar who adds servers cannot swell it. */
+  static final int MOST_SERVERS = 16;
+
+  /** No election has more files. */
+  public static final int MOST = Math.ceilDiv(Light.MAX_SERVER, SERVERS);
+
   private LightParts() {}
 
   /** The definition fixes it, so she knows her file before she has read any. */
@@ -46,7 +52,7 @@ public final class LightParts {
     int first = part * count / parts;
     int own = Math.ceilDiv((part + 1) * count, parts) - first;
     List<Light> chosen = new ArrayList<>();
-    for (int i = 0; i < count && (i < own || chosen.size() < SERVERS); i++) {
+    for (int i = 0; i < count && chosen.size() < (i < own ? MOST_SERVERS : SERVERS); i++) {
       Light light = servers.get((first + i) % count);
       if (light != null) {
         chosen.add(light);

@@ -1,15 +1,11 @@
 package org.quorate.protocol.lights;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +26,10 @@ public final class LightView {
   /** A light is live while its time is within this many ms of the proven time. */
   public static final int LIFE = 8_000;
 
-  /** A wait is far longer than another when it is over twice that, and this much more. */
-  private static final int SLACK = 1_000;
-
   private static final long NONE = Long.MIN_VALUE;
+
+  /** The digits of her place below one part in this many are a second draw. */
+  private static final int FINE = 1 << 16;
 
   private final int threshold;
   private final double place;
@@ -41,10 +37,8 @@ public final class LightView {
   private LightFile file = LightFile.of(List.of(), "");
   private long readAt;
 
-  /** Her light of each authority, out of all in the file, and out of those that are signed. */
-  private List<Light> claimed = List.of();
-
-  private @Nullable List<Light> signed;
+  /** Her lights out of all in the file. Null if they are too few. */
+  private @Nullable ChosenLights claimed;
 
   /** The most that a proven time has been ahead of her clock. So a file that stands still ages. */
   private long offset = NONE;
@@ -63,13 +57,12 @@ public final class LightView {
 
   /** She has just read this file. One with too few authorities tells her nothing. */
   public void take(LightFile read, long now) {
-    long time = proven(oneOfEach(read.lights(), List::getFirst), Light::time);
-    if (time != NONE) {
-      offset = Math.max(offset, time - now);
+    List<Light> firsts = oneOfEach(read.lights(), List::getFirst);
+    if (firsts.size() >= threshold) {
+      offset = Math.max(offset, ChosenLights.proven(firsts, threshold, Light::time) - now);
       file = read;
       readAt = now;
-      claimed = hers(read.lights());
-      signed = null;
+      claimed = chosen(read.lights());
     }
   }
 
@@ -79,16 +72,16 @@ public final class LightView {
   }
 
   public boolean isFresh(long now) {
-    return live(claimed, now).size() >= threshold;
+    return live(claimed, now) != null;
   }
 
   public int provenWait(long now) {
-    return believed(now, 0, this::provenWait);
+    return believed(now, 0, lights -> lights.provenWait);
   }
 
   /** How long receipts lately took, or {@code least} if that is more. */
   public int provenBoard(int least, long now) {
-    return believed(now, least, lights -> (int) Math.max(least, proven(lights, Light::board)));
+    return believed(now, least, lights -> (int) Math.max(least, lights.proven(Light::board)));
   }
 
   /** That server's line, or the proven wait if it has no live light. */
@@ -103,57 +96,71 @@ public final class LightView {
 
   /** Whether t authorities name it silent. A missing light is no evidence: the site may hide it. */
   public boolean isOut(int authority, long now) {
-    return believed(now, false, lights -> isOut(lights, authority));
+    return believed(now, false, lights -> lights.isOut(authority));
   }
 
   /** Her order, less those that are out or whose wait is far longer than the proven one. */
   public List<Integer> usable(List<Integer> order, long now) {
-    return believed(now, order, lights -> usable(lights, order));
+    return believed(now, order, lights -> order.stream().filter(lights::isUsable).toList());
   }
 
   /**
    * Where she may open a session now, if she began to wait at {@code since}. That is the first
-   * usable authority of her order once it calls her. When t authorities call her before it does, it
-   * is the first of those. While there is none, she waits at home.
+   * usable authority of her order, once it calls her. While there is none, she waits at home.
+   *
+   * <p>She passes over one that does not call her once t would call a member who has waited only
+   * part as long. She draws that part, from a half to the whole, so that a slow server's members
+   * leave it by degrees.
    */
   public OptionalInt called(List<Integer> order, long since, long now) {
     OptionalInt first = order.isEmpty() ? OptionalInt.empty() : OptionalInt.of(order.getFirst());
-    return believed(now, first, lights -> called(lights, order, since + offset));
+    long later = since + (long) ((now - since) * (place * FINE % 1) / 2);
+    return believed(now, first, lights -> called(lights, order, since + offset, later + offset));
   }
 
   /** The number of the server that she uses at that authority. */
   public int server(int authority, long now) {
     int own = own(servers.apply(authority));
-    return believed(now, own, lights -> of(lights, authority).map(Light::server).orElse(own));
+    return believed(now, own, lights -> lights.of(authority) instanceof Light hers ? hers.server() : own);
+  }
+
+  /** Whether a browser may call the server that she uses there by its name for Cast. */
+  public boolean hasCastName(int authority, long now) {
+    return believed(now, false, lights -> lights.of(authority) instanceof Light hers && hers.castName());
   }
 
   /** Whether t authorities have time for a hello. It is unchecked, since it holds nobody up. */
   public boolean isQuiet(long now) {
-    return isAgreed(live(claimed, now), Light::quiet);
+    return live(claimed, now) instanceof ChosenLights lights && lights.isAgreed(Light::quiet);
   }
 
   /** A hint, on which she fetches the proof. */
   public boolean isClosed(long now) {
-    return believed(now, false, lights -> isAgreed(lights, Light::closed));
+    return believed(now, false, lights -> lights.isAgreed(Light::closed));
   }
 
-  /** A hint as well, in ms since 1970. It is unchecked, since only its proof changes anything. */
-  public OptionalLong deadline(long now) {
-    long deadline = proven(live(claimed, now), Light::deadline);
-    return deadline == NONE ? OptionalLong.empty() : OptionalLong.of(deadline);
+  /** The proven deadline in ms since 1970, or the one that she knows if that is later. */
+  public long deadline(long known, long now) {
+    return believed(now, known, lights -> Math.max(known, lights.proven(Light::deadline)));
   }
 
   /** The answer by her live lights. Any but the harmless one must follow from signed ones alone. */
-  private <T> T believed(long now, T harmless, Function<List<Light>, T> question) {
-    Function<List<Light>, T> answer =
-        lights -> lights.size() < threshold ? harmless : question.apply(lights);
-    if (answer.apply(live(claimed, now)).equals(harmless)) {
-      return harmless;
+  private <T> T believed(long now, T harmless, Function<ChosenLights, T> question) {
+    ChosenLights lights = live(claimed, now);
+    T answer = lights == null ? harmless : question.apply(lights);
+    if (answer.equals(harmless) || file.signed().size() == file.lights().size()) {
+      return answer;
     }
-    if (signed == null) {
-      signed = hers(file.signed());
+    ChosenLights signed = live(chosen(file.signed()), now);
+    return signed == null ? harmless : question.apply(signed);
+  }
+
+  private @Nullable ChosenLights live(@Nullable ChosenLights chosen, long now) {
+    if (chosen == null) {
+      return null;
     }
-    return answer.apply(live(signed, now));
+    List<Light> live = live(chosen.lights, now);
+    return live.size() == chosen.lights.size() ? chosen : ifEnough(live);
   }
 
   private List<Light> live(List<Light> lights, long now) {
@@ -162,10 +169,14 @@ public final class LightView {
     return live;
   }
 
-  private List<Light> hers(List<Light> all) {
+  private @Nullable ChosenLights chosen(List<Light> all) {
     List<Light> known = live(all, readAt);
     known.removeIf(light -> !servers.apply(light.authority()).contains(light.server()));
-    return oneOfEach(known, this::choose);
+    return ifEnough(oneOfEach(known, this::choose));
+  }
+
+  private @Nullable ChosenLights ifEnough(List<Light> lights) {
+    return lights.size() < threshold ? null : new ChosenLights(lights, threshold);
   }
 
   /**
@@ -173,14 +184,24 @@ public final class LightView {
    * draws among the rest. Were she to take the shortest, so would all who read that file.
    */
   private Light choose(List<Light> siblings) {
+    if (siblings.size() == 1) {
+      return siblings.getFirst();
+    }
+    int shortest = Integer.MAX_VALUE;
+    for (Light light : siblings) {
+      shortest = Math.min(shortest, light.waitMs());
+    }
     List<Integer> numbers = servers.apply(siblings.getFirst().authority());
-    int shortest = siblings.stream().mapToInt(Light::waitMs).min().orElseThrow();
-    List<Light> good = new ArrayList<>(siblings);
-    good.removeIf(light -> isFarLonger(light.waitMs(), shortest));
-    return good.stream()
-        .filter(light -> light.server() == own(numbers))
-        .findFirst()
-        .orElse(good.get(LightParts.index(place * numbers.size() % 1, good.size())));
+    List<Light> good = new ArrayList<>();
+    for (Light light : siblings) {
+      if (!ChosenLights.isFarLonger(light.waitMs(), shortest)) {
+        if (light.server() == own(numbers)) {
+          return light;
+        }
+        good.add(light);
+      }
+    }
+    return good.get(LightParts.index(place * numbers.size() % 1, good.size()));
   }
 
   private int own(List<Integer> numbers) {
@@ -188,81 +209,30 @@ public final class LightView {
   }
 
   private int ofServer(int authority, int server, long now, Function<Light, Integer> figure) {
-    Optional<Light> light = of(live(file.lights(), now), authority, server);
-    if (light.isPresent() && (figure.apply(light.get()) == 0 || !isFresh(now))) {
-      return 0;
+    for (Light light : isFresh(now) ? live(file.lights(), now) : List.<Light>of()) {
+      if (light.authority() == authority
+          && light.server() == server
+          && (figure.apply(light) == 0 || file.signed().contains(light))) {
+        return figure.apply(light);
+      }
     }
-    return light
-        .filter(one -> file.signed().contains(one))
-        .map(figure)
-        .orElseGet(() -> provenWait(now));
+    return provenWait(now);
   }
 
-  private OptionalInt called(List<Light> lights, List<Integer> order, long since) {
-    boolean isDue = isAgreed(lights, light -> light.calls(since));
-    for (int j : usable(lights, order)) {
-      if (of(lights, j).map(light -> light.calls(since)).orElse(isDue)) {
-        return OptionalInt.of(j);
-      }
-      if (!isDue) {
-        break;
+  /** An authority with no light calls her unless t lights do not. */
+  private static OptionalInt called(ChosenLights lights, List<Integer> order, long since, long later) {
+    for (int j : order) {
+      if (lights.isUsable(j)) {
+        Light own = lights.of(j);
+        if (own == null ? !lights.isAgreed(light -> !light.calls(since)) : own.calls(since)) {
+          return OptionalInt.of(j);
+        }
+        if (!lights.isAgreed(light -> light.calls(later))) {
+          break;
+        }
       }
     }
     return OptionalInt.empty();
-  }
-
-  private List<Integer> usable(List<Light> lights, List<Integer> order) {
-    int shortest =
-        lights.stream()
-            .filter(light -> !isOut(lights, light.authority()))
-            .mapToInt(Light::waitMs)
-            .min()
-            .orElseThrow();
-    int fair = Math.max(shortest, provenWait(lights));
-    List<Integer> usable = new ArrayList<>(order);
-    usable.removeIf(
-        j -> isOut(lights, j) || isFarLonger(of(lights, j).map(Light::waitMs).orElse(0), fair));
-    return usable;
-  }
-
-  /** If all who have a light are named, the names tell her nothing. */
-  private boolean isOut(List<Light> lights, int authority) {
-    return isNamed(lights, authority)
-        && !lights.stream().allMatch(light -> isNamed(lights, light.authority()));
-  }
-
-  private boolean isNamed(List<Light> lights, int authority) {
-    return isAgreed(lights, light -> light.silent().contains(authority));
-  }
-
-  private int provenWait(List<Light> lights) {
-    return (int) proven(lights, Light::waitMs);
-  }
-
-  private boolean isAgreed(List<Light> lights, Predicate<Light> holds) {
-    int count = 0;
-    for (Light light : lights) {
-      count += holds.test(light) ? 1 : 0;
-    }
-    return count >= threshold;
-  }
-
-  private long proven(List<Light> lights, ToLongFunction<Light> figure) {
-    long[] figures = lights.stream().mapToLong(figure).toArray();
-    Arrays.sort(figures);
-    return figures.length < threshold ? NONE : figures[figures.length - threshold];
-  }
-
-  private static boolean isFarLonger(int wait, int other) {
-    return wait > 2 * other + SLACK;
-  }
-
-  private static Optional<Light> of(List<Light> lights, int authority) {
-    return lights.stream().filter(light -> light.authority() == authority).findFirst();
-  }
-
-  private static Optional<Light> of(List<Light> lights, int authority, int server) {
-    return of(lights.stream().filter(light -> light.server() == server).toList(), authority);
   }
 
   /** The lights are in a file's order. */

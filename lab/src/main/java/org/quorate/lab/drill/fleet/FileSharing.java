@@ -25,6 +25,8 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
+import java.io.ByteArrayInputStream;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.protocol.definition.Manifest;
 
 /**
@@ -156,6 +158,22 @@ final class FileSharing implements AutoCloseable {
       Thread.sleep(POLL);
     }
     throw new IOException(address + " did not serve " + file + "; see that host's output");
+  }
+
+  /** The small files that a load host shows in one folder. */
+  RecordSource folderAt(Host source, Path shown) {
+    return (name, offset) -> {
+      Request request = Request.get("/" + shown.resolve(name));
+      Response reply =
+          network
+              .send(endpoint(source.loadAddress()), request, STATUS_TIMEOUT)
+              .exceptionally(_ -> Response.busy(POLL))
+              .join();
+      if (reply.status() != 200) {
+        throw new IOException(source.name() + " did not serve " + name);
+      }
+      return new ByteArrayInputStream(reply.body(), (int) offset, reply.body().length);
+    };
   }
 
   private Endpoint endpoint(String address) {

@@ -184,7 +184,11 @@ public final class FleetCheck implements Stage {
   @Override
   public List<Usage> usage() {
     askHosts();
-    return Usage.byProcess(hosts.values().stream().flatMap(notice -> notice.usage().stream()));
+    Stream<Usage> lights =
+        exchange.loadNotices(plan.announcers()).stream()
+            .flatMap(Optional::stream)
+            .flatMap(notice -> notice.lights().stream());
+    return Usage.byProcess(Stream.concat(hosts.values().stream().flatMap(notice -> notice.usage().stream()), lights));
   }
 
   @Override

@@ -21,6 +21,7 @@ sealed interface HostStatus {
       @Nullable Long startMs,
       long receipts,
       long waiting,
-      boolean finished)
+      boolean finished,
+      List<Usage> lights)
       implements HostStatus {}
 }

@@ -19,6 +19,13 @@ import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.judge.Probe;
 import org.quorate.lab.drill.load.LoadGenerator;
 import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.client.lights.LightReader;
+import org.quorate.client.reading.RecordSource;
+import org.quorate.lab.drill.lights.LightSite;
+import org.quorate.lab.drill.cluster.Cores;
+import org.quorate.lab.drill.cluster.UsageMeter;
+import org.quorate.client.addresses.Directory;
+import org.quorate.protocol.lights.LightParts;
 import org.quorate.protocol.definition.Manifest;
 
 /** Plays one machine's share of the voters, and then shows its history to the checker. */
@@ -36,6 +43,7 @@ public final class LoadHost {
   private final Path data;
   private final FileSharing exchange;
   private final PrintStream out;
+  private final UsageMeter lightsMeter = new UsageMeter();
   private volatile boolean warm;
   private volatile boolean finished;
   private volatile @Nullable Long startMs;
@@ -115,23 +123,39 @@ public final class LoadHost {
     SharedSetUp setUp = new SharedSetUp(plan, data, exchange);
     List<Path> shown = new ArrayList<>(setUp.files());
     shown.addAll(List.of(historyFile(plan, host), summaryFile(plan, host)));
+    shown.add(lightsFolder().resolve(Directory.FILE));
+    IntStream.range(0, LightParts.MOST).forEach(part -> shown.add(lightsFolder().resolve(LightParts.name(part))));
     exchange.show(host.loadAddress(), this::notice, data, shown);
     try (Background<Boolean> _ = host.nodes().isEmpty() ? setUp.help(host, out) : null) {
       return exchange.fetchManifest(plan.manifestSourceFor(host), data);
     }
   }
 
+  private Path lightsFolder() {
+    return Path.of(plan.run(), "lights");
+  }
+
   private LoadSummary.WithHistory play(Manifest manifest, @Nullable Instant startAt)
       throws IOException, InterruptedException {
     Path seed = exchange.fetchFromSetUp(data, exchange.election().credentialSeedFile());
     CredentialSeed credentials = CredentialSeed.read(seed, manifest.definition());
-    try (LoadGenerator generator =
+    Host source = plan.lightSiteFor(host);
+    RecordSource lights =
+        source.equals(host)
+            ? RecordSource.folder(data.resolve(lightsFolder()))
+            : exchange.folderAt(source, lightsFolder());
+    try (LightSite site = source.equals(host) ? new LightSite("lights-" + host.loadShare(), Cores.ANY, data) : null;
+        LoadGenerator generator =
         new LoadGenerator(
             plan.workload(),
             manifest,
             credentials::credential,
             host.loadShare(),
-            plan.loadHosts().size())) {
+            plan.loadHosts().size(),
+ new LightReader(manifest, lights, System::nanoTime))) {
+      if (site != null) {
+        site.serve(manifest, plan.workload(), data.resolve(lightsFolder()));
+      }
       playing = generator;
       generator.warmUp();
       warm = true;
@@ -142,9 +166,26 @@ public final class LoadHost {
       startMs = start.toEpochMilli();
       out.println("Voting starts at " + start);
       LoadClock clock = new LoadClock(start);
-      clock.sleepUntil(-CONNECT_LEAD_S);
-      generator.connect();
-      return generator.run(clock, new Narrator(clock, out::println));
+      try (Background<Boolean> _ =
+          site == null ? null : new Background<>("lights", () -> measure(site, start))) {
+        clock.sleepUntil(-CONNECT_LEAD_S);
+        generator.connect();
+        return generator.run(clock, new Narrator(clock, out::println));
+      }
+    }
+  }
+
+  /** Tells the site the start, and samples it until interrupted. */
+  private boolean measure(LightSite site, Instant start) throws IOException, InterruptedException {
+    site.loadBegins(start);
+    LoadClock clock = new LoadClock(start);
+    clock.sleepUntil(0);
+    lightsMeter.add(site.samples());
+    lightsMeter.loadBegins();
+    var _ = lightsMeter.markWarmed(clock, plan.workload(), site::samples);
+    while (true) {
+      Thread.sleep(FileSharing.POLL);
+      lightsMeter.add(site.samples());
     }
   }
 
@@ -186,6 +227,7 @@ public final class LoadHost {
         startMs,
         generator == null ? 0 : generator.receipts(),
         generator == null ? 0 : generator.waiting(),
-        finished);
+        finished,
+        lightsMeter.usage());
   }
 }

@@ -67,11 +67,20 @@ public record Plan(
    * the rest, so that a thousand machines do not all poll one.
    */
   Host announcerFor(Host asker) {
-    List<Host> loads = loadHosts();
-    List<Host> announcers =
-        loads.subList(0, Math.min(loads.size(), Math.ceilDiv(hosts.size(), HOSTS_PER_ANNOUNCER)));
+    List<Host> announcers = announcers();
     return announcers.get(
         announcers.contains(asker) ? 0 : hosts.indexOf(asker) % announcers.size());
+  }
+
+  /** These load hosts also gather the lights. */
+  List<Host> announcers() {
+    List<Host> loads = loadHosts();
+    return loads.subList(0, Math.min(loads.size(), Math.ceilDiv(hosts.size(), HOSTS_PER_ANNOUNCER)));
+  }
+
+  /** The host whose lights a load host's voters read. */
+  Host lightSiteFor(Host load) {
+    return announcers().contains(load) ? load : announcerFor(load);
   }
 
   /** The node host that a load host polls for the manifest. The first is busy with the set-up. */

@@ -17,6 +17,10 @@ import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.client.lights.LightReader;
+import org.quorate.client.reading.RecordSource;
+import org.quorate.lab.drill.lights.LightSite;
+import org.quorate.protocol.definition.Manifest;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -72,13 +76,16 @@ public final class GeneratorMain {
   private static void play(Part part, BlockingQueue<String> lines)
       throws IOException, InterruptedException {
     LocalElection election = LocalElection.open(Path.of(part.election()));
+    Manifest manifest = ElectionFolder.readManifest(election.electionDir());
+    Path lights = LightSite.folderOf(Path.of(part.election()));
     try (LoadGenerator generator =
         new LoadGenerator(
             part.workload(),
-            ElectionFolder.readManifest(election.electionDir()),
+            manifest,
             election.credentials()::credential,
             part.share(),
-            part.shares())) {
+            part.shares(),
+ new LightReader(manifest, RecordSource.folder(lights), System::nanoTime))) {
       generator.warmUp();
       var _ = lines.take();
       generator.connect();

@@ -32,6 +32,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.client.lights.LightReader;
 import org.quorate.protocol.roll.Credential;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
@@ -45,6 +46,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final IntFunction<Credential> credentials;
   private final int share;
   private final int shares;
+  final @Nullable LightReader lights;
   private final List<Arrival> arrivals;
   private final HttpNetwork network;
   private final VotingClient client;
@@ -53,13 +55,15 @@ public final class LoadGenerator implements AutoCloseable {
   private Duration roundTrip = Duration.ZERO;
   private volatile @Nullable HistoryRecorder recording;
 
-  /** Prepares to play one of several equal shares, counted from 1. */
+  /** Prepares to play one of several equal shares, counted from 1. A site may have no lights. */
   public LoadGenerator(
       Workload workload,
       Manifest manifest,
       IntFunction<Credential> credentials,
       int share,
-      int shares) {
+      int shares,
+      @Nullable LightReader lights) {
+    this.lights = lights;
     this.workload = workload;
     this.manifest = manifest;
     this.credentials = credentials;

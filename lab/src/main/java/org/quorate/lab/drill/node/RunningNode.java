@@ -78,6 +78,7 @@ public final class RunningNode {
         };
     Network sockets = sockets(keys.tls());
     Map<Lie, Meddler> lies = new TreeMap<>(AuthorityLies.of(folder.manifest(), keys.secrets()));
+    lies.putAll(LightLie.all(folder.manifest(), keys.secrets()));
     lies.put(
         Lie.MANY_SERVERS,
         new ManyServers(

@@ -75,7 +75,7 @@ public final class Reports {
         voters.stream()
             .filter(a -> a.hasReceipt() && a.endedMs() >= workload.warmedS() * 1000)
             .count();
-    List<Usage> servers = usage.stream().filter(u -> !u.role().equals(Usage.VOTERS)).toList();
+    List<Usage> servers = usage.stream().filter(Usage::ofAServer).toList();
     return new Report(
         Report.VERSION,
         workload.name(),

@@ -14,8 +14,15 @@ import java.util.stream.Stream;
  */
 public record Usage(
     String role, String process, double cpuSeconds, double warmedCpuSeconds, long peakMemoryBytes) {
-  /** The role of the load generators. Every other role is a server's. */
+  /** The role of the load generators. */
   public static final String VOTERS = "voters";
+
+  /** The role of what gathers the lights. */
+  public static final String LIGHTS = "lights";
+
+  boolean ofAServer() {
+    return !role.equals(VOTERS) && !role.equals(LIGHTS);
+  }
 
   /** Joins the runs of each process, from before and after its restarts. */
   public static List<Usage> byProcess(Stream<Usage> runs) {

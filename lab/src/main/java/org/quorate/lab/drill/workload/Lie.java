@@ -22,7 +22,10 @@ public enum Lie {
   TRICKLE(null),
   LARGE_ANSWERS(null),
   MANY_SERVERS(Role.AUTHORITY),
-  JUNK_BATCHES(Role.REPLICA);
+  JUNK_BATCHES(Role.REPLICA),
+  ROSY_LIGHT(Role.AUTHORITY),
+  GRIM_LIGHT(Role.AUTHORITY),
+  EARLY_LIGHT(Role.AUTHORITY);
 
   /** Null if any node can tell it. */
   private final @Nullable Role role;

@@ -43,7 +43,8 @@ public record Workload(
     int serverCores,
     @Nullable Double closeAtS,
     @Nullable PlannedDeadline deadline,
-    List<Fault> faults) {
+    List<Fault> faults,
+    List<LightFault> lightFaults) {
 
   /** Every drill has this many authorities. */
   public static final int AUTHORITIES = 7;

@@ -189,7 +189,10 @@ public final class WorkloadFile {
         f.has("server_cores") ? (int) f.integer("server_cores", 0, MAX_CORES) : 0,
         f.optionalNumber("close_at_s", MAX_SECONDS),
         f.has("deadline") ? f.object("deadline", WorkloadFile::deadline) : null,
-        faults(f, replicas));
+        faults(f, replicas),
+        f.has("light_faults")
+            ? f.list("light_faults", 0, MAX_ITEMS, node -> JsonFields.read(node, g -> LightFault.read(g, MAX_SECONDS)))
+            : List.of());
   }
 
   private static PlannedDeadline deadline(JsonFields f) {

@@ -1,0 +1,96 @@
+package org.quorate.protocol.lights;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One light of each of at least t authorities, and what follows from them together. */
+final class ChosenLights {
+  /** A wait is far longer than another when it is over twice that, and this much more. */
+  private static final int SLACK = 1_000;
+
+  final List<Light> lights;
+  final int provenWait;
+
+  private final int threshold;
+
+  /** A bit for each authority that is out. */
+  private final long out;
+
+  /** The wait against which others are far longer. Some authority that is not out has no more. */
+  private final int fairWait;
+
+  ChosenLights(List<Light> lights, int threshold) {
+    this.lights = lights;
+    this.threshold = threshold;
+    provenWait = (int) proven(lights, threshold, Light::waitMs);
+    long named = named();
+    int shortest = Integer.MAX_VALUE;
+    for (Light light : lights) {
+      shortest = has(named, light.authority()) ? shortest : Math.min(shortest, light.waitMs());
+    }
+    // If all who have a light are named, the names tell her nothing.
+    boolean allNamed = shortest == Integer.MAX_VALUE;
+    out = allNamed ? 0 : named;
+    fairWait = allNamed ? provenWait : Math.max(shortest, provenWait);
+  }
+
+  private long named() {
+    long named = 0;
+    for (Light light : lights) {
+      for (int j : light.silent()) {
+        named |= has(named, j) || isAgreed(other -> other.silent().contains(j)) ? 1L << j : 0;
+      }
+    }
+    return named;
+  }
+
+  @Nullable Light of(int authority) {
+    for (Light light : lights) {
+      if (light.authority() == authority) {
+        return light;
+      }
+    }
+    return null;
+  }
+
+  boolean isOut(int authority) {
+    return has(out, authority);
+  }
+
+  boolean isUsable(int authority) {
+    Light light = of(authority);
+    return !isOut(authority) && (light == null || !isFarLonger(light.waitMs(), fairWait));
+  }
+
+  /** Whether it holds for t of them. */
+  boolean isAgreed(Predicate<Light> holds) {
+    int count = 0;
+    for (Light light : lights) {
+      count += holds.test(light) ? 1 : 0;
+    }
+    return count >= threshold;
+  }
+
+  long proven(ToLongFunction<Light> figure) {
+    return proven(lights, threshold, figure);
+  }
+
+  /** The t-th greatest figure. */
+  static long proven(List<Light> lights, int threshold, ToLongFunction<Light> figure) {
+    long[] figures = new long[lights.size()];
+    Arrays.setAll(figures, i -> figure.applyAsLong(lights.get(i)));
+    Arrays.sort(figures);
+    return figures[figures.length - threshold];
+  }
+
+  static boolean isFarLonger(int wait, int other) {
+    return wait > 2 * other + SLACK;
+  }
+
+  private static boolean has(long set, int authority) {
+    return (set >> authority & 1) != 0;
+  }
+}
