@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.counting.Arrears;
@@ -31,9 +32,11 @@ import org.quorate.authority.issuing.MovingServers;
 import org.quorate.authority.issuing.OwnPortCheck;
 import org.quorate.authority.issuing.SessionTable;
 import org.quorate.authority.issuing.VotingHours;
+import org.quorate.authority.lights.LightSource;
 import org.quorate.base.CpuUse;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
+import org.quorate.base.NewDoor;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.DiskSpace;
@@ -445,6 +448,9 @@ public final class AuthorityNode implements AutoCloseable {
                 new Endpoint(network.place(address, self.keys().tls()), self.keys().tls().pin())));
     repeat(Duration.ofMillis(CastingLimits.TICK), casting::tick);
     repeat(CHORES_EVERY, casting::doChores);
+    if (NewDoor.isOn()) {
+      showLight(address, casting, routes);
+    }
     CloseWatch watch = new CloseWatch(self, network, hours);
     watch.addTo(routes);
     repeat(CHORES_EVERY, watch::poll);
@@ -453,6 +459,22 @@ public final class AuthorityNode implements AutoCloseable {
       relayed.follow(watch.followHead());
     }
     return casting;
+  }
+
+  private void showLight(String address, CastingServer casting, Routes routes) {
+    PublicCertificate certificate = config.certificate();
+    var server =
+        new LightSource.Server(
+            address,
+            casting::load,
+            () ->
+                certificate != null
+                    && certificate.coversCastName(network.place(address, self.keys().tls())),
+            casting::keptMembersAtHome);
+    LongSupplier uptime = () -> (System.nanoTime() - startedAt) / 1_000_000;
+    LightSource light = new LightSource(self, server, network, config.clock(), uptime);
+    light.addTo(routes);
+    repeat(LightSource.TICK, light::tick);
   }
 
   private void repeat(Duration every, Runnable task) {

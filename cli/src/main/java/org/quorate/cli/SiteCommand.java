@@ -2,21 +2,21 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.quorate.base.PendingFile;
+import org.quorate.base.Require;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.lights.LightFeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.lights.LightParts;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import java.nio.file.Files;
-import org.quorate.base.Require;
-import org.quorate.client.lights.LightFeed;
-import org.quorate.protocol.lights.LightParts;
 import picocli.CommandLine.Spec;
 
 @Command(
@@ -43,7 +43,11 @@ final class SiteCommand implements Callable<Integer> {
       description = "The election folder, with its signed manifest.")
   Path election;
 
-  @Option(names = "--out", required = true, paramLabel = "DIR", description = "A new folder. With --lights, any that the site serves.")
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "DIR",
+      description = "A new folder. With --lights, any that the site serves.")
   Path out;
 
   @Option(

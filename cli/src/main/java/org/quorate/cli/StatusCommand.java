@@ -3,10 +3,15 @@ package org.quorate.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
+import org.quorate.base.NewDoor;
+import org.quorate.client.lights.LightCheck;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.SafeText;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.organiser.operators.ClusterStatus;
@@ -15,13 +20,8 @@ import org.quorate.organiser.operators.StatusTable;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
 import picocli.CommandLine.Command;
-import org.jspecify.annotations.Nullable;
-import org.quorate.base.NewDoor;
-import org.quorate.client.lights.LightCheck;
-import java.time.InstantSource;
-import tools.jackson.databind.node.ObjectNode;
-import org.quorate.election.SafeText;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "status",

@@ -43,8 +43,13 @@ public final class LightSource {
    * The server whose light it is.
    *
    * @param address as first listed
+   * @param keptAtHome hears of each light that does not call everyone
    */
-  public record Server(String address, Supplier<ServerLoad> load, BooleanSupplier hasCastName) {}
+  public record Server(
+      String address,
+      Supplier<ServerLoad> load,
+      BooleanSupplier hasCastName,
+      Runnable keptAtHome) {}
 
   private final Authority self;
   private final Server server;
@@ -55,7 +60,9 @@ public final class LightSource {
   private final Calling calling;
   private final int number;
 
-  /** For each authority: when it is next asked for its light, and how many of its servers failed. */
+  /**
+   * For each authority: when it is next asked for its light, and how many of its servers failed.
+   */
   private final long[] askAt;
 
   private final int[] failures;
@@ -108,7 +115,12 @@ public final class LightSource {
     }
     Light next = next(server.load().get(), uptime.getAsLong());
     if (next != null) {
-      show(next.withCastName(server.hasCastName().getAsBoolean()).signed(self.manifest(), self.secrets()));
+      if (next.behind() > 0) {
+        server.keptAtHome().run();
+      }
+      show(
+          next.withCastName(server.hasCastName().getAsBoolean())
+              .signed(self.manifest(), self.secrets()));
     }
   }
 

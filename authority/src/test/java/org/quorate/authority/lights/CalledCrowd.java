@@ -45,7 +45,13 @@ final class CalledCrowd {
    * @param inOrder the share served within twice strict order and 5 s
    * @param longestAtHome in ms
    */
-  record Outcome(double lowestUse, int firstLine, int laterLine, double dials, double inOrder, int longestAtHome) {}
+  record Outcome(
+      double lowestUse,
+      int firstLine,
+      int laterLine,
+      double dials,
+      double inOrder,
+      int longestAtHome) {}
 
   final class Server {
     final int authority;
@@ -107,9 +113,23 @@ final class CalledCrowd {
       boolean quiet = busy < 0.5 && line.isEmpty();
       calling.advance(lineMs(), quiet, now);
       if (now % 500 == TICK * (servers.indexOf(this) % 10)) {
-        servers.stream().filter(peer -> peer.authority != authority && peer.number == number).forEach(this::hear);
+        servers.stream()
+            .filter(peer -> peer.authority != authority && peer.number == number)
+            .forEach(this::hear);
         if (calling.hasBegun()) {
-          light = lie.apply(new Light(authority, number, now, lineMs(), calling.behind(), 0, silent(), 0, false, quiet));
+          light =
+              lie.apply(
+                  new Light(
+                      authority,
+                      number,
+                      now,
+                      lineMs(),
+                      calling.behind(),
+                      0,
+                      silent(),
+                      0,
+                      false,
+                      quiet));
         }
       }
     }
@@ -125,7 +145,8 @@ final class CalledCrowd {
 
   private final class Member {
     final int since = now;
-    final List<Integer> order = new ArrayList<>(IntStream.rangeClosed(1, AUTHORITIES).boxed().toList());
+    final List<Integer> order =
+        new ArrayList<>(IntStream.rangeClosed(1, AUTHORITIES).boxed().toList());
     final LightView view = new LightView(THRESHOLD, random.nextDouble(), _ -> numbers);
 
     /** When she would be served in strict order. */
@@ -138,7 +159,8 @@ final class CalledCrowd {
     }
 
     void read() {
-      Map.Entry<Integer, LightFile> file = files.floorEntry(now - random.nextInt(leastLag, mostLag + 1));
+      Map.Entry<Integer, LightFile> file =
+          files.floorEntry(now - random.nextInt(leastLag, mostLag + 1));
       if (file != null) {
         view.take(file.getValue(), now);
       }
@@ -216,7 +238,9 @@ final class CalledCrowd {
 
   /** Does that to each of the authority's servers. */
   CalledCrowd at(int second, int authority, Consumer<Server> event) {
-    events.computeIfAbsent(second * 1_000, _ -> new ArrayList<>()).add(() -> numbers.forEach(n -> event.accept(server(authority, n))));
+    events
+        .computeIfAbsent(second * 1_000, _ -> new ArrayList<>())
+        .add(() -> numbers.forEach(n -> event.accept(server(authority, n))));
     return this;
   }
 
@@ -263,9 +287,18 @@ final class CalledCrowd {
     }
     long inOrder =
         done.stream()
-            .filter(one -> one.at - one.since <= 2 * Math.max(0, servedAt.get(one.place) - one.since) + 5_000)
+            .filter(
+                one ->
+                    one.at - one.since
+                        <= 2 * Math.max(0, servedAt.get(one.place) - one.since) + 5_000)
             .count();
-    return new Outcome(lowestUse, lines[0], lines[1], (double) dials / arrived, (double) inOrder / arrived, longestAtHome);
+    return new Outcome(
+        lowestUse,
+        lines[0],
+        lines[1],
+        (double) dials / arrived,
+        (double) inOrder / arrived,
+        longestAtHome);
   }
 
   private void gather() {

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import org.quorate.base.PendingFile;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.AddressBook;
@@ -15,8 +17,6 @@ import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.lights.LightParts;
 import org.slf4j.Logger;
-import java.util.concurrent.CountDownLatch;
-import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link LightGatherer} on a thread of its own, and publishes its files until closed. */

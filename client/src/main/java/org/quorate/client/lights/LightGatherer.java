@@ -123,7 +123,8 @@ public final class LightGatherer {
         }
       }
     }
-    boolean[] holds = Schnorr.verifyAll(fresh.values().stream().map(one -> one.claim(manifest)).toList());
+    boolean[] holds =
+        Schnorr.verifyAll(fresh.values().stream().map(one -> one.claim(manifest)).toList());
     synchronized (this) {
       long now = uptime.getAsLong();
       int i = 0;

@@ -1,20 +1,20 @@
 package org.quorate.client.lights;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import org.quorate.base.Futures;
+import org.quorate.base.Malformed;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.reading.BadRecordException;
 import org.quorate.client.reading.PublicRecord;
 import org.quorate.client.reading.RecordSource;
 import org.quorate.protocol.definition.Manifest;
-import java.nio.file.FileSystemException;
-import org.quorate.base.Futures;
-import org.quorate.base.Malformed;
-import org.quorate.client.reading.BadRecordException;
 import org.quorate.protocol.lights.LightFile;
 
 /**

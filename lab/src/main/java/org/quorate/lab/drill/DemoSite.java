@@ -12,20 +12,20 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.NewDoor;
+import org.quorate.client.lights.LightFeed;
 import org.quorate.client.site.Site;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
-import org.quorate.base.NewDoor;
-import org.quorate.client.lights.LightFeed;
 import org.quorate.protocol.encoding.Entry;
 
 /**
@@ -101,8 +101,8 @@ public final class DemoSite implements AutoCloseable {
   @Override
   public void close() {
     if (lights != null) {
- lights.close();
-}
+      lights.close();
+    }
     server.stop(0);
     threads.shutdownNow();
   }

@@ -125,8 +125,7 @@ public final class LocalDrill {
             new Background<>(
                 "extension", () -> Extender.play(workload, rig.election(), clock, say));
         Background<Boolean> _ =
-            new Background<>(
-                "warmed", () -> meter.markWarmed(clock, workload, rig::samples));
+            new Background<>("warmed", () -> meter.markWarmed(clock, workload, rig::samples));
         Background<List<LoadSummary.WithHistory>> load =
             new Background<>("load", () -> generators.play(start, say))) {
       var officerKey = rig.election().officerKeys().signing();

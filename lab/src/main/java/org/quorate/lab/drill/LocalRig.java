@@ -4,23 +4,23 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.cluster.Cluster;
 import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.drill.cluster.Layout;
+import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.lab.drill.judge.Probe;
+import org.quorate.lab.drill.lights.LightSite;
 import org.quorate.lab.drill.load.GeneratorPool;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.jspecify.annotations.Nullable;
-import org.quorate.lab.drill.lights.LightSite;
-import java.util.Objects;
-import java.util.ArrayList;
-import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.protocol.definition.Manifest;
 
 /** A fresh election with all its nodes running on this machine, and a network to ask them by. */
@@ -129,8 +129,8 @@ public final class LocalRig implements AutoCloseable {
   void awaitReady(GeneratorPool generators, Workload workload)
       throws IOException, InterruptedException {
     if (site == null) {
- site = new LightSite("lights", voterCores, logs);
-}
+      site = new LightSite("lights", voterCores, logs);
+    }
     site.serve(manifest(), workload, LightSite.folderOf(setUp));
     generators.prepare(workload, setUp);
     awaitReady();

@@ -45,6 +45,9 @@ import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.entries.Stance;
 import org.quorate.protocol.entries.Stances;
+import org.quorate.protocol.lights.Light;
+import org.quorate.protocol.lights.LightFile;
+import org.quorate.protocol.lights.LightView;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.SumsCipher;
 import org.quorate.protocol.roll.Credential;
@@ -93,6 +96,7 @@ final class Decoders extends Samples {
     FileDecoders.targets(manifest, noise(32)).forEach(file -> targets.add(ofOwnFile(file)));
     questions();
     transport();
+    lights();
   }
 
   /** A refusal of a user's own file blames nobody, so any IllegalArgumentException will do. */
@@ -288,6 +292,30 @@ final class Decoders extends Samples {
                 text(input),
                 (role, n) -> cards.get(role.equals("replica") ? 2 : n % 2),
                 new byte[32]));
+  }
+
+  /** Whatever a file holds, a member can ask all her questions of it. */
+  private void lights() {
+    List<Light> lights =
+        Stream.of(1, 2, 3)
+            .map(j -> new Light(j, 1, 90_000, 900 * j, 500, 70, List.of(3), 99_000, false, false))
+            .map(light -> light.signed(manifest, election.secrets(light.authority())))
+            .toList();
+    canonical("light", lights.getFirst(), Light::encode, input -> Light.decode(parameters, input));
+    canonical(
+        "lights",
+        LightFile.of(lights, "ab".repeat(16)),
+        file -> file.encode(manifest),
+        input -> {
+          LightFile file = LightFile.decode(manifest, input);
+          LightView view = new LightView(parameters.threshold(), 0.7, _ -> List.of(1, 2));
+          view.take(file, 0);
+          var _ = view.called(List.of(3, 1, 2), -100, 0);
+          if (view.usable(List.of(1, 2, 3), 0).isEmpty() || view.waitAt(1, 1, 0) < 0) {
+            throw new AssertionError("the lights leave her no authority, or a wait below zero");
+          }
+          return file;
+        });
   }
 
   private void transport() {

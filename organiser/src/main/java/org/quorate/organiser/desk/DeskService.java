@@ -12,8 +12,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.NewDoor;
 import org.quorate.base.Require;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.lights.LightFeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -28,8 +30,6 @@ import org.quorate.organiser.prepare.OrganiserSteps;
 import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.organiser.registrar.LiveDesk;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.base.NewDoor;
-import org.quorate.client.lights.LightFeed;
 import org.slf4j.LoggerFactory;
 
 /** The running help desk: its ports, and its watch on the board. Voting never depends on it. */
@@ -95,7 +95,8 @@ public final class DeskService implements AutoCloseable {
           HelpDesk desk = HelpDesk.of(folder.election, folder.secret, network, PATIENCE, warn);
           open(desk, given.smtp(), messages, given.site());
           if (NewDoor.isOn()) {
-            opened.push(LightFeed.into(folder.site, desk.board().manifest(), folder.election)::close);
+            opened.push(
+                LightFeed.into(folder.site, desk.board().manifest(), folder.election)::close);
           }
           return desk;
         };

@@ -107,7 +107,9 @@ record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
   private void sendSite(PageCall call) throws IOException {
     // The lights change while it reads, and would be out of date wherever the archive goes.
     try (Stream<Path> top = Files.list(work.folder.site);
-        Stream<Path> all = top.filter(file -> !LightFeed.isPassing(file)).flatMap(path -> Uncheck.get(() -> Files.walk(path)))) {
+        Stream<Path> all =
+            top.filter(file -> !LightFeed.isPassing(file))
+                .flatMap(path -> Uncheck.get(() -> Files.walk(path)))) {
       // After a failure the archive is left unfinished, so that it cannot pass for a whole one.
       ZipOutputStream zip = new ZipOutputStream(call.stream("application/zip", POLICY));
       zip.setLevel(Deflater.NO_COMPRESSION);

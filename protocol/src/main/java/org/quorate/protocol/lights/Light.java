@@ -78,7 +78,9 @@ public record Light(
       boolean closed,
       boolean quiet) {
     byte[] blank = new byte[Sizes.SIGNATURE];
-    this(authority, server, time, line, behind, board, silent, deadline, closed, quiet, false, blank);
+    this(
+        authority, server, time, line, behind, board, silent, deadline, closed, quiet, false,
+        blank);
   }
 
   /** A newcomer's whole wait: at home, and then in the line. */
@@ -92,13 +94,16 @@ public record Light(
   }
 
   public Light withCastName(boolean has) {
-    return new Light(authority, server, time, line, behind, board, silent, deadline, closed, quiet, has, signature);
+    return new Light(
+        authority, server, time, line, behind, board, silent, deadline, closed, quiet, has,
+        signature);
   }
 
   public Light signed(Manifest manifest, AuthoritySigner signer) {
     byte[] made = signer.sign(Label.LIGHT, manifest.statement(fields().bytes()));
     return new Light(
-        authority, server, time, line, behind, board, silent, deadline, closed, quiet, castName, made);
+        authority, server, time, line, behind, board, silent, deadline, closed, quiet, castName,
+        made);
   }
 
   /** What must verify for this to be its authority's word. */

@@ -121,12 +121,14 @@ public final class LightView {
   /** The number of the server that she uses at that authority. */
   public int server(int authority, long now) {
     int own = own(servers.apply(authority));
-    return believed(now, own, lights -> lights.of(authority) instanceof Light hers ? hers.server() : own);
+    return believed(
+        now, own, lights -> lights.of(authority) instanceof Light hers ? hers.server() : own);
   }
 
   /** Whether a browser may call the server that she uses there by its name for Cast. */
   public boolean hasCastName(int authority, long now) {
-    return believed(now, false, lights -> lights.of(authority) instanceof Light hers && hers.castName());
+    return believed(
+        now, false, lights -> lights.of(authority) instanceof Light hers && hers.castName());
   }
 
   /** Whether t authorities have time for a hello. It is unchecked, since it holds nobody up. */
@@ -220,7 +222,8 @@ public final class LightView {
   }
 
   /** An authority with no light calls her unless t lights do not. */
-  private static OptionalInt called(ChosenLights lights, List<Integer> order, long since, long later) {
+  private static OptionalInt called(
+      ChosenLights lights, List<Integer> order, long since, long later) {
     for (int j : order) {
       if (lights.isUsable(j)) {
         Light own = lights.of(j);

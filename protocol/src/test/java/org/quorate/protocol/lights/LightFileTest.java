@@ -37,8 +37,17 @@ final class LightFileTest {
     Light light = Light.decode(frozen.parameters(), sample("light"));
     assertEquals(
         List.of(2, 3, 1_800_000_000_123L, 4_500, 61_000, 280, List.of(5, 7), 1_800_003_600_000L),
-        List.of(light.authority(), light.server(), light.time(), light.line(), light.behind(), light.board(), light.silent(), light.deadline()));
-    assertEquals(List.of(false, false, true), List.of(light.closed(), light.quiet(), light.castName()));
+        List.of(
+            light.authority(),
+            light.server(),
+            light.time(),
+            light.line(),
+            light.behind(),
+            light.board(),
+            light.silent(),
+            light.deadline()));
+    assertEquals(
+        List.of(false, false, true), List.of(light.closed(), light.quiet(), light.castName()));
     assertArrayEquals(sample("light"), light.encode());
 
     LightFile file = LightFile.decode(frozen, sample("lights"));
@@ -57,9 +66,11 @@ final class LightFileTest {
       changed[bit / 8] ^= (byte) (1 << (bit % 8));
       assertFalse(holds(manifest, changed), "bit " + bit);
     }
-    Manifest sameKeys = Rehearsal.of(
-            manifest.definition().with(Term.QUORUM, 1),
-            IntStream.rangeClosed(1, 7).mapToObj(election::secrets).toList()).manifest();
+    Manifest sameKeys =
+        Rehearsal.of(
+                manifest.definition().with(Term.QUORUM, 1),
+                IntStream.rangeClosed(1, 7).mapToObj(election::secrets).toList())
+            .manifest();
     assertFalse(holds(sameKeys, bytes));
     byte[] file = LightFile.of(List.of(), "").encode(manifest);
     assertThrows(Malformed.class, () -> LightFile.decode(sameKeys, file));
@@ -74,7 +85,8 @@ final class LightFileTest {
   @Test
   void theLongestLightHasTheStatedSize() {
     List<Integer> all = IntStream.rangeClosed(1, Parameters.MAX_AUTHORITIES).boxed().toList();
-    assertEquals(Light.MAX_BYTES, new Light(1, 1, 0, 0, 0, 0, all, 0, false, false).encode().length);
+    assertEquals(
+        Light.MAX_BYTES, new Light(1, 1, 0, 0, 0, 0, all, 0, false, false).encode().length);
   }
 
   @ParameterizedTest
@@ -98,13 +110,16 @@ final class LightFileTest {
   void aPartWhoseServersAreDownGetsTheNextOnesAndAddedServersCannotSwellIt() {
     List<@Nullable Light> lights = new ArrayList<>();
     IntStream.rangeClosed(1, 60).forEach(n -> lights.add(n > 55 || n == 2 ? null : light(1, n)));
-    assertEquals(List.of(1, 3, 4, 5), LightParts.select(lights, 14, 15).stream().map(Light::server).toList());
+    assertEquals(
+        List.of(1, 3, 4, 5),
+        LightParts.select(lights, 14, 15).stream().map(Light::server).toList());
     assertEquals(LightParts.MOST_SERVERS, LightParts.select(lights, 0, 1).size());
   }
 
   private static boolean holds(Manifest manifest, byte[] light) {
     try {
-      return Schnorr.verifyAll(List.of(Light.decode(manifest.parameters(), light).claim(manifest)))[0];
+      return Schnorr.verifyAll(List.of(Light.decode(manifest.parameters(), light).claim(manifest)))[
+          0];
     } catch (Malformed refused) {
       return false;
     }

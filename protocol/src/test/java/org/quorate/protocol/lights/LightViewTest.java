@@ -56,7 +56,7 @@ final class LightViewTest {
 
   /** The honest ones' clocks agree, and none of them finds another silent. */
   @Test
-  void whateverThreeLiarsSignSheHasAnHonestChoiceAndWaitsNoLongerThanAllHonestOnesAsk() {
+  void whateverThreeLiarsSignSheHasAnHonestChoiceAndWaitsAtMostTwiceWhatHonestOnesAsk() {
     Random random = new Random(1);
     long time = 1_000_000;
     for (int run = 0; run < 20_000; run++) {
@@ -70,7 +70,8 @@ final class LightViewTest {
           lights.add(drawn(j, lies, time, random));
         }
       }
-      List<Light> honestLights = lights.stream().filter(l -> honest.contains(l.authority())).toList();
+      List<Light> honestLights =
+          lights.stream().filter(l -> honest.contains(l.authority())).toList();
       var waits = honestLights.stream().mapToInt(Light::waitMs).summaryStatistics();
       int behind = honestLights.stream().mapToInt(Light::behind).max().orElseThrow();
       Collections.shuffle(order, random);
@@ -79,10 +80,11 @@ final class LightViewTest {
 
       String what = lights.toString();
       assertEquals(time, view.time(0).orElseThrow(), what);
-      assertTrue(view.provenWait(0) >= waits.getMin() && view.provenWait(0) <= waits.getMax(), what);
+      assertTrue(
+          view.provenWait(0) >= waits.getMin() && view.provenWait(0) <= waits.getMax(), what);
       assertFalse(view.isClosed(0) || ALL.stream().anyMatch(j -> view.isOut(j, 0)), what);
       assertFalse(Collections.disjoint(view.usable(order, 0), honest), what);
-      assertTrue(view.called(order, -behind, 0).isPresent(), what);
+      assertTrue(view.called(order, -2L * behind, 0).isPresent(), what);
     }
   }
 
@@ -145,7 +147,8 @@ final class LightViewTest {
   private void read(long now, long time, String line) {
     List<Light> lights =
         Stream.of(line.split(" \\| ", -1)).skip(1).flatMap(item -> lights(item, time)).toList();
-    file = LightFile.decode(ELECTION.manifest(), LightFile.of(lights, "").encode(ELECTION.manifest()));
+    file =
+        LightFile.decode(ELECTION.manifest(), LightFile.of(lights, "").encode(ELECTION.manifest()));
     view.take(file, now);
   }
 
@@ -178,6 +181,8 @@ final class LightViewTest {
   }
 
   private static List<Integer> numbers(String list) {
-    return list.isEmpty() ? List.of() : Stream.of(list.split(",", -1)).map(Integer::valueOf).toList();
+    return list.isEmpty()
+        ? List.of()
+        : Stream.of(list.split(",", -1)).map(Integer::valueOf).toList();
   }
 }

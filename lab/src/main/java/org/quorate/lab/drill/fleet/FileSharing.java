@@ -3,6 +3,7 @@ package org.quorate.lab.drill.fleet;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quorate.base.Json;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -25,8 +27,6 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Routes;
-import java.io.ByteArrayInputStream;
-import org.quorate.client.reading.RecordSource;
 import org.quorate.protocol.definition.Manifest;
 
 /**

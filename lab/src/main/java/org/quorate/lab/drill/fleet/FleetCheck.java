@@ -188,7 +188,8 @@ public final class FleetCheck implements Stage {
         exchange.loadNotices(plan.announcers()).stream()
             .flatMap(Optional::stream)
             .flatMap(notice -> notice.lights().stream());
-    return Usage.byProcess(Stream.concat(hosts.values().stream().flatMap(notice -> notice.usage().stream()), lights));
+    return Usage.byProcess(
+        Stream.concat(hosts.values().stream().flatMap(notice -> notice.usage().stream()), lights));
   }
 
   @Override

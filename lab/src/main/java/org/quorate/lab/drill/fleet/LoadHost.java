@@ -12,21 +12,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.client.addresses.Directory;
+import org.quorate.client.lights.LightReader;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.election.CredentialSeed;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
-import org.quorate.lab.drill.judge.Probe;
-import org.quorate.lab.drill.load.LoadGenerator;
-import org.quorate.lab.drill.load.LoadSummary;
-import org.quorate.client.lights.LightReader;
-import org.quorate.client.reading.RecordSource;
-import org.quorate.lab.drill.lights.LightSite;
 import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.drill.cluster.UsageMeter;
-import org.quorate.client.addresses.Directory;
-import org.quorate.protocol.lights.LightParts;
+import org.quorate.lab.drill.judge.Probe;
+import org.quorate.lab.drill.lights.LightSite;
+import org.quorate.lab.drill.load.LoadGenerator;
+import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.lights.LightParts;
 
 /** Plays one machine's share of the voters, and then shows its history to the checker. */
 public final class LoadHost {
@@ -124,7 +124,8 @@ public final class LoadHost {
     List<Path> shown = new ArrayList<>(setUp.files());
     shown.addAll(List.of(historyFile(plan, host), summaryFile(plan, host)));
     shown.add(lightsFolder().resolve(Directory.FILE));
-    IntStream.range(0, LightParts.MOST).forEach(part -> shown.add(lightsFolder().resolve(LightParts.name(part))));
+    IntStream.range(0, LightParts.MOST)
+        .forEach(part -> shown.add(lightsFolder().resolve(LightParts.name(part))));
     exchange.show(host.loadAddress(), this::notice, data, shown);
     try (Background<Boolean> _ = host.nodes().isEmpty() ? setUp.help(host, out) : null) {
       return exchange.fetchManifest(plan.manifestSourceFor(host), data);
@@ -144,15 +145,18 @@ public final class LoadHost {
         source.equals(host)
             ? RecordSource.folder(data.resolve(lightsFolder()))
             : exchange.folderAt(source, lightsFolder());
-    try (LightSite site = source.equals(host) ? new LightSite("lights-" + host.loadShare(), Cores.ANY, data) : null;
+    try (LightSite site =
+            source.equals(host)
+                ? new LightSite("lights-" + host.loadShare(), Cores.ANY, data)
+                : null;
         LoadGenerator generator =
-        new LoadGenerator(
-            plan.workload(),
-            manifest,
-            credentials::credential,
-            host.loadShare(),
-            plan.loadHosts().size(),
- new LightReader(manifest, lights, System::nanoTime))) {
+            new LoadGenerator(
+                plan.workload(),
+                manifest,
+                credentials::credential,
+                host.loadShare(),
+                plan.loadHosts().size(),
+                new LightReader(manifest, lights, System::nanoTime))) {
       if (site != null) {
         site.serve(manifest, plan.workload(), data.resolve(lightsFolder()));
       }

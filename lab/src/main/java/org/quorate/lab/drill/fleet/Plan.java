@@ -75,7 +75,8 @@ public record Plan(
   /** These load hosts also gather the lights. */
   List<Host> announcers() {
     List<Host> loads = loadHosts();
-    return loads.subList(0, Math.min(loads.size(), Math.ceilDiv(hosts.size(), HOSTS_PER_ANNOUNCER)));
+    return loads.subList(
+        0, Math.min(loads.size(), Math.ceilDiv(hosts.size(), HOSTS_PER_ANNOUNCER)));
   }
 
   /** The host whose lights a load host's voters read. */

@@ -20,8 +20,8 @@ import org.quorate.lab.drill.distance.Distance;
 import org.quorate.lab.drill.workload.LightFault;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.protocol.definition.Manifest;
 import org.quorate.net.Wire;
+import org.quorate.protocol.definition.Manifest;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -52,7 +52,8 @@ public final class LightSiteMain {
   }
 
   /** Returns the next election's line. */
-  private @Nullable String serve(Site site, HttpNetwork sockets, BufferedReader in) throws IOException {
+  private @Nullable String serve(Site site, HttpNetwork sockets, BufferedReader in)
+      throws IOException {
     Manifest manifest = Manifest.decode(site.manifest);
     LyingHost host = new LyingHost(Path.of(site.folder), site.faults, () -> clock.seconds());
     Wire wire = Distance.fromHome(Duration.ofMillis(site.roundTripMs));

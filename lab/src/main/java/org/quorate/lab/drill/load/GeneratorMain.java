@@ -11,15 +11,15 @@ import java.time.Instant;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.quorate.base.Json;
+import org.quorate.client.lights.LightReader;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
+import org.quorate.lab.drill.lights.LightSite;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.client.lights.LightReader;
-import org.quorate.client.reading.RecordSource;
-import org.quorate.lab.drill.lights.LightSite;
 import org.quorate.protocol.definition.Manifest;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +85,7 @@ public final class GeneratorMain {
             election.credentials()::credential,
             part.share(),
             part.shares(),
- new LightReader(manifest, RecordSource.folder(lights), System::nanoTime))) {
+            new LightReader(manifest, RecordSource.folder(lights), System::nanoTime))) {
       generator.warmUp();
       var _ = lines.take();
       generator.connect();

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.lights.LightReader;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.group.Group;
 import org.quorate.lab.drill.Background;
@@ -32,7 +33,6 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.client.lights.LightReader;
 import org.quorate.protocol.roll.Credential;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */

@@ -61,7 +61,16 @@ record LightLie(Manifest manifest, AuthoritySigner signer, UnaryOperator<Light> 
   /** It has no line, calls everyone, and finds nobody silent. */
   private static Light rosy(Light real) {
     return new Light(
-        real.authority(), real.server(), real.time(), 0, 0, 0, List.of(), real.deadline(), false, true);
+        real.authority(),
+        real.server(),
+        real.time(),
+        0,
+        0,
+        0,
+        List.of(),
+        real.deadline(),
+        false,
+        true);
   }
 
   /** Everything takes an hour, all others are silent, and voting is closed. */

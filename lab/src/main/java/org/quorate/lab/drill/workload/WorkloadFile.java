@@ -191,7 +191,11 @@ public final class WorkloadFile {
         f.has("deadline") ? f.object("deadline", WorkloadFile::deadline) : null,
         faults(f, replicas),
         f.has("light_faults")
-            ? f.list("light_faults", 0, MAX_ITEMS, node -> JsonFields.read(node, g -> LightFault.read(g, MAX_SECONDS)))
+            ? f.list(
+                "light_faults",
+                0,
+                MAX_ITEMS,
+                node -> JsonFields.read(node, g -> LightFault.read(g, MAX_SECONDS)))
             : List.of());
   }
 
