@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.addresses.AddressBook;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.lights.LightReader;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.group.Group;
 import org.quorate.lab.drill.Background;
@@ -45,6 +46,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final IntFunction<Credential> credentials;
   private final int share;
   private final int shares;
+  final @Nullable LightReader lights;
   private final List<Arrival> arrivals;
   private final HttpNetwork network;
   private final VotingClient client;
@@ -53,13 +55,15 @@ public final class LoadGenerator implements AutoCloseable {
   private Duration roundTrip = Duration.ZERO;
   private volatile @Nullable HistoryRecorder recording;
 
-  /** Prepares to play one of several equal shares, counted from 1. */
+  /** Prepares to play one of several equal shares, counted from 1. A site may have no lights. */
   public LoadGenerator(
       Workload workload,
       Manifest manifest,
       IntFunction<Credential> credentials,
       int share,
-      int shares) {
+      int shares,
+      @Nullable LightReader lights) {
+    this.lights = lights;
     this.workload = workload;
     this.manifest = manifest;
     this.credentials = credentials;
