@@ -12,7 +12,9 @@ import java.util.concurrent.Callable;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.SecretDraft;
+import org.quorate.client.casting.SiteLights;
 import org.quorate.client.casting.VotingClient;
+import org.quorate.client.lights.LightReader;
 import org.quorate.client.member.Standing;
 import org.quorate.client.member.Verdict;
 import org.quorate.client.reading.MirroredBallots;
@@ -110,7 +112,10 @@ public final class VoteCommand implements Callable<Integer> {
         VotingClient client = new VotingClient(manifest, network, 1)) {
       Dialogue dialogue = Dialogue.standard(spec.commandLine().getErr());
       Callable<BoardNotice.Deadline> deadline = () -> BoardNotice.deadline(manifest, network);
-      VotingClient hers = client.atHome(network, ROUND_TRIP, new Standing());
+      VotingClient hers =
+          client
+              .atHome(network, ROUND_TRIP, new Standing())
+              .readingLights(SiteLights.of(LightReader.at(manifest, election.source)));
       IntFunction<Optional<Proven>> inCopy =
           member -> MirroredBallots.find(VotingSite.recordOf(election.source), manifest, member);
       TerminalVote vote =

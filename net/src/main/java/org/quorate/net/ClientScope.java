@@ -110,6 +110,10 @@ public final class ClientScope implements Network {
     return dialer.dial(loop, to, entrance, wire, oneOfMany, connected, failed);
   }
 
+  void countHandshake() {
+    network.crowdHandshakes.add(oneOfMany ? 1 : 0);
+  }
+
   UnfinishedAnswers unfinishedFrom(Pin organisation) {
     return unfinished.computeIfAbsent(organisation, _ -> new UnfinishedAnswers());
   }

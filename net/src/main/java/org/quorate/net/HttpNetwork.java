@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The real network: HTTP/2 over pinned TLS, with one connection per event loop and server. */
@@ -24,6 +25,7 @@ public final class HttpNetwork implements Network {
   private final ClientScope shared;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger scopes = new AtomicInteger();
+  final LongAdder crowdHandshakes = new LongAdder();
   private volatile boolean closed;
 
   HttpNetwork(Dialer dialer, int threads, int publicThreads) {
@@ -82,6 +84,11 @@ public final class HttpNetwork implements Network {
   /** How many connections were not made because this machine ran out of files or ports. */
   public long shortages() {
     return dialer.shortages.get();
+  }
+
+  /** How many handshakes the clients of {@link #withOwnConnections} have finished. */
+  public long crowdHandshakes() {
+    return crowdHandshakes.sum();
   }
 
   @Override

@@ -20,6 +20,9 @@ public sealed interface Answer {
   /** The server has no socket to spare for her wait. */
   record ComeBack(Beat beat) implements Answer {}
 
+  /** By the server's clock her open is before the opening, or else too late. */
+  record OutOfHours(boolean early) implements Answer {}
+
   /** A certified entry settles it. */
   record Settled(Verdict verdict) implements Answer {}
 

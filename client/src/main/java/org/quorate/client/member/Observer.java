@@ -14,6 +14,8 @@ public interface Observer {
     IN_LINE,
     TOO_FEW_AUTHORITIES,
     BOARD_IS_SLOW,
+    /** Neither a node nor the site answers, so her own link is the likely cause. */
+    NO_CONNECTION,
     AUTHORITIES_SAY_EARLY,
     AUTHORITIES_SAY_CLOSED,
     CODE_NOT_RECOGNISED
@@ -26,4 +28,7 @@ public interface Observer {
 
   /** A sealer has given her this ticket. */
   default void greeted(Ticket ticket) {}
+
+  /** A node has said that her code has not voted. Until this call, that is not checked. */
+  default void foundNoBallot() {}
 }

@@ -209,7 +209,7 @@ public final class TerminalVote {
       return;
     }
     if (hers != null) {
-      awaitPost(member, client.post(member, hers, client.anyReplica()));
+      awaitPost(member, client.postSaved(member, hers));
     } else if (saved != null) {
       judgeOnBoard(member, saved, file);
     } else {
@@ -268,6 +268,7 @@ public final class TerminalVote {
     Observer observer = observer(ticket);
     Visit visit = client.arrive(credential, observer, ticket.get());
     try {
+      visit.lookUp();
       tellDeadline();
       awaitGreeting(visit, ticket);
       if (evidence.told().kind() == Kind.ENDED) {
@@ -525,6 +526,7 @@ public final class TerminalVote {
                   ? "You are in a line."
                   : "You are in a line. The wait is about %d s.".formatted(quote / 1000 + 1);
           case BOARD_IS_SLOW -> "The board is slow to answer. Still waiting.";
+          case NO_CONNECTION -> "No server answers, so this computer may be offline. Still trying.";
           case TOO_FEW_AUTHORITIES -> "Too few authorities answer. Still trying.";
         };
     if (delay == Delay.AUTHORITIES_SAY_CLOSED) {

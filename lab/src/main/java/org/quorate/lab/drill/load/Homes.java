@@ -3,6 +3,7 @@ package org.quorate.lab.drill.load;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +30,8 @@ final class Homes {
   private final VotingClient shared;
   private final Workload workload;
   private final StepTimes steps;
+  private final CachingHost lights;
+  private final long earlierHandshakes;
 
   /** Of the real network, to which the workload's distance is added. */
   private final Duration realRoundTrip;
@@ -41,6 +44,7 @@ final class Homes {
       VotingClient shared,
       Workload workload,
       StepTimes steps,
+      CachingHost lights,
       Duration realRoundTrip,
       double peakPerS) {
     resting = peakPerS < RESTING_PER_S ? Wire.DIRECT : RestingLoop.wire();
@@ -48,6 +52,8 @@ final class Homes {
     this.shared = shared;
     this.workload = workload;
     this.steps = steps;
+    this.lights = lights;
+    earlierHandshakes = network.crowdHandshakes();
     this.realRoundTrip = realRoundTrip;
   }
 
@@ -63,16 +69,18 @@ final class Homes {
     present.forEach(Home::leave);
     synchronized (connections) {
       return Map.of(
-          Counters.VISITS, connections.getCount(),
-          Counters.CONNECTIONS, connections.getSum(),
-          Counters.MAX_CONNECTIONS, Math.max(0, connections.getMax()));
+          Counters.VISITS,
+          connections.getCount(),
+          Counters.CONNECTIONS,
+          connections.getSum(),
+          Counters.HANDSHAKES,
+          network.crowdHandshakes() - earlierHandshakes,
+          Counters.MAX_CONNECTIONS,
+          Math.max(0, connections.getMax()));
     }
   }
 
   private final class Home implements Device {
-    /** What a page keeps across a reload, besides her ballot. */
-    private final Standing standing;
-
     private final boolean checksAll;
     private final Wire wire;
     private final Duration roundTrip;
@@ -90,9 +98,10 @@ final class Homes {
           };
       checksAll = Schedule.checksAll(workload, member);
       roundTrip = realRoundTrip.plus(added);
-      standing = new Standing(Schedule.firstSealer(workload, member));
       own = network.withOwnConnections(wire);
-      client = openPage(own);
+      OptionalInt sealer = Schedule.firstSealer(workload, member);
+      client = asPage(shared.atHome(steps.timingAtHome(own), roundTrip, new Standing(sealer)));
+      sealer.ifPresent(client::preferSealer);
     }
 
     @Override
@@ -107,14 +116,16 @@ final class Homes {
 
     @Override
     public synchronized VotingClient another() {
-      return shared.atHome(own, roundTrip, new Standing());
+      return shared
+          .atHome(own, roundTrip, new Standing())
+          .readingLights(lights.from(own, roundTrip));
     }
 
     @Override
     public synchronized void reload() {
       hangUp();
       own = network.withOwnConnections(wire);
-      client = openPage(own);
+      client = asPage(client.reloaded(steps.timingAtHome(own)));
     }
 
     synchronized void leave() {
@@ -126,8 +137,8 @@ final class Homes {
       }
     }
 
-    private VotingClient openPage(Network sockets) {
-      VotingClient page = shared.atHome(steps.timingAtHome(sockets), roundTrip, standing);
+    private VotingClient asPage(VotingClient hers) {
+      VotingClient page = hers.readingLights(lights.from(own, roundTrip));
       return checksAll ? page : page.checkingHeadsWith(shared);
     }
 

@@ -12,6 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.addresses.AddressBook;
+import org.quorate.client.casting.SiteLights;
 import org.quorate.client.casting.VotingClient;
 import org.quorate.client.lights.LightReader;
 import org.quorate.client.reading.BoardQuery;
@@ -46,7 +47,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final IntFunction<Credential> credentials;
   private final int share;
   private final int shares;
-  final @Nullable LightReader lights;
+  private final @Nullable LightReader lights;
   private final List<Arrival> arrivals;
   private final HttpNetwork network;
   private final VotingClient client;
@@ -144,10 +145,17 @@ public final class LoadGenerator implements AutoCloseable {
     Visitors visitors =
         new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
     StepTimes steps = new StepTimes();
+    CachingHost host = new CachingHost(lights == null ? SiteLights.NONE : SiteLights.of(lights));
     List<Device.Booth> boothDevices =
-        booths.stream().map(own -> new Device.Booth(client.over(steps.timing(own)), own)).toList();
+        booths.stream()
+            .map(
+                own ->
+                    new Device.Booth(
+                        client.over(steps.timing(own)).readingLights(host.from(own, Duration.ZERO)),
+                        own))
+            .toList();
     Homes homes =
-        new Homes(network, client, workload, steps, roundTrip, workload.peakPerS() / shares);
+        new Homes(network, client, workload, steps, host, roundTrip, workload.peakPerS() / shares);
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
     meter.add(sample());
@@ -177,6 +185,7 @@ public final class LoadGenerator implements AutoCloseable {
     meter.add(sample());
     Map<String, Long> counters = new HashMap<>(client.counters());
     counters.putAll(homes.finish());
+    counters.put("lights_reads", host.reads());
     counters.put("reloads", visitors.reloads());
     counters.put("connections_short_of_files_or_ports", network.shortages());
     return new LoadSummary.WithHistory(

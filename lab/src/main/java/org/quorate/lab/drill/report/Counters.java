@@ -6,6 +6,7 @@ import java.util.Map;
 public final class Counters {
   public static final String VISITS = "home_visits";
   public static final String CONNECTIONS = "home_connections";
+  public static final String HANDSHAKES = "home_handshakes";
   public static final String MAX_CONNECTIONS = "home_max_connections";
   public static final String MAX_LAG_MS = "generator_max_lag_ms";
   static final String STANDBY_SLOTS = "standby_slots";

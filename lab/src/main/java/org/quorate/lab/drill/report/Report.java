@@ -62,8 +62,11 @@ public record Report(
       @Nullable Double firstReceiptS,
       @Nullable Double drainS) {}
 
-  /** The TLS connections of one visit from home, with its reloads. */
-  public record Connections(double mean, long most) {}
+  /**
+   * The connections that one visit from home began, with its reloads, and the mean of its finished
+   * handshakes.
+   */
+  public record Connections(double mean, long most, double handshakes) {}
 
   /** All processes of one role together; the peak is that of the largest. */
   public record RoleUsage(

@@ -213,7 +213,8 @@ public final class Reports {
         ? null
         : new Report.Connections(
             round((double) counters.getOrDefault(Counters.CONNECTIONS, 0L) / visits),
-            counters.getOrDefault(Counters.MAX_CONNECTIONS, 0L));
+            counters.getOrDefault(Counters.MAX_CONNECTIONS, 0L),
+            round((double) counters.getOrDefault(Counters.HANDSHAKES, 0L) / visits));
   }
 
   private static Map<String, RoleUsage> roles(List<Usage> usage, long ballots, long warmed) {

@@ -153,6 +153,7 @@ record Table(List<String> headings, List<List<String>> rows) {
     if (connections != null) {
       rows.add(row("connections for a visit, mean", "%.2f", connections.mean()));
       rows.add(row("  most", "%d", connections.most()));
+      rows.add(row("handshakes for a visit, mean", "%.2f", connections.handshakes()));
     }
     rows.add(row("slots not fresh", "%d", report.clientCounters().get(Counters.STANDBY_SLOTS)));
     return new Table(List.of("the crowd", "figure"), rows);

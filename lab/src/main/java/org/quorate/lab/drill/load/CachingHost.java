@@ -1,0 +1,63 @@
+package org.quorate.lab.drill.load;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.quorate.base.Futures;
+import org.quorate.client.casting.SiteLights;
+import org.quorate.client.casting.SiteLights.Reading;
+import org.quorate.net.Network;
+
+/**
+ * Plays the caching host in front of the site's lights, for one generator's voters. It keeps each
+ * file for as long as the site allows, so a voter's lights are as old as a browser's would be.
+ */
+final class CachingHost {
+  private static final Duration MAX_AGE = Duration.ofSeconds(1);
+
+  private record Entry(long askedAt, CompletableFuture<Reading> reading) {}
+
+  private final SiteLights site;
+  private final Map<String, Entry> entries = new HashMap<>();
+  private final LongAdder reads = new LongAdder();
+
+  CachingHost(SiteLights site) {
+    this.site = site;
+  }
+
+  /** The host as a voter sees it from so far away. */
+  SiteLights from(Network timers, Duration roundTrip) {
+    return new SiteLights() {
+      @Override
+      public CompletableFuture<Reading> read(String name) {
+        reads.increment();
+        // On her own loop, which is where her next request leaves from.
+        CompletableFuture<Reading> there = new CompletableFuture<>();
+        Futures.then(
+            cached(name), (reading, _) -> timers.after(roundTrip, () -> there.complete(reading)));
+        return there;
+      }
+
+      @Override
+      public CompletableFuture<byte[]> notices() {
+        return site.notices();
+      }
+    };
+  }
+
+  long reads() {
+    return reads.sum();
+  }
+
+  private synchronized CompletableFuture<Reading> cached(String name) {
+    long now = System.nanoTime();
+    Entry entry = entries.get(name);
+    if (entry == null || now - entry.askedAt >= MAX_AGE.toNanos()) {
+      entry = new Entry(now, site.read(name));
+      entries.put(name, entry);
+    }
+    return entry.reading;
+  }
+}
