@@ -219,6 +219,8 @@ public abstract sealed class Task permits SealTask, PostTask {
     if (2 * proven > one.forLoad) {
       List<Integer> servers = outside.servers(number);
       int line = lights.line(number, servers.get(one.to.index() % servers.size()), now);
+      // Once it has let her in, its own line is no reason to be slower than the others.
+      line = one.isHeard ? Math.min(line, lights.provenLine(now)) : line;
       one.forLoad = Math.max(one.forLoad, Math.min(2 * line + LIGHTS_LAG, 2 * proven));
     }
     return Math.min(dueAt(one, now) + one.forLoad, latestDueAt(one, now));
@@ -246,6 +248,7 @@ public abstract sealed class Task permits SealTask, PostTask {
     rotationOf(request.to).answeredBy(request.to);
     boolean isFirst = !request.isHeard;
     request.isHeard = true;
+    request.forLoad = isFirst ? 0 : request.forLoad;
     if (isFirst && isProgress) {
       leave(one -> !one.isHeard && !one.hasLanded);
     }

@@ -41,7 +41,7 @@ public final class Try {
   /** What she allows on top for her upload, in ms. */
   int forUpload;
 
-  /** What she allows on top for load, in ms. It never shrinks. */
+  /** What she allows on top for load, in ms. It shrinks only at the node's first word. */
   int forLoad;
 
   Try(Peer to, Ask.Question question, Way way, boolean looksUp) {

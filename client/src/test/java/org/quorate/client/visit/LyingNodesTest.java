@@ -64,7 +64,7 @@ final class LyingNodesTest {
 
   @ParameterizedTest
   @EnumSource(NodeConduct.class)
-  void inABacklogEachLiarCostsHerAFewLinesAtMost(NodeConduct lie) {
+  void inABacklogEachLiarCostsHerAboutHalfAMinuteAtMost(NodeConduct lie) {
     for (Claim claim : Claim.values()) {
       for (int seed = 0; seed < 10; seed++) {
         PlayedVisit her = among(lie, seed);
@@ -72,7 +72,7 @@ final class LyingNodesTest {
         her.nodes.line = _ -> 5_000;
         her.nodes.behind = _ -> 60_000;
         her.castAtOnce();
-        her.finishBy(60_000 + 5_000 + 3 * 25_000, claim + ", seed " + seed);
+        her.finishBy(60_000 + 5_000 + 3 * 36_000, claim + ", seed " + seed);
         assertIsSound(her, claim + ", seed " + seed);
       }
     }

@@ -29,6 +29,8 @@ final class PlayedSite {
   enum Claim {
     TRUTH,
     IDLE,
+    /** A time that is an hour ahead. */
+    EARLY,
     /** An hour's line, a stalled board, everyone else silent, the close, and a later deadline. */
     DOOM
   }
@@ -74,6 +76,8 @@ final class PlayedSite {
     List<Integer> others = PlayedNodes.AUTHORITIES.stream().filter(k -> k != j).toList();
     return switch (claim) {
       case IDLE -> new Light(j, server, time, 0, 0, 0, List.of(), deadline, false, true);
+      case EARLY ->
+          new Light(j, server, time + 3_600_000, 0, 0, 0, List.of(), deadline, false, false);
       case DOOM ->
           new Light(
               j,

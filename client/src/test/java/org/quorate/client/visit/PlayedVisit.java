@@ -1,11 +1,7 @@
 package org.quorate.client.visit;
 
-import static org.junit.jupiter.api.Assertions.assertArrayEquals;
-import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -167,7 +163,7 @@ final class PlayedVisit implements Surroundings {
   void leave() {
     tell("leave", Task::end);
     task = null;
-    assertEquals(Set.of(), open);
+    expect(open.isEmpty(), "a request is left open");
     nodes.hangUp();
     lights = newLights();
   }
@@ -206,7 +202,14 @@ final class PlayedVisit implements Surroundings {
 
   void awaitBy(BooleanSupplier condition, long limit, Object what) {
     runUntil(condition, limit);
-    assertTrue(condition.getAsBoolean(), () -> what + ": not by " + limit + " ms\n" + trace.tail());
+    expect(condition.getAsBoolean(), what + ": not by " + limit + " ms");
+  }
+
+  /** Traces are made without JUnit on the class path. */
+  private void expect(boolean holds, String failure) {
+    if (!holds) {
+      throw new AssertionError(failure + "\n" + trace.tail());
+    }
   }
 
   private void runUntil(BooleanSupplier condition, long limit) {
@@ -319,14 +322,14 @@ final class PlayedVisit implements Surroundings {
   public void send(Try request) {
     trace.sends(request);
     if (request.question instanceof Ask.Open it) {
-      assertTrue(sessions.add(it.session()));
+      expect(sessions.add(it.session()), "a session is opened twice");
     } else if (request.question instanceof Ask.Commit it) {
-      assertTrue(sessions.contains(it.session()));
-      assertNull(committed.put(it.session(), it.answers()), "masks serve one commit");
+      expect(sessions.contains(it.session()), "a commit has no session");
+      expect(committed.put(it.session(), it.answers()) == null, "masks serve two commits");
     }
     sent.add(new Sent(time, request));
     open.add(request);
-    assertTrue(sent.size() < 20_000, "she never rests");
+    expect(sent.size() < 20_000, "she never rests");
     after(
         0,
         () -> {
@@ -384,8 +387,9 @@ final class PlayedVisit implements Surroundings {
   @Override
   public void made(byte[] ballot, Peer at) {
     trace.action("made " + ballot[0] + " " + VisitTrace.of(at));
-    assertEquals(-1, madeAt, "a second ballot");
-    assertArrayEquals(Objects.requireNonNull(cast), committed.get(ballot[0] & 0xff));
+    expect(madeAt < 0, "a second ballot");
+    expect(
+        cast != null && Arrays.equals(cast, committed.get(ballot[0] & 0xff)), "not what she cast");
     Set<Integer> fresh = nodes.fresh.getOrDefault(ballot[0] & 0xff, Set.of());
     escrowed = PlayedNodes.AUTHORITIES.stream().filter(j -> !fresh.contains(j)).toList();
     madeAt = time;
@@ -410,8 +414,8 @@ final class PlayedVisit implements Surroundings {
   }
 
   private void taskEnded() {
-    assertEquals(Set.of(), open);
-    assertEquals(Set.of(), sessions);
+    expect(open.isEmpty(), "a request is left open");
+    expect(sessions.isEmpty(), "a session keeps its secrets");
     task = null;
   }
 

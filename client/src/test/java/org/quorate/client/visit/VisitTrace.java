@@ -36,7 +36,7 @@ final class VisitTrace {
   String tail() {
     List<String> telling =
         lines.stream()
-            .filter(line -> !line.matches(".*(lights|alarm|wake|draw|sent|landed).*"))
+            .filter(line -> !line.matches(".*(lights|IN_LINE|alarm|wake|draw|sent|landed).*"))
             .toList();
     return String.join("\n", telling.subList(Math.max(0, telling.size() - 60), telling.size()));
   }
@@ -69,22 +69,23 @@ final class VisitTrace {
             .formatted(number(request), of(request.to), way, request.looksUp, question));
   }
 
-  /** The lights of one played file all have one time. */
   String of(@Nullable LightFile file, boolean siteAnswered) {
     if (file == null) {
       return siteAnswered ? "none" : "lost";
     }
-    String all = file.lights().stream().map(light -> " " + of(light)).collect(joining());
+    long latest = file.lights().isEmpty() ? PlayedVisit.EPOCH : file.lights().getLast().time();
+    String all = file.lights().stream().map(light -> " " + of(light, latest)).collect(joining());
     boolean isSame = all.equals(lastLights);
     lastLights = all;
-    return (all.isEmpty() ? 0 : time(file.lights().getFirst().time())) + (isSame ? " same" : all);
+    return time(latest) + (isSame ? " same" : all);
   }
 
-  private static String of(Light light) {
-    return "%d.%d:%d:%d:%d:%s:%d:%s%s"
+  private static String of(Light light, long base) {
+    return "%d.%d:%d:%d:%d:%d:%s:%d:%s%s"
         .formatted(
             light.authority(),
             light.server(),
+            light.time() - base,
             light.line(),
             light.behind(),
             light.board(),

@@ -79,6 +79,11 @@ public final class LightView {
     return believed(now, 0, lights -> lights.provenWait);
   }
 
+  /** The part of a wait that is spent in a line. */
+  public int provenLine(long now) {
+    return believed(now, 0, lights -> (int) lights.proven(Light::line));
+  }
+
   /** How long receipts lately took, or {@code least} if that is more. */
   public int provenBoard(int least, long now) {
     return believed(now, least, lights -> (int) Math.max(least, lights.proven(Light::board)));
