@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.lights.LightFile;
+import java.util.DoubleSummaryStatistics;
 import org.quorate.protocol.lights.LightView;
 
 /**
@@ -40,13 +41,14 @@ final class CalledCrowd {
    * What came of a run.
    *
    * @param lowestUse of the running servers' capacity, in any 5 s with a backlog of 10 s or more
+   * @param meanUse in all such 5 s
    * @param laterLine the longest line of an honest server after the first wave, in ms
    * @param dials connections for each member
    * @param inOrder the share served within twice strict order and 5 s
    * @param longestAtHome in ms
    */
   record Outcome(
-      double lowestUse,
+      double lowestUse, double meanUse,
       int firstLine,
       int laterLine,
       double dials,
@@ -57,6 +59,7 @@ final class CalledCrowd {
     final int authority;
     final int number;
     double perSecond;
+    int sealed;
     UnaryOperator<Light> lie = light -> light;
 
     private final Deque<Member> line = new ArrayDeque<>();
@@ -103,6 +106,7 @@ final class CalledCrowd {
       int served = 0;
       for (credit += work; credit >= 1 && !line.isEmpty(); credit--, served++) {
         line.removeFirst().served();
+        sealed++;
       }
       credit = Math.min(credit, 1 + work);
       busy += (served / work - busy) * TICK / 1000;
@@ -254,7 +258,7 @@ final class CalledCrowd {
       ends += 1_000 * phase.seconds;
     }
     loads.put(ends, 0.0);
-    double lowestUse = 1;
+    DoubleSummaryStatistics use = new DoubleSummaryStatistics();
     int[] lines = new int[2];
     int waveEnds = Integer.MAX_VALUE;
     int doneBefore = 0;
@@ -278,7 +282,7 @@ final class CalledCrowd {
       if (now % 5_000 == 0) {
         boolean hasBacklog = arrived - done.size() > 10 * capacity;
         if (hasBacklog && hadBacklog && offered > 0) {
-          lowestUse = Math.min(lowestUse, (done.size() - doneBefore) / offered);
+          use.accept((done.size() - doneBefore) / offered);
         }
         hadBacklog = hasBacklog;
         doneBefore = done.size();
@@ -293,7 +297,8 @@ final class CalledCrowd {
                         <= 2 * Math.max(0, servedAt.get(one.place) - one.since) + 5_000)
             .count();
     return new Outcome(
-        lowestUse,
+        use.getMin(),
+ use.getAverage(),
         lines[0],
         lines[1],
         (double) dials / arrived,

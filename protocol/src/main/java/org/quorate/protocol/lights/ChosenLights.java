@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** One light of each of at least t authorities, and what follows from them together. */
 final class ChosenLights {
   /** A wait is far longer than another when it is over twice that, and this much more. */
-  private static final int SLACK = 1_000;
+  static final int SLACK = 1_000;
 
   final List<Light> lights;
   final int provenWait;
@@ -86,7 +86,7 @@ final class ChosenLights {
     return figures[figures.length - threshold];
   }
 
-  static boolean isFarLonger(int wait, int other) {
+  private static boolean isFarLonger(int wait, int other) {
     return wait > 2 * other + SLACK;
   }
 

@@ -114,7 +114,7 @@ public final class LightView {
    */
   public OptionalInt called(List<Integer> order, long since, long now) {
     OptionalInt first = order.isEmpty() ? OptionalInt.empty() : OptionalInt.of(order.getFirst());
-    long later = since + (long) ((now - since) * (place * FINE % 1) / 2);
+    long later = since + (long) ((now - since) * tolerance() / 2);
     return believed(now, first, lights -> called(lights, order, since + offset, later + offset));
   }
 
@@ -182,8 +182,7 @@ public final class LightView {
   }
 
   /**
-   * Her own server, unless it has no light or its wait is far longer than a sibling's. Then she
-   * draws among the rest. Were she to take the shortest, so would all who read that file.
+   * Her own server, unless it has no light or its wait is too long beside a sibling's. Then she draws among the rest. Were she to take the shortest, so would all who read that file.
    */
   private Light choose(List<Light> siblings) {
     if (siblings.size() == 1) {
@@ -196,7 +195,7 @@ public final class LightView {
     List<Integer> numbers = servers.apply(siblings.getFirst().authority());
     List<Light> good = new ArrayList<>();
     for (Light light : siblings) {
-      if (!ChosenLights.isFarLonger(light.waitMs(), shortest)) {
+      if (light.waitMs() <= (1 + tolerance()) * shortest + ChosenLights.SLACK) {
         if (light.server() == own(numbers)) {
           return light;
         }
@@ -204,6 +203,11 @@ public final class LightView {
       }
     }
     return good.get(LightParts.index(place * numbers.size() % 1, good.size()));
+  }
+
+  /** Her second draw, from 0 up to 1. */
+  private double tolerance() {
+    return place * FINE % 1;
   }
 
   private int own(List<Integer> numbers) {
