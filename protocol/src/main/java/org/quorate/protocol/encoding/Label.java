@@ -43,6 +43,7 @@ public enum Label {
   ESCROW_KEY_FILE,
   MANIFEST,
   TICKET,
+  LIGHT,
   WAITING,
   REQUEST,
   SLOT,
