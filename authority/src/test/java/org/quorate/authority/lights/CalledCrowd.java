@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,7 +17,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.lights.LightFile;
-import java.util.DoubleSummaryStatistics;
 import org.quorate.protocol.lights.LightView;
 
 /**
@@ -48,7 +48,8 @@ final class CalledCrowd {
    * @param longestAtHome in ms
    */
   record Outcome(
-      double lowestUse, double meanUse,
+      double lowestUse,
+      double meanUse,
       int firstLine,
       int laterLine,
       double dials,
@@ -298,7 +299,7 @@ final class CalledCrowd {
             .count();
     return new Outcome(
         use.getMin(),
- use.getAverage(),
+        use.getAverage(),
         lines[0],
         lines[1],
         (double) dials / arrived,

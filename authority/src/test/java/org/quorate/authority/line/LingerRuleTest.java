@@ -25,12 +25,14 @@ final class LingerRuleTest extends RelayFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, " + SHORT, "true, " + LONG})
-  void sheWaitsOneLingerForTheLastNotes(boolean hadLine, int linger) {
+  @CsvSource({"false, false, " + SHORT, "true, true, " + LONG, "true, false, " + SHORT})
+  void sheWaitsOneLingerForTheLastNotes(boolean hadLine, boolean theyAnswerProbes, int linger) {
     relay.tick(hadLine, now);
     var _ = relay.place("hers", ALL, Order.Kind.SESSION);
     relay.flush(now);
-    pass(linger, j -> j <= 4, _ -> List.of());
+    for (long end = now + linger; now < end; pass(50, j -> j <= 4, _ -> List.of())) {
+      answerProbes(theyAnswerProbes);
+    }
     assertEquals(1, masked);
     assertEquals(List.of(), notes());
     pass(LAG, j -> j <= 4);
@@ -44,7 +46,9 @@ final class LingerRuleTest extends RelayFixture {
   void notesThatNameTheLastOnesDoNotShortenHerLinger(boolean hadLine, int linger) {
     relay.tick(hadLine, now);
     order();
-    pass(linger, j -> j <= 4);
+    for (long end = now + linger; now < end; pass(50, j -> j <= 4)) {
+      answerProbes(hadLine);
+    }
     assertEquals(List.of(), notes());
     pass(LAG, j -> j <= 4);
     assertEquals(List.of(List.of(1, 2, 3, 4)), notes());
@@ -227,6 +231,16 @@ final class LingerRuleTest extends RelayFixture {
     }
     assertEquals(List.of(List.of()), notes());
     assertEquals(1, masked);
+  }
+
+  /** An authority that answers its probes and not her order is slow, and has not stopped. */
+  private void answerProbes(boolean theyDo) {
+    for (var probe : List.copyOf(sent)) {
+      if (theyDo && probe.jobs().isEmpty() && probe.link.authority > 4) {
+        sent.remove(probe);
+        relay.answered(probe, new RelayFrame.Reply(List.of(), List.of()), now);
+      }
+    }
   }
 
   /** Those that answer name those that do not. */

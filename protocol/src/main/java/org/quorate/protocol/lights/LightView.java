@@ -182,7 +182,8 @@ public final class LightView {
   }
 
   /**
-   * Her own server, unless it has no light or its wait is too long beside a sibling's. Then she draws among the rest. Were she to take the shortest, so would all who read that file.
+   * Her own server, unless it has no light or its wait is too long beside a sibling's. Then she
+   * draws among the rest. Were she to take the shortest, so would all who read that file.
    */
   private Light choose(List<Light> siblings) {
     if (siblings.size() == 1) {

@@ -49,6 +49,7 @@ public record LingerRule(int threshold, int needed) implements DeliveryRule {
     int owed = 0;
     // How far behind the best placed of those are that still owe a note of use.
     long nearest = Long.MAX_VALUE;
+    boolean lingers = false;
     for (int j : order.wanted) {
       boolean trusted = !order.isForSession() || !detector.givesBadMasks(j, now);
       if (order.hasNoteFrom(j)) {
@@ -58,16 +59,17 @@ public record LingerRule(int threshold, int needed) implements DeliveryRule {
         owed++;
         // The sealer itself is never behind, so its own note is always waited for.
         nearest = trusted ? Math.min(nearest, detector.behind(j)) : nearest;
+        lingers |= trusted && detector.behind(j) <= detector.linger(j, now);
       }
     }
     if (!order.isForSession()) {
       boolean isTrial = order.kind == Order.Kind.TRIAL;
-      return nearest > (isTrial ? detector.allowing(LONG) : detector.linger(now))
-          ? new Decision.Deliver(order.withheld())
-          : Decision.WAIT;
+      return (isTrial ? nearest <= detector.allowing(LONG) : lingers)
+          ? Decision.WAIT
+          : new Decision.Deliver(order.withheld());
     }
     if (good >= needed) {
-      return nearest > detector.linger(now) ? withWitnesses(order, detector, now) : Decision.WAIT;
+      return lingers ? Decision.WAIT : withWitnesses(order, detector, now);
     }
     // An authority that failed a trial may be honest by now, and she checks its note herself.
     boolean lastResort = notes >= needed && nearest > detector.allowing(LONG);
@@ -87,7 +89,8 @@ public record LingerRule(int threshold, int needed) implements DeliveryRule {
       } else if (!order.isAnsweredBy(j) && !order.isRepeat()) {
         if (detector.isAgreedSilent(j)) {
           repeats = true;
-        } else if (detector.behind(j) <= detector.linger(now) + AGREEMENT) {
+        } else if (detector.isInDoubt(j, now)
+            || detector.behind(j) <= detector.linger(j, now) + AGREEMENT) {
           return Decision.WAIT;
         }
       }
