@@ -17,11 +17,8 @@ import org.quorate.net.admission.WaitingLine.Waiter;
  * members do can stop. No handshake is paid for before its turn. Thread-safe.
  */
 public final class Door {
-  /** A quarter of a warm core's second, and about all of a cold one's. */
-  private static final int SEALERS_SEATS_PER_CORE = 64;
-
-  /** Where only handshakes take seats, these come to a sixth of a core's time. */
-  private static final int PLAIN_SEATS_PER_CORE = 24;
+  /** Where only handshakes take seats, these allow about 200 a second: an eighth of a core. */
+  private static final int SPARE_SEATS_PER_CORE = 64;
 
   /** More than can be on their way from the kernel's queue to the line. */
   private static final int SPARE_PLACES = 64;
@@ -111,13 +108,13 @@ public final class Door {
     this.millis = millis;
     this.timer = timer;
     members = new WaitingLine<>(seats, Math.ceilDiv(sockets, 2));
-    side = new WaitingLine<>(new Seats(PLAIN_SEATS_PER_CORE, cores), Math.max(256, sockets / 16));
+    side = new WaitingLine<>(new Seats(SPARE_SEATS_PER_CORE, cores), Math.max(256, sockets / 16));
     sparePlaces = Math.min(SPARE_PLACES, sockets / 16);
   }
 
   /** For a server that reports its work, so that its seats follow its speed. */
   public static Door forSealer(int cores, LongSupplier millis, Network network) {
-    Seats seats = new Seats(SEALERS_SEATS_PER_CORE, cores);
+    Seats seats = new Seats(SPARE_SEATS_PER_CORE, cores);
     return new Door(seats, cores, Sockets.limit(), millis, network::after);
   }
 
@@ -125,7 +122,7 @@ public final class Door {
   public static Door plain(int cores, BiConsumer<Duration, Runnable> timer) {
     long start = System.nanoTime();
     LongSupplier millis = () -> (System.nanoTime() - start) / 1_000_000;
-    return new Door(new Seats(PLAIN_SEATS_PER_CORE, cores), cores, Sockets.limit(), millis, timer);
+    return new Door(new Seats(SPARE_SEATS_PER_CORE, cores), cores, Sockets.limit(), millis, timer);
   }
 
   /** Her turn may be taken before this returns. {@code source} is as in {@link Caller}. */
@@ -192,9 +189,10 @@ public final class Door {
     members.seats.served(millis.getAsLong());
   }
 
-  /** See {@link Seats#setLatePosts}. */
-  public synchronized void setLatePosts(int count) {
-    members.seats.setLatePosts(count);
+  /** See {@link Seats#setIdle} and {@link Seats#setLatePosts}. */
+  public synchronized void report(double idle, int latePosts) {
+    members.seats.setIdle(idle);
+    members.seats.setLatePosts(latePosts);
   }
 
   /** A caller from this source has proved that she is a member. */

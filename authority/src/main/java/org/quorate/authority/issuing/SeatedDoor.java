@@ -44,6 +44,9 @@ final class SeatedDoor implements FrontDoor {
   /** A code earns its source credit this seldom, so a few codes cannot pay for a flood. */
   private static final Duration CREDIT_EVERY = Duration.ofSeconds(30);
 
+  /** The workers' idle time is averaged over about so many ticks. */
+  private static final int IDLE_OVER_TICKS = 20;
+
   /** What is known of an open before it is authenticated. */
   private record Arrival(long came, long source, boolean looksUp, Runnable freeSeat) {}
 
@@ -68,6 +71,9 @@ final class SeatedDoor implements FrontDoor {
 
   /** Under its own lock. */
   private final AwaitedPosts posts = new AwaitedPosts();
+
+  /** By the wall clock, so time that another process or the host takes counts as busy. */
+  private double idle;
 
   SeatedDoor(
       Authority self,
@@ -301,7 +307,8 @@ final class SeatedDoor implements FrontDoor {
     synchronized (posts) {
       late = posts.late(uptime.getAsLong());
     }
-    door.setLatePosts(late);
+    idle += (work.idleShare() - idle) / IDLE_OVER_TICKS;
+    door.report(idle, late);
   }
 
   @Override

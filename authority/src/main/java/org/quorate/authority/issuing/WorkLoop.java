@@ -27,6 +27,7 @@ final class WorkLoop implements AutoCloseable {
   private long watchedUntil = Long.MAX_VALUE;
 
   private boolean closed;
+  private int threadCount;
   private int idleThreads;
 
   /** {@code admissible} is as {@link FrontDoor#admissible}. */
@@ -36,6 +37,7 @@ final class WorkLoop implements AutoCloseable {
   }
 
   void start(int threads, Consumer<List<Job>> serve, Consumer<List<Part>> issue) {
+    tell(() -> threadCount = threads);
     for (int i = 0; i < threads; i++) {
       Thread.ofPlatform().daemon().name("cast-" + i).start(() -> run(serve, issue));
     }
@@ -64,6 +66,11 @@ final class WorkLoop implements AutoCloseable {
   /** How many members this thread's round lets in. Call it within {@link #ask}. */
   int opens() {
     return Rounds.opens(idleThreads);
+  }
+
+  /** The share of its threads that have nothing to do at this moment. */
+  double idleShare() {
+    return ask(() -> (double) idleThreads / threadCount);
   }
 
   /** Makes a change that may let members in. */

@@ -32,7 +32,9 @@ import org.quorate.protocol.line.Ticket;
 
 /** Authority 1 behind the new door: acks, seats, hours, and what rides on an open. */
 class SeatedDoorTest extends ClusterFixture {
-  private static final int SEATS = 64;
+  /** More than an idle server has. */
+  private static final int SEATS = 80;
+
   private static final Duration TICK = Duration.ofMillis(50);
 
   private record Sent(Hold hold, CompletableFuture<Response> reply, List<CastAck> acks) {

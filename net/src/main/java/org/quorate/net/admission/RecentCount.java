@@ -24,17 +24,17 @@ final class RecentCount {
     return (double) sum / (whole * SLICE + Math.floorMod(now, SLICE));
   }
 
-  /** The most in any one second. */
-  int bestSecond(long now) {
+  /** The best rate over any two seconds. One second's would follow the sizes of batches. */
+  int bestPerSecond(long now) {
     advance(now);
-    int perSecond = 1_000 / SLICE;
+    int window = 2_000 / SLICE;
     int best = 0;
     int sum = 0;
     for (int back = 0; back < SLICES; back++) {
-      sum += at(back) - (back < perSecond ? 0 : at(back - perSecond));
+      sum += at(back) - (back < window ? 0 : at(back - window));
       best = Math.max(best, sum);
     }
-    return best;
+    return best / 2;
   }
 
   private int at(int slicesBack) {

@@ -9,9 +9,9 @@ import java.util.Set;
  * each request that is being worked on. Only a loan needs a free seat, so no admitted member waits
  * for one. A loan ends by time alone, so no idle or slow client keeps one.
  *
- * <p>There are as many seats as members were served in the best recent second. So the work in hand
- * takes about a second on any machine, cold or warm: while it takes less, each second serves more
- * members than there were seats.
+ * <p>There are as many seats as members were served in a second, at the best recent rate, and some
+ * spare ones while there is spare CPU. So the work in hand takes about a second on any machine,
+ * cold or warm: while it takes less, each second serves more members than there were seats.
  */
 public final class Seats {
   /** From the server's half of a handshake until about when her first request has come. */
@@ -23,7 +23,16 @@ public final class Seats {
   /** Loans to sources that have no credit, for each core: a tenth of its time in handshakes. */
   static final int UNTRUSTED_PER_CORE = 16;
 
-  private final int least;
+  /** The fewest for each core: one round's opens. */
+  private static final int LEAST_PER_CORE = 12;
+
+  /**
+   * Loans take one seat in so many at most. A distant member's request comes after her loan has
+   * ended, so quicker lending would fill the seats many times over.
+   */
+  private static final int LOANS_SHARE = 3;
+
+  private final int spare;
   private final int cores;
   private final RecentCount served = new RecentCount();
   private final Set<Object> starting = new HashSet<>();
@@ -34,15 +43,17 @@ public final class Seats {
   private final Set<Object> untrusted = new HashSet<>();
   private int held;
   private int latePosts;
+  private double idle = 1;
 
-  /** There are always {@code leastPerCore} for each core. */
-  public Seats(int leastPerCore, int cores) {
-    this.least = leastPerCore * cores;
+  /** An idle server that has served nobody has {@code sparePerCore} for each core. */
+  public Seats(int sparePerCore, int cores) {
+    this.spare = sparePerCore * cores;
     this.cores = cores;
   }
 
   public int count(long now) {
-    return Math.max(least, served.bestSecond(now));
+    int least = Math.min(spare, LEAST_PER_CORE * cores);
+    return Math.max(least, served.bestPerSecond(now) + (int) Math.round(spare * idle));
   }
 
   /** It may be more than {@link #count}. */
@@ -65,6 +76,11 @@ public final class Seats {
 
   public void release() {
     held--;
+  }
+
+  /** The share of their time for which the server's workers have lately had nothing to do. */
+  public void setIdle(double share) {
+    idle = share;
   }
 
   /** So many ballots have awaited their receipts for too long. */
@@ -91,7 +107,10 @@ public final class Seats {
   }
 
   boolean isOneFree(long now) {
-    return taken(now) < count(now) && starting.size() < STARTING_PER_CORE * cores;
+    int count = count(now);
+    return taken(now) < count
+        && starting.size() < STARTING_PER_CORE * cores
+        && starting.size() + lent.size() < Math.max(LEAST_PER_CORE, count) / LOANS_SHARE;
   }
 
   boolean hasRoomForUntrusted() {

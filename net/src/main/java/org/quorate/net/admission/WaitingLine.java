@@ -28,8 +28,10 @@ public final class WaitingLine<T> {
 
   private static final int UNTRUSTED_EVERY = 4;
 
-  /** The line's pace is taken over this time. */
-  private static final int PACE_OVER = 2_000;
+  /** The line's pace is taken since it formed, but over these times at least and at most. */
+  private static final int SHORTEST_PACE = 1_000;
+
+  private static final int LONGEST_PACE = 8_000;
 
   /** One caller's place, and afterwards her loan of a seat. */
   public static final class Waiter<T> {
@@ -54,6 +56,7 @@ public final class WaitingLine<T> {
   private final RecentCount pace = new RecentCount();
   private long joined;
   private long given;
+  private long formedAt;
   private long untrustedAt = -UNTRUSTED_EVERY;
   private boolean mayHurry = true;
 
@@ -65,6 +68,7 @@ public final class WaitingLine<T> {
   /** {@code source} stands for the network that she comes from. */
   public Waiter<T> join(T who, long source, boolean hasCast, long now) {
     Waiter<T> waiter = new Waiter<>(who, source, joined++, now);
+    formedAt = trustedSize() == 0 ? now : formedAt;
     all.add(waiter);
     sources.add(waiter, now);
     if (hasCast) {
@@ -160,7 +164,8 @@ public final class WaitingLine<T> {
   /** What a member who joined now would wait, up to {@link #LONGEST}. */
   public int waitMs(long now) {
     int ahead = trustedSize();
-    return ahead == 0 ? 0 : (int) Math.min(LONGEST, ahead / pace.perMilli(PACE_OVER, now));
+    int over = Math.clamp(now - formedAt, SHORTEST_PACE, LONGEST_PACE);
+    return ahead == 0 ? 0 : (int) Math.min(LONGEST, ahead / pace.perMilli(over, now));
   }
 
   /** How long the first of those whose sources are in credit has waited. */

@@ -176,6 +176,7 @@ class WaitingLineTest {
     private final Queue<long[]> inHand = new ArrayDeque<>();
     private final Random random = new Random(1);
     private double work;
+    private double idle;
     int served;
     int floodSeats;
     long slowestInHand;
@@ -194,6 +195,8 @@ class WaitingLineTest {
         for (int i = 0; i < flood / 1_000; i++) {
           line.join(FLOOD, 100 + random.nextInt(100), true, now);
         }
+        idle += ((inHand.isEmpty() || work >= 1 ? 1 : 0) - idle) / 1_000;
+        line.seats.setIdle(idle);
         admit();
         line.trim(now);
         for (work = Math.min(work + capacity / 1e3, 2);
@@ -230,9 +233,9 @@ class WaitingLineTest {
   @Test
   void theSeatsFollowAMachineThatStartsColdInABacklogAndThenWarmsAndSlows() {
     Machine machine = new Machine();
-    machine.run(10, 40, 1_000, 0);
-    assertTrue(machine.served >= 380 && machine.slowestInHand < 2_000, "" + machine.slowestInHand);
-    machine.run(3, 600, 1_000, 0);
+    machine.run(10, 15, 1_000, 0);
+    assertTrue(machine.served >= 140 && machine.slowestInHand < 2_000, "" + machine.slowestInHand);
+    machine.run(5, 600, 1_000, 0);
     machine.run(10, 600, 1_000, 0);
     assertTrue(machine.served >= 5_900 && machine.slowestInHand < 1_100, "" + machine.served);
     machine.run(15, 150, 1_000, 0);
