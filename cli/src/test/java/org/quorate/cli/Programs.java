@@ -51,6 +51,12 @@ final class Programs implements AutoCloseable {
     return output;
   }
 
+  /** Starts one that listens nowhere. */
+  void begin(List<String> line) throws IOException {
+    Path log = Files.createTempFile(dir, "output", ".log");
+    started.add(builder(line).redirectOutput(log.toFile()).start());
+  }
+
   /** Returns the file of its output, once it listens at that loopback address. */
   Path start(List<String> line, String address) throws IOException {
     int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
