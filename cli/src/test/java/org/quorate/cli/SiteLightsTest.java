@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.election.ElectionFolder;
+import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.lights.Light;
