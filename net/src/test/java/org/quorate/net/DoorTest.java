@@ -185,7 +185,7 @@ class DoorTest {
 
   @Test
   void aFloodThatFillsTheLineMakesWayForAMember() throws Exception {
-    while (door.state().given() < 16) {
+    while (door.state().given() < 4) {
       assertTrue(RawHello.isAnswered(hello("a.example", "127.0.4.1")));
       endLoans();
     }
@@ -198,7 +198,7 @@ class DoorTest {
     assertFalse(RawHello.isAnswered(newest));
     seats.forEach(Runnable::run);
     assertEquals(200, hers.join().status());
-    assertEquals(18, door.state().given());
+    assertEquals(6, door.state().given());
   }
 
   @Test

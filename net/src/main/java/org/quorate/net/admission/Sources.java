@@ -16,8 +16,8 @@ import org.quorate.net.admission.WaitingLine.Waiter;
  * credit however many members it has, and a flood's addresses run out.
  */
 final class Sources<T> {
-  /** What a source has when it is first seen. */
-  static final int FIRST_CREDIT = 16;
+  /** What a source has when it is first seen. A flood's addresses each get this much for nothing. */
+  static final int FIRST_CREDIT = 4;
 
   /** A member may need a hello, a reload and a second try too. */
   private static final int MEMBERS_CREDIT = 4;
