@@ -23,6 +23,8 @@ public final class Door {
   /** More than can be on their way from the kernel's queue to the line. */
   private static final int SPARE_PLACES = 64;
 
+  private static final int LEAST_SIDE_PLACES = 256;
+
   /** How often a line looks for free seats. */
   private static final Duration LOOK_EVERY = Duration.ofMillis(5);
 
@@ -92,37 +94,33 @@ public final class Door {
 
   private final WaitingLine<Pass> members;
   private final WaitingLine<Pass> side;
-  private final int sparePlaces;
   private final LongSupplier millis;
   private final BiConsumer<Duration, Runnable> timer;
   private boolean looking;
   private long keptWaiting;
 
-  /** The members' line may fill half of the {@code sockets}. The rest are for those inside. */
   Door(
       Seats seats,
       int cores,
-      int sockets,
       LongSupplier millis,
       BiConsumer<Duration, Runnable> timer) {
     this.millis = millis;
     this.timer = timer;
-    members = new WaitingLine<>(seats, Math.ceilDiv(sockets, 2));
-    side = new WaitingLine<>(new Seats(SPARE_SEATS_PER_CORE, cores), Math.max(256, sockets / 16));
-    sparePlaces = Math.min(SPARE_PLACES, sockets / 16);
+    members = new WaitingLine<>(seats, Sockets.limit() / 2);
+    side = new WaitingLine<>(new Seats(SPARE_SEATS_PER_CORE, cores), LEAST_SIDE_PLACES);
   }
 
   /** For a server that reports its work, so that its seats follow its speed. */
   public static Door forSealer(int cores, LongSupplier millis, Network network) {
     Seats seats = new Seats(SPARE_SEATS_PER_CORE, cores);
-    return new Door(seats, cores, Sockets.limit(), millis, network::after);
+    return new Door(seats, cores, millis, network::after);
   }
 
   /** For a port whose strangers matter less than the process's other work. */
   public static Door plain(int cores, BiConsumer<Duration, Runnable> timer) {
     long start = System.nanoTime();
     LongSupplier millis = () -> (System.nanoTime() - start) / 1_000_000;
-    return new Door(new Seats(SPARE_SEATS_PER_CORE, cores), cores, Sockets.limit(), millis, timer);
+    return new Door(new Seats(SPARE_SEATS_PER_CORE, cores), cores, millis, timer);
   }
 
   /** Her turn may be taken before this returns. {@code source} is as in {@link Caller}. */
@@ -200,9 +198,14 @@ public final class Door {
     members.trust(source, millis.getAsLong());
   }
 
-  /** While members fill the line, newcomers are better left in the kernel's queue. */
-  synchronized boolean hasRoom() {
-    return members.room() > sparePlaces;
+  /**
+   * Fits the lines to its port's share of the sockets. The members' may fill half, and the rest are
+   * for those inside. False while members fill it: newcomers are then better left in the kernel.
+   */
+  synchronized boolean hasRoomWithin(int sockets) {
+    members.setPlaces(Math.ceilDiv(sockets, 2));
+    side.setPlaces(Math.max(LEAST_SIDE_PLACES, sockets / 16));
+    return members.room() > Math.min(SPARE_PLACES, sockets / 16);
   }
 
   public synchronized State state() {

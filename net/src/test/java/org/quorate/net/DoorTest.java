@@ -29,13 +29,14 @@ class DoorTest {
   private static final Duration PATIENT = Duration.ofSeconds(50);
   private static final Request GET = Request.get("/");
   private static final int LOAN = 100;
+  private static final int SOCKETS = 128;
 
   private final TlsIdentity identity = TlsIdentity.generate();
   private final TlsIdentity friend = TlsIdentity.generate();
   private final HttpNetwork server = HttpNetwork.node(identity, 2);
   private final HttpNetwork client = HttpNetwork.client(1);
   private final AtomicLong millis = new AtomicLong();
-  private final Door door = new Door(new Seats(2, 1), 1, 128, millis::get, server::after);
+  private final Door door = new Door(new Seats(2, 1), 1, millis::get, server::after);
   private final List<Socket> sockets = new ArrayList<>();
   private final ListenOptions options =
       ListenOptions.open("127.0.0.1:0", identity, 1000).withKnownPeers(Set.of(friend.pin()));
@@ -53,7 +54,7 @@ class DoorTest {
   }
 
   private int listen(ListenOptions how) {
-    return server.listen(how, routes, new ConnectionLimit(1_000)).port();
+    return server.listen(how, routes, new ConnectionLimit(SOCKETS)).port();
   }
 
   private CompletableFuture<Response> ask(Network from, Entrance entrance) {
@@ -204,7 +205,7 @@ class DoorTest {
   @Test
   void whileMembersFillTheLineTheRestWaitInTheKernelAndNoneIsRefused() throws Exception {
     List<Runnable> seats = shut();
-    while (door.hasRoom()) {
+    while (door.hasRoomWithin(SOCKETS)) {
       hello("a.example", "127.0.4." + (sockets.size() + 1));
     }
     byte[] hello = RawHello.bytes("a.example");

@@ -49,11 +49,11 @@ public final class WaitingLine<T> {
   }
 
   public final Seats seats;
-  private final int places;
   private final Sources<T> sources = new Sources<>();
   private final SequencedSet<Waiter<T>> all = new LinkedHashSet<>();
   private final SequencedSet<Waiter<T>> hurried = new LinkedHashSet<>();
   private final RecentCount pace = new RecentCount();
+  private int places;
   private long joined;
   private long given;
   private long formedAt;
@@ -63,6 +63,11 @@ public final class WaitingLine<T> {
   public WaitingLine(Seats seats, int places) {
     this.seats = seats;
     this.places = places;
+  }
+
+  /** It takes effect at the next {@link #trim}. */
+  public void setPlaces(int count) {
+    places = count;
   }
 
   /** {@code source} stands for the network that she comes from. */
