@@ -1,5 +1,8 @@
 package org.quorate.net;
 
+import org.quorate.base.TokenBucket;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import io.micrometer.core.instrument.FunctionCounter;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +25,11 @@ public final class Door {
 
   /** More than can be on their way from the kernel's queue to the line. */
   private static final int SPARE_PLACES = 64;
+
+  /** Sockets from sources with no credit that are read, for each core: more than can be seated. */
+  private static final int UNTRUSTED_PER_SECOND = 200;
+
+  private static final int MOST_PEERS_SOURCES = 4_096;
 
   private static final int LEAST_SIDE_PLACES = 256;
 
@@ -88,6 +96,10 @@ public final class Door {
       synchronized (Door.this) {
         line.seats.giveBack(waiter);
         line.trust(source, millis.getAsLong());
+        peersSources.addLast(source);
+        if (peersSources.size() > MOST_PEERS_SOURCES) {
+          peersSources.removeFirst();
+        }
       }
     }
   }
@@ -96,6 +108,11 @@ public final class Door {
   private final WaitingLine<Pass> side;
   private final LongSupplier millis;
   private final BiConsumer<Duration, Runnable> timer;
+  private final TokenBucket untrusted;
+
+  /** Where peers have lately come from. A proxy that names no callers is among them. */
+  private final SequencedSet<Long> peersSources = new LinkedHashSet<>();
+
   private boolean looking;
   private long keptWaiting;
 
@@ -106,6 +123,8 @@ public final class Door {
       BiConsumer<Duration, Runnable> timer) {
     this.millis = millis;
     this.timer = timer;
+    int rate = UNTRUSTED_PER_SECOND * cores;
+    untrusted = new TokenBucket(rate, 1_000_000_000L / rate, () -> millis.getAsLong() * 1_000_000);
     members = new WaitingLine<>(seats, Sockets.limit() / 2);
     side = new WaitingLine<>(new Seats(SPARE_SEATS_PER_CORE, cores), LEAST_SIDE_PLACES);
   }
@@ -121,6 +140,21 @@ public final class Door {
     long start = System.nanoTime();
     LongSupplier millis = () -> (System.nanoTime() - start) / 1_000_000;
     return new Door(new Seats(SPARE_SEATS_PER_CORE, cores), cores, millis, timer);
+  }
+
+  /**
+   * Whether a socket that has just been accepted is worth reading. To read a hello and keep it in a
+   * line costs a good part of a handshake, so most of a flood is closed unread.
+   */
+  synchronized boolean reads(long source) {
+    if ((members.isTrusted(source) && side.isTrusted(source)) || peersSources.contains(source)) {
+      return true;
+    }
+    boolean allowed = untrusted.balance() > 0;
+    if (allowed) {
+      untrusted.charge();
+    }
+    return allowed;
   }
 
   /** Her turn may be taken before this returns. {@code source} is as in {@link Caller}. */

@@ -1,5 +1,7 @@
 package org.quorate.net;
 
+import java.util.stream.IntStream;
+import java.net.InetAddress;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -200,6 +202,25 @@ class DoorTest {
     seats.forEach(Runnable::run);
     assertEquals(200, hers.join().status());
     assertEquals(6, door.state().given());
+  }
+
+  @Test
+  void mostOfAFloodIsClosedUnreadButNothingFromAPeersAddress() throws Exception {
+    try (HttpNetwork peer = HttpNetwork.node(friend, 1)) {
+      ask(peer, Entrance.SIDE).join();
+    }
+    for (String from : List.of("127.0.4.1", "127.0.0.1")) {
+      for (int i = 0; i < 4; i++) {
+        assertTrue(RawHello.isAnswered(hello("a.example", from)));
+        endLoans();
+      }
+    }
+    long flood = SourceNetwork.of(InetAddress.ofLiteral("127.0.4.1"));
+    assertEquals(200, IntStream.range(0, 1_000).filter(_ -> door.reads(flood)).count());
+    sockets.add(RawHello.send(RawHello.bytes("a.example"), "127.0.4.1", port));
+    assertFalse(RawHello.isAnswered(sockets.getLast()));
+    assertTrue(RawHello.isAnswered(hello("a.example", "127.0.0.1")));
+    assertTrue(RawHello.isAnswered(hello("a.example", "127.0.4.2")));
   }
 
   @Test

@@ -85,10 +85,10 @@ final class Sources<T> {
     putBack(source, now);
   }
 
-  /** Whether this waiter's source is in credit. */
-  boolean isTrusted(Waiter<T> waiter) {
-    Source<T> source = active.get(waiter.source);
-    return source != null && source.credit > 0;
+  /** Whether it is in credit, as a new one is. */
+  boolean isTrusted(long network) {
+    Source<T> source = active.containsKey(network) ? active.get(network) : idle.get(network);
+    return source == null || source.credit > 0;
   }
 
   int trustedWaiting() {

@@ -111,7 +111,7 @@ public final class WaitingLine<T> {
   public @Nullable Waiter<T> next(long now) {
     Waiter<T> next = all.isEmpty() || !seats.isOneFree(now) ? null : choose();
     if (next != null) {
-      boolean trusted = sources.isTrusted(next);
+      boolean trusted = sources.isTrusted(next.source);
       seats.lend(next, trusted);
       if (trusted) {
         pace.add(now);
@@ -134,7 +134,7 @@ public final class WaitingLine<T> {
             && given - untrustedAt >= UNTRUSTED_EVERY)) {
       return untrusted;
     }
-    while (!hurried.isEmpty() && !sources.isTrusted(hurried.getFirst())) {
+    while (!hurried.isEmpty() && !sources.isTrusted(hurried.getFirst().source)) {
       hurried.removeFirst();
     }
     boolean hurries = mayHurry && !hurried.isEmpty();
@@ -145,6 +145,10 @@ public final class WaitingLine<T> {
   /** A caller from this source has proved to be a member, or a peer. */
   public void trust(long source, long now) {
     sources.creditMember(source, now);
+  }
+
+  public boolean isTrusted(long source) {
+    return sources.isTrusted(source);
   }
 
   public int size() {
