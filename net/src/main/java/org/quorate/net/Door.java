@@ -1,16 +1,16 @@
 package org.quorate.net;
 
-import org.quorate.base.TokenBucket;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import io.micrometer.core.instrument.FunctionCounter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.quorate.base.Tasks;
+import org.quorate.base.TokenBucket;
 import org.quorate.net.admission.Seats;
 import org.quorate.net.admission.WaitingLine;
 import org.quorate.net.admission.WaitingLine.Waiter;
@@ -116,11 +116,7 @@ public final class Door {
   private boolean looking;
   private long keptWaiting;
 
-  Door(
-      Seats seats,
-      int cores,
-      LongSupplier millis,
-      BiConsumer<Duration, Runnable> timer) {
+  Door(Seats seats, int cores, LongSupplier millis, BiConsumer<Duration, Runnable> timer) {
     this.millis = millis;
     this.timer = timer;
     int rate = UNTRUSTED_PER_SECOND * cores;
@@ -150,11 +146,7 @@ public final class Door {
     if ((members.isTrusted(source) && side.isTrusted(source)) || peersSources.contains(source)) {
       return true;
     }
-    boolean allowed = untrusted.balance() > 0;
-    if (allowed) {
-      untrusted.charge();
-    }
-    return allowed;
+    return untrusted.trySpend(1);
   }
 
   /** Her turn may be taken before this returns. {@code source} is as in {@link Caller}. */

@@ -28,6 +28,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Sockets;
+import org.quorate.net.admission.WaitingLine;
 import org.quorate.protocol.line.CastAck;
 import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.protocol.line.Ticket;
@@ -41,8 +42,10 @@ final class SeatedDoor implements FrontDoor {
   /** Members who have waited this long are a line. A shorter wait is only a batch gathering. */
   private static final int LINE_AFTER = 250;
 
-  /** A code earns its source credit this seldom, so a few codes cannot pay for a flood. */
-  private static final Duration CREDIT_EVERY = Duration.ofSeconds(30);
+  /** A code earns its source credit this seldom, so it buys fewer seats than it may send opens. */
+  private static final Duration CREDIT_EVERY = Duration.ofSeconds(10);
+
+  private static final int CREDIT_BURST = 4;
 
   /** The workers' idle time is averaged over about so many ticks. */
   private static final int IDLE_OVER_TICKS = 20;
@@ -92,7 +95,7 @@ final class SeatedDoor implements FrontDoor {
     this.uptime = uptime;
     door = Door.forSealer(cores, uptime, network);
     door.addTo(metrics);
-    credits = new RateLimit(CREDIT_EVERY, 1, () -> uptime.getAsLong() * 1_000_000);
+    credits = new RateLimit(CREDIT_EVERY, CREDIT_BURST, () -> uptime.getAsLong() * 1_000_000);
     admitted = metrics.counter("quorate.line.admitted", "Members let in to open a session");
     shed = metrics.registry().get("quorate.connections.shed").functionCounter();
     hours = new DoorHours(self, votingHours, uptime, this::turnedAway, peers::unansweredFor);
@@ -332,7 +335,9 @@ final class SeatedDoor implements FrontDoor {
 
   @Override
   public int lineMs() {
-    return door.state().waitMs();
+    long forRound = work.ask(() -> opens.longestWait(uptime.getAsLong()));
+    long whole = door.state().waitMs() + (forRound >= LINE_AFTER ? forRound : 0);
+    return (int) Math.min(whole, WaitingLine.LONGEST);
   }
 
   @Override
@@ -351,7 +356,7 @@ final class SeatedDoor implements FrontDoor {
         line.waiting() + work.ask(opens::size),
         0,
         longest,
-        line.waitMs(),
+        lineMs(),
         longest >= LINE_AFTER ? shortOf : "",
         Sockets.areShort(),
         silent,

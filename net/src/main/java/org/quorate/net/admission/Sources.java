@@ -12,15 +12,20 @@ import org.quorate.net.admission.WaitingLine.Waiter;
 
 /**
  * Those who wait in a line, by the network that they come from. Each seat costs a source one
- * credit, and each member whom it brings earns it several. So an employer's one address stays in
+ * credit, and each member whom it brings earns it many. So an employer's one address stays in
  * credit however many members it has, and a flood's addresses run out.
  */
 final class Sources<T> {
-  /** What a source has when it is first seen. A flood's addresses each get this much for nothing. */
+  /**
+   * What a source has when it is first seen. A flood's addresses each get this much for nothing.
+   */
   static final int FIRST_CREDIT = 4;
 
-  /** A member may need a hello, a reload and a second try too. */
-  private static final int MEMBERS_CREDIT = 4;
+  /**
+   * Far more than the tries of a member who is kept waiting. With less, her own tries would put her
+   * source out of the reported wait, and bring more of them.
+   */
+  private static final int MEMBERS_CREDIT = 32;
 
   private static final int MOST_CREDIT = 1_024;
 

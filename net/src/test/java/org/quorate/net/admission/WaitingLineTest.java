@@ -133,6 +133,20 @@ class WaitingLineTest {
     assertEquals(List.of(0, 1, FLOOD, 2), seatAll(line));
   }
 
+  /** If it did not, the reported wait would be zero, and they would go on dialling. */
+  @Test
+  void aSharedAddressWhoseMembersLeaveNineTriesInTenStillCountsInTheWait() {
+    var line = line(1, 1_000);
+    IntStream.range(0, 500).forEach(i -> line.join(i, EMPLOYER, false, now));
+    for (int i = 0; i < 400; i++, now += Seats.LOAN) {
+      assertEquals(List.of(i), seat(line));
+      if (i % 10 == 9) {
+        line.trust(EMPLOYER, now);
+      }
+      assertTrue(i < 9 || line.waitMs(now) > 5_000, i + ": " + line.waitMs(now));
+    }
+  }
+
   @Test
   void itRemembersOnlySoManySources() {
     var line = line(1, 10);

@@ -73,7 +73,9 @@ final class DoorBench {
     shared = new VotingClient(manifest, network, 2, new SampledVoter(manifest, m -> m % 32 == 0));
     Files.createDirectories(site);
     if (NewDoor.isOn()) {
-      var _ = LightFeed.start(manifest, Directory.of(HttpNetwork.client(1), manifest), LightFeed.folder(site));
+      var _ =
+          LightFeed.start(
+              manifest, Directory.of(HttpNetwork.client(1), manifest), LightFeed.folder(site));
     }
     lights = new CachingHost(SiteLights.of(LightReader.at(manifest, site.toString())));
   }
@@ -204,7 +206,8 @@ final class DoorBench {
         all.stream().filter(member -> member.doneAt > end).count(),
         all.stream().mapToInt(member -> member.connections).average().orElseThrow(),
         shared.counters());
-    System.out.println("   s  receipts/s  waiting   waits of those who cast then, ms: p10, p50, p99");
+    System.out.println(
+        "   s  receipts/s  waiting   waits of those who cast then, ms: p10, p50, p99");
     for (long from = start; from < end; from += WINDOW_MS) {
       window(all, from, from - start, end);
     }
@@ -221,7 +224,9 @@ final class DoorBench {
     System.out.printf(
         "%4d %11d %8d   %s%n",
         since / 1_000,
-        all.stream().filter(one -> one.doneAt >= from && one.doneAt < to).count() * 1_000 / WINDOW_MS,
+        all.stream().filter(one -> one.doneAt >= from && one.doneAt < to).count()
+            * 1_000
+            / WINDOW_MS,
         all.stream().filter(one -> one.castAt < to && one.doneAt >= to).count(),
         waits.length == 0
             ? ""
