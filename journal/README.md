@@ -35,6 +35,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | [help-desk](help-desk.md) | The register in SQLite, and pages for clerks and members |
 | [lost-amendments](lost-amendments.md) | Putting back the amendments that a restore would lose |
 | [last-entries](last-entries.md) | Restoring amendments that only an authority saw |
+| [register-journal](register-journal.md) | The authorities keep the register's journal, a restore reads it, and a missed opening needs no rescue |
 | [lost-spares](lost-spares.md) | Keeping a lost new code from going to a second member |
 | [limits-on-revocation](limits-on-revocation.md) | Why revocations have a limit, and when counters wait for their operators |
 | [one-log](one-log.md) | Why a board that loses its disks begins no second log |
@@ -53,6 +54,7 @@ Commit 306a9bf, tagged `baseline`, was the first to run a whole election. Later 
 | file | subject |
 |---|---|
 | [the-line](the-line.md) | Why a server holds members in a line, and what the collapse of 0.3.0 taught |
+| [not-known](not-known.md) | What the page does when a look-up fails, and how it tells her connection from the servers |
 | [sealing-at-review](sealing-at-review.md) | Why Cast is one request, and how a late post is told so |
 | [her-budget](her-budget.md) | Why her connections come from a purse, how she leaves a slow sealer, and which lies must cost her time |
 | [front-door](front-door.md) | Why members wait before the handshake, how the seats follow the machine, and how a flood is told from an employer |
@@ -162,12 +164,14 @@ The line replaced these three designs. They show what it had to avoid.
 | [operators-in-one-command](operators-in-one-command.md) | From an invitation to a running node; named units and containers |
 | [member-lists](member-lists.md) | Telling members from footers and twins, and never dropping a row |
 | [time-zones](time-zones.md) | Shipping zone rules that are newer than the JDK's |
+| [who-has-a-code](who-has-a-code.md) | How the desk knows whose code has gone out, and that two spellings are one person |
 | [sending-mail](sending-mail.md) | Mail that is never sent twice, and servers that refuse or limit it |
 | [mail-and-letter-words](mail-and-letter-words.md) | What mails and letters say, in which language, and how the postal address is found |
 | [new-user-trial](new-user-trial.md) | What went wrong when the docs were followed from the start |
 | [who-owns-a-members-details](who-owns-a-members-details.md) | Why only her row holds a member's details |
 | [turns-at-the-register](turns-at-the-register.md) | How commands and the desk share the register |
 | [a-second-copy-of-the-register](a-second-copy-of-the-register.md) | A backup that gets every change, and an old copy that follows the board |
+| [the-register-as-a-cache](the-register-as-a-cache.md) | The register and the desk's staff write through a journal at the authorities |
 
 ## Load and speed
 

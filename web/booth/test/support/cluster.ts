@@ -30,8 +30,6 @@ export interface Plan {
   /** 4 by default. */
   readonly replicas?: number;
   readonly opensInHours?: number;
-  /** Of the definition. By default, that of a new election. */
-  readonly version?: 1 | 2 | 3;
   /** Gives four questions and eight members the sections that MakeElection.java lists. */
   readonly sections?: boolean;
   /** Gives four questions the rankings and scores that MakeElection.java lists. */
@@ -82,7 +80,6 @@ export class Cluster {
       ...[
         authorities,
         replicas,
-        plan.version ?? 0,
         plan.mixed ?? false,
         plan.overdue ?? false,
         plan.sections ?? false,
@@ -119,7 +116,6 @@ export class Cluster {
   }
 
   async start(...names: NodeName[]): Promise<void> {
-    const late = names.filter((name) => name.startsWith("replica") && !this.running.has(name));
     for (const name of names) {
       const log = openSync(this.path(`${name}.log`), "a");
       const args = [
@@ -131,22 +127,6 @@ export class Cluster {
       this.running.set(name, startQuorate(args, log));
       closeSync(log);
     }
-    const without = [...this.addresses.keys()]
-      .filter((name) => !this.running.has(name) && !this.added.has(name))
-      .map((name) => `--without=${name}`);
-    for (const name of late) {
-      await eventually(`${name} listening`, async () => (await this.get(name, "/status")).resume());
-    }
-    await Promise.all(
-      late.map((name) =>
-        quorate("replica", "start-late", ...this.asOperator(name), ...without, "--yes").catch(
-          (error) => {
-            // The others may have begun the log meanwhile. It must then serve that, as is awaited below.
-            if (!/joins by itself/.test(String(error))) throw error;
-          },
-        ),
-      ),
-    );
     const boardIsUp = this.hasQuorum();
     for (const name of names) {
       const path = name.startsWith("replica") ? "/checkpoint" : "/health";
@@ -181,12 +161,13 @@ export class Cluster {
     }
   }
 
-  /** Every node loses its disk, and the board begins a new log. */
+  /** Every machine is put back as it was after the set-up, and the board begins a new log. */
   async startAfresh(): Promise<void> {
     const names = [...this.running.keys()];
     await this.kill(...names);
     this.running.clear();
     for (const name of names) rmSync(this.path(name), { recursive: true });
+    await java(`${ROOT}web/booth/test/support/SignAgain.java`, this.path("made"));
     await this.start(...names);
   }
 

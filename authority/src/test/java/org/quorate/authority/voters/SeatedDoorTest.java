@@ -227,8 +227,8 @@ class SeatedDoorTest extends ClusterFixture {
   void aLookUpProvesHerEarlierBallotOrSaysWhetherTheBoardWasHeard() {
     cluster.runClock();
     String path = "/ahead/open" + OpenHeaders.LOOK_UP;
-    assertEquals("1", open(3, path, null, true).header(OpenHeaders.LOOKED_UP));
-    assertNull(open(3, "/ahead/open", null, true).header(OpenHeaders.LOOKED_UP));
+    assertEquals(Greeting.NO_BALLOT, open(3, path, null, true).header(Greeting.LOOK_UP_HEADER));
+    assertNull(open(3, "/ahead/open", null, true).header(Greeting.LOOK_UP_HEADER));
     assertEquals(200, status("/ballots", ballot(3)));
     Response voted = open(3, path, null, true).reply.join();
     assertEquals(409, voted.status());
@@ -237,9 +237,9 @@ class SeatedDoorTest extends ClusterFixture {
     cluster.conduct = (call, honest) -> call.is("/hints") ? Cluster.dead() : honest.get();
     Sent unchecked = open(3, path, null, true);
     assertEquals(200, unchecked.status());
-    assertNull(unchecked.header(OpenHeaders.LOOKED_UP));
+    assertNull(unchecked.header(Greeting.LOOK_UP_HEADER));
     Response hello = cluster.handle(1, Request.get("/hello/3/look-up")).join();
-    assertFalse(hello.headers().containsKey(OpenHeaders.LOOKED_UP));
+    assertFalse(hello.headers().containsKey(Greeting.LOOK_UP_HEADER));
   }
 
   @Test

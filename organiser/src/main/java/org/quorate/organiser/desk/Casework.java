@@ -2,15 +2,18 @@ package org.quorate.organiser.desk;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
+import org.quorate.client.reading.CredentialStates;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.desk.DeskBook.Act;
 import org.quorate.organiser.desk.DeskBook.Allowance;
 import org.quorate.organiser.mail.SingleMails;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.organiser.members.MailAddress;
 import org.quorate.organiser.registrar.Amender;
 import org.quorate.organiser.registrar.CodeState;
@@ -67,6 +70,15 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return live.hasClosed() || !live.desk.clock().instant().isBefore(deadline.get());
   }
 
+  VotingState voting() {
+    Optional<CredentialStates> codes = live.heard().map(LiveDesk.Heard::states);
+    return new VotingState(
+        deadline.get(),
+        live.hasClosed(),
+        codes.map(CredentialStates::revoked).orElseGet(BitSet::new),
+        codes.map(CredentialStates::voted).orElseGet(BitSet::new));
+  }
+
   /** Why she can get no new code here, as far as is known without asking the board. */
   Optional<Reason> obstacle(Holder member) {
     if (live.stateOf(member).equals(Optional.of(CodeState.VOTED))) {
@@ -98,7 +110,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
 
   private void replaceAndMail(Holder seen, boolean cancels) throws IOException {
     DeskRefusal.unless(SingleMails.canReach(seen.email()), Reason.NO_EMAIL);
-    mails.requireRecipient(seen);
+    announce(seen, true);
     mail(live.replace(seen, cancels));
   }
 
@@ -108,9 +120,17 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
    */
   Amender.NewCode replaceToShow(Holder seen) throws IOException {
     if (SingleMails.canReach(seen.email())) {
-      mails.requireServer(seen);
+      announce(seen, false);
     }
     return live.replace(seen);
+  }
+
+  /** Tells her that her code is about to be revoked. It fails unless the mail server takes that. */
+  private void announce(Holder member, boolean needsMailbox) {
+    DeskWords words = DeskWords.of(member, live.definition());
+    String subject = words.get("notice_mail_subject") + ": " + words.title(live.definition());
+    mails.announce(
+        member, words.language(), subject, words.get("notice_mail") + "\n", needsMailbox);
   }
 
   /** Fails while the mail server cannot tell. */
@@ -223,7 +243,11 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     AtomicBoolean told = new AtomicBoolean(true);
     change(
         staff,
-        Act.APPROVE,
+        switch (proposal.kind()) {
+          case CORRECTION -> Act.APPROVE_CORRECTION;
+          case MOVE -> Act.APPROVE_MOVE;
+          case ADDITION -> Act.APPROVE_ADDITION;
+        },
         proposal.member(),
         () -> {
           DeskRefusal.unless(!staff.name().equals(proposal.by()), Reason.OWN_PROPOSAL);
@@ -235,7 +259,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
             told.set(old.hasAddressesOf(proposal.requireAppliedTo(old)) || tellOldAddress(old));
             live.correct(proposal, old);
           } else if (proposal.kind() == DeskProposal.Kind.MOVE) {
-            mails.requireRecipient(member(proposal.member().id()));
+            announce(member(proposal.member().id()), true);
             mail(live.move(proposal));
           } else {
             mails.requireRecipient(proposal.member());
@@ -261,6 +285,12 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
   }
 
   void decline(Staff staff, DeskProposal proposal) throws IOException {
-    change(staff, Act.DECLINE, proposal.member(), () -> live.decline(proposal));
+    Act act =
+        switch (proposal.kind()) {
+          case CORRECTION -> Act.DECLINE_CORRECTION;
+          case MOVE -> Act.DECLINE_MOVE;
+          case ADDITION -> Act.DECLINE_ADDITION;
+        };
+    change(staff, act, proposal.member(), () -> live.decline(proposal));
   }
 }

@@ -39,11 +39,13 @@ public final class DeskService implements AutoCloseable {
   /**
    * Where the desk listens.
    *
+   * @param staffAddress where staff reach it, if a proxy is in front
    * @param members for "Send my code again", if it is offered
    * @param sentLog the log of {@code mail send}
    */
   public record Settings(
       InetSocketAddress staff,
+      @Nullable URI staffAddress,
       @Nullable ForMembers members,
       @Nullable PublicCertificate certificate,
       Path sentLog) {}
@@ -52,7 +54,7 @@ public final class DeskService implements AutoCloseable {
   public record ForMembers(InetSocketAddress listen, URI address, @Nullable Portal portal) {}
 
   private final DeskBook book;
-  private final BookBackup backup;
+  private final BookJournal journal;
   private final Settings settings;
   private final InstantSource clock;
   private final StaffPages pages;
@@ -66,11 +68,9 @@ public final class DeskService implements AutoCloseable {
     this.book = book;
     this.settings = settings;
     this.clock = clock;
-    backup = new BookBackup(book.secret, clock, LoggerFactory.getLogger(DeskService.class)::warn);
-    backup.level();
-    opened.push(backup::level);
-    pages = new StaffPages(book, backup, clock);
-    staff = new WebFront(settings.staff, settings.certificate, pages);
+    journal = new BookJournal(book.secret, clock, LoggerFactory.getLogger(DeskService.class)::warn);
+    pages = new StaffPages(book, journal, clock);
+    staff = new WebFront(settings.staff, settings.staffAddress, settings.certificate, pages);
   }
 
   /**
@@ -102,13 +102,16 @@ public final class DeskService implements AutoCloseable {
         };
     OrganiserSteps preparation = new OrganiserSteps(folder, given, opener);
     opened.push(preparation::close);
-    pages.preparation = new PreparationPages(preparation, book, clock, pages::deadline);
+    pages.preparation = new PreparationPages(preparation, book, clock, pages::voting);
   }
 
   /** Serves the pages about members, and those for them. */
   public void open(HelpDesk desk, MailServer smtp, Messages messages, URI site) throws IOException {
     LiveDesk live = new LiveDesk(desk);
     opened.push(live::close);
+    journal.use(desk);
+    journal.level();
+    opened.push(journal::level);
     Manifest manifest = desk.board().manifest();
     Network nodes = Directory.open(HttpNetwork.knocking(), manifest, desk.election());
     opened.push(nodes::close);
@@ -124,10 +127,13 @@ public final class DeskService implements AutoCloseable {
           new LostCodePages(work, settings.members.address, settings.members.portal, clock);
       opened.push(lostCodes::close);
       var once = new RepeatedPosts(clock).around(lostCodes);
-      opened.push(new WebFront(settings.members.listen, settings.certificate, once)::close);
+      opened.push(
+          new WebFront(
+                  settings.members.listen, settings.members.address, settings.certificate, once)
+              ::close);
     }
     DeskWatch watch =
-        new DeskWatch(live, book, backup, new StatusProbe(manifest, nodes), settings.sentLog);
+        new DeskWatch(live, book, journal, new StatusProbe(manifest, nodes), settings.sentLog);
     opened.push(watch::close);
     pages.members =
         new StaffPages.AboutMembers(new ClerkPages(work, new FormSeal()), watch.pages());

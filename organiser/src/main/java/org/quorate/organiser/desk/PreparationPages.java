@@ -13,13 +13,19 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.quorate.base.Require;
+import org.quorate.organiser.desk.DeskBook.Ending;
 import org.quorate.organiser.electionfile.DefinitionSummary;
+import org.quorate.organiser.mail.CodeDeliveries;
+import org.quorate.organiser.mail.CodeDeliveries.Route;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.organiser.prepare.ColumnsEdit;
 import org.quorate.organiser.prepare.DeskJob;
 import org.quorate.organiser.prepare.ListChoices;
 import org.quorate.organiser.prepare.OfficeFolder;
 import org.quorate.organiser.prepare.OrganiserSteps;
+import org.quorate.organiser.prepare.OrganiserSteps.LettersFor;
 import org.quorate.organiser.prepare.OrganiserSteps.Step;
+import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.protocol.definition.Manifest;
 import org.slf4j.Logger;
@@ -40,23 +46,29 @@ final class PreparationPages {
   private final PreparedFiles files;
   private final InstantSource clock;
 
+  /** Empty until the codes are out. */
+  private final Supplier<Optional<VotingState>> voting;
+
   PreparationPages(
-      OrganiserSteps work, DeskBook book, InstantSource clock, Supplier<Instant> deadline) {
+      OrganiserSteps work,
+      DeskBook book,
+      InstantSource clock,
+      Supplier<Optional<VotingState>> voting) {
     this.work = work;
     this.book = book;
     this.clock = clock;
+    this.voting = voting;
     folder = work.folder;
     views = new StepViews(work, book, new FormSeal());
     election = new ElectionFormPages(work);
-    files = new PreparedFiles(work, deadline);
+    files = new PreparedFiles(work, this::deadline);
   }
 
   /** Returns false if there is no such page. */
   boolean serve(PageCall call, Staff staff) throws IOException {
     String page = call.path().substring(PATH.length());
     if (call.path().startsWith(PreparedFiles.PATH)) {
-      book.look(staff.name(), DeskBook.Act.PREPARE, page, DeskBook.Allowance.UNLIMITED);
-      return files.send(call, call.path().substring(PreparedFiles.PATH.length()));
+      return download(call, staff, page);
     }
     if (!call.isPost() || !isPage(call)) {
       return showAgain(call, 200);
@@ -72,6 +84,18 @@ final class PreparationPages {
       show(call, page, status);
     }
     return true;
+  }
+
+  /** Its line in the log is done once the last byte has left. */
+  private boolean download(PageCall call, Staff staff, String page) throws IOException {
+    long line = book.begin(staff.name(), DeskBook.Act.PREPARE, page, DeskBook.Allowance.UNLIMITED);
+    boolean isSent = false;
+    try {
+      isSent = files.send(call, call.path().substring(PreparedFiles.PATH.length()));
+      return isSent;
+    } finally {
+      end(line, isSent ? Ending.DONE : Ending.FAILED);
+    }
   }
 
   private static boolean isPage(PageCall call) {
@@ -90,8 +114,13 @@ final class PreparationPages {
   /** Returns where to go next. A step's line in the log ends when the step does. */
   private String act(PageCall call, Staff staff) throws IOException {
     String action = call.field("action");
+    String logged =
+        work.running()
+            .filter(_ -> action.matches("stop|agree"))
+            .map(running -> action + " " + StepViews.actionOf(running))
+            .orElse(action);
     long line =
-        book.begin(staff.name(), DeskBook.Act.PREPARE, action, DeskBook.Allowance.UNLIMITED);
+        book.begin(staff.name(), DeskBook.Act.PREPARE, logged, DeskBook.Allowance.UNLIMITED);
     Step step =
         Stream.of(Step.values())
             .filter(one -> StepViews.actionOf(one).equals(action))
@@ -100,21 +129,21 @@ final class PreparationPages {
     try {
       if (step == null) {
         String next = actAtOnce(call, action);
-        end(line, DeskJob.State.DONE);
+        end(line, Ending.DONE);
         return next;
       }
-      start(call, step).whenEnded(state -> end(line, state));
+      start(call, step).whenEnded(state -> end(line, Ending.valueOf(state.name())));
     } catch (IOException | RuntimeException e) {
-      end(line, DeskJob.State.FAILED);
+      end(line, step == null ? Ending.FAILED : Ending.NOT_STARTED);
       throw e;
     }
     work.awaitBriefly(step);
     return PATH + StepViews.pageOf(step);
   }
 
-  private void end(long line, DeskJob.State state) {
+  private void end(long line, Ending ending) {
     try {
-      book.end(line, DeskBook.Ending.valueOf(state.name()));
+      book.end(line, ending);
     } catch (IOException e) {
       LOG.warn("the log does not say how a step ended", e);
     }
@@ -140,14 +169,14 @@ final class PreparationPages {
   private DeskJob start(PageCall call, Step step) throws IOException {
     return switch (step) {
       case CHECK_LIST -> work.checkList(call.files().get("file"), choices(call), columnsEdit(call));
-      case MAKE_PREVIEW -> work.makePreview(addressLines(call));
+      case MAKE_PREVIEW -> work.makePreview(addressLines(call), deadline());
       case COORDINATE, JOIN_AS_REGISTRAR, JOIN_AS_OFFICER ->
           work.setUp(call.field("reset").lines().toList(), isTicked(call, "officer"));
       case ISSUE_CODES -> work.issueCodes();
       case SEND_TRIAL -> work.sendTrial(call.field("email"));
       case SEND_CODES -> work.sendCodes(number(call, "rate"));
       case SEND_REMINDERS -> work.sendReminders(number(call, "rate"), number(call, "round"));
-      case WRITE_LETTERS -> work.writeLetters(isTicked(call, "everyone"), addressLines(call));
+      case WRITE_LETTERS -> work.writeLetters(lettersFor(call), addressLines(call));
       case DELETE_CODES -> whenSure(call, work::deleteCodes);
       case CLOSE_EARLY -> whenSure(call, work::closeEarly);
       case PUBLISH_RESULT -> work.publishResult();
@@ -170,6 +199,13 @@ final class PreparationPages {
         call.field("email_column"),
         call.field("sheet"),
         call.field("keep_line"));
+  }
+
+  private static LettersFor lettersFor(PageCall call) {
+    return Stream.of(LettersFor.values())
+        .filter(whom -> whom.name().equals(call.field("whom")))
+        .findFirst()
+        .orElse(LettersFor.THOSE_WITHOUT_EMAIL);
   }
 
   private static List<String> addressLines(PageCall call) {
@@ -212,6 +248,9 @@ final class PreparationPages {
                 .toList()));
     call.model.put("codesAreOut", folder.codesAreOut());
     call.model.put("electionId", folder.manifest().map(Manifest::idHex).orElse(""));
+    call.model.put("hasClosed", hasClosed());
+    call.model.put(
+        "openingHasPassed", !folder.codesAreOut() && folder.opensBefore(clock.instant()));
     switch (page) {
       case "election" -> election.showForm(call, status);
       case "text" -> election.showText(call, status);
@@ -232,15 +271,9 @@ final class PreparationPages {
         Optional<String> fault = folder.faultWithList();
         model.put("fault", fault.orElse(""));
         model.put("summary", fault.isPresent() ? "" : summary());
-        model.put("hasPreview", work.hasCurrentPreview());
+        model.put("hasPreview", work.hasCurrentPreview(deadline()));
       }
-      case "codes" -> {
-        model.put("hasCodes", Files.exists(folder.codes));
-        var letters = files.links("letters");
-        model.put("letters", letters);
-        model.put("failures", files.failures());
-        model.put("lettersAreOld", letters.isEmpty() && Files.exists(folder.letters));
-      }
+      case "codes" -> fillCodes(call);
       case "result" -> {
         model.put("results", files.links("result"));
         model.put("hasResult", !files.links("result").isEmpty());
@@ -250,10 +283,63 @@ final class PreparationPages {
     }
   }
 
+  private void fillCodes(PageCall call) throws IOException {
+    Map<String, Object> model = call.model;
+    model.put("failures", files.failures());
+    VotingState now = voting.get().orElse(null);
+    // A mailing's log changes with each message, and has millions.
+    CodeDeliveries deliveries =
+        now == null || model.containsKey("running") ? null : work.deliveries(now).orElse(null);
+    if (now == null || deliveries == null) {
+      return;
+    }
+    var letters = files.links("letters");
+    model.put("hasCodes", Files.exists(folder.codes));
+    model.put("letters", letters);
+    model.put("lettersAreOld", letters.isEmpty() && Files.exists(folder.letters));
+    model.put("round", work.nextRound());
+    model.put(
+        "mayDelete", now.closed() || folder.hasResult() || deliveries.count(Route.NOT_SENT) == 0);
+    model.put(
+        "routes",
+        Stream.of(Route.values())
+            .filter(route -> route != Route.NEW_CODE_NOT_SENT || deliveries.count(route) > 0)
+            .map(
+                route ->
+                    Map.of(
+                        "label",
+                        call.words.get(route),
+                        "count",
+                        call.words.count(deliveries.count(route))))
+            .toList());
+    model.put(
+        "lettersFor",
+        Stream.of(LettersFor.values())
+            .map(whom -> Map.of("value", whom.name(), "label", call.words.get(whom)))
+            .toList());
+  }
+
   private String summary() throws IOException {
-    return folder.codesAreOut()
-        ? DefinitionSummary.of(folder.manifest().orElseThrow().definition(), clock.instant())
-        : DefinitionSummary.of(folder.electionFile, clock.instant());
+    if (!folder.codesAreOut()) {
+      return DefinitionSummary.of(folder.electionFile, clock.instant());
+    }
+    Definition signed = folder.manifest().orElseThrow().definition();
+    return DefinitionSummary.of(signed, deadline().orElse(signed.closes()), clock.instant());
+  }
+
+  private Optional<Instant> deadline() {
+    return voting.get().map(VotingState::deadline);
+  }
+
+  /** The board's news of a close from here takes some seconds, and the nodes may be off since. */
+  private boolean hasClosed() throws IOException {
+    return voting
+            .get()
+            .filter(now -> now.closed() || !clock.instant().isBefore(now.deadline()))
+            .isPresent()
+        || book.last(DeskBook.Act.PREPARE, StepViews.actionOf(Step.CLOSE_EARLY))
+            .filter(line -> line.ending() == Ending.DONE)
+            .isPresent();
   }
 
   private void fillMembers(PageCall call) throws IOException {

@@ -9,6 +9,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -39,7 +40,12 @@ public final class DefinitionSummary {
   }
 
   public static String of(Definition definition, Instant now) {
-    return of(definition, now, new StandIns());
+    return of(definition, definition.closes(), now);
+  }
+
+  /** {@code deadline} is the one in force, which the authorities may have moved. */
+  public static String of(Definition definition, Instant deadline, Instant now) {
+    return of(definition, deadline, now, new StandIns());
   }
 
   /** Where sections and weights come from. That there are no weights is said too. */
@@ -58,18 +64,20 @@ public final class DefinitionSummary {
   /** An election file, which need not name the parties' cards yet. */
   public static String of(Path file, Instant now) throws IOException {
     StandIns standIns = new StandIns();
-    return of(
-        ElectionFile.read(file, ElectionFile.text(file), standIns, new byte[32]), now, standIns);
+    Definition definition =
+        ElectionFile.read(file, ElectionFile.text(file), standIns, new byte[32]);
+    return of(definition, definition.closes(), now, standIns);
   }
 
-  private static String of(Definition definition, Instant now, StandIns standIns) {
+  private static String of(
+      Definition definition, Instant deadline, Instant now, StandIns standIns) {
     DefinitionSummary summary = new DefinitionSummary(standIns);
-    summary.terms(definition);
+    summary.terms(definition, deadline);
     summary.questions(definition);
     definition.terms().get(Term.SECTIONS).ifPresent(summary::sections);
     summary.lines.addAll(of(definition.terms().get(Term.LIST_COLUMNS).orElse(ListColumns.NONE)));
     summary.parties(definition);
-    summary.warnings(definition, now);
+    summary.warnings(definition, deadline, now);
     return summary.lines.stream().map(SafeText::spelled).collect(joining("\n"));
   }
 
@@ -92,11 +100,15 @@ public final class DefinitionSummary {
     return HexFormat.of().formatHex(definition.hash());
   }
 
-  private void terms(Definition d) {
+  private void terms(Definition d, Instant deadline) {
     byte[] officer = d.officerKey();
     lines.add("Title     " + d.title());
     lines.add("Opens     " + Zones.startText(d.opens(), d.zone()));
-    lines.add("Closes    " + DisplayText.time(d.closes(), d.zone()));
+    lines.add("Closes    " + DisplayText.time(deadline, d.zone()));
+    if (!deadline.equals(d.closes())) {
+      lines.add(
+          "          The authorities have moved it from " + DisplayText.time(d.closes(), d.zone()));
+    }
     lines.add("Grace     " + d.grace().toSeconds() + " s more for members who have started");
     lines.add("Members   " + DisplayText.count(d.members()));
     lines.add(
@@ -257,16 +269,41 @@ public final class DefinitionSummary {
     return standIns.made(card) ? "to come" : card.fingerprint();
   }
 
-  private void warnings(Definition d, Instant now) {
+  /** Names each question that would have too few ballots at a turnout of a fifth. */
+  private void warnOfFewMembers(Definition d) {
+    Sections all = d.sections();
+    Map<Integer, Long> members = new HashMap<>();
+    all.bands().forEach(band -> members.put(members.size(), (long) band.members()));
+    long enough = 5L * d.fewestHidden();
+    for (int q = 0; q < d.questions().size(); q++) {
+      String few =
+          all.byWeight(q, members).entrySet().stream()
+              .filter(alike -> alike.getValue() < enough)
+              .map(
+                  alike ->
+                      DisplayText.count(alike.getValue())
+                          + (alike.getValue() == 1 ? " member" : " members")
+                          + (all.isWeighted() ? " of weight " + alike.getKey() : ""))
+              .collect(joining(", "));
+      if (!few.isEmpty()) {
+        lines.add(
+            "Warning: question %d is put to only %s. If few of them vote, the result can show how they voted."
+                .formatted(q + 1, few));
+      }
+    }
+  }
+
+  private void warnings(Definition d, Instant deadline, Instant now) {
     SectionNames.twins(d.sections()).ifPresent(twins -> lines.add("Warning: " + twins));
     lines.add("");
+    warnOfFewMembers(d);
     int needed = ElectionFile.replicasNeeded(d.threshold());
     if (d.replicas().size() < needed) {
       lines.add(
           "Warning: with fewer than %d replicas, ballot secrecy also rests on the board not forking."
               .formatted(needed));
     }
-    LocalDateTime closes = Zones.at(d.closes(), d.zone()).toLocalDateTime();
+    LocalDateTime closes = Zones.at(deadline, d.zone()).toLocalDateTime();
     if (closes.toLocalTime().equals(LocalTime.MIDNIGHT)) {
       lines.add(
           "Warning: voting ends at midnight, so the last day to vote is %s."
@@ -274,7 +311,7 @@ public final class DefinitionSummary {
                   DateTimeFormatter.ofPattern("EEEE d MMMM", Locale.ENGLISH)
                       .format(closes.minusDays(1))));
     }
-    if (d.closes().isBefore(now)) {
+    if (deadline.isBefore(now)) {
       lines.add("Warning: the closing time has passed.");
     } else if (d.opens().isBefore(now)) {
       lines.add("Warning: the opening time has passed.");

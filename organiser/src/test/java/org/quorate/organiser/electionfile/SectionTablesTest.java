@@ -96,6 +96,22 @@ class SectionTablesTest {
     assertEquals(List.of(0, 1, 1, 0, 1), IntStream.of(bands).boxed().toList());
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1800, Branch number",
+    "700, The branch that meets in the room above the old corn exchange in the town numbered"
+  })
+  void tooManySectionsAreNamedAsTheCause(int sections, String name) {
+    String text =
+        IntStream.rangeClosed(1, sections)
+            .mapToObj(s -> "[[section]]\nname = '%s %d'\nmembers = 20\n".formatted(name, s))
+            .collect(
+                Collectors.joining("", "questions = ['Merge?']\nsection_column = 'Branch'\n", ""));
+    String said =
+        String.valueOf(assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage());
+    assertTrue(said.contains("its " + sections + " sections take"), said);
+  }
+
   @Test
   void tooManyWeightsAreNamedAsTheCause() {
     String weights =
@@ -155,6 +171,33 @@ class SectionTablesTest {
     String text = SECTIONS.replace(right, wrong.replace(';', '\n'));
     String message = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
     assertTrue(message.contains(complaint), message);
+  }
+
+  /** B2073. */
+  @Test
+  void eachQuestionThatFewCanAnswerIsNamedBeforeTheSetUp() throws IOException {
+    String text =
+        SECTIONS
+                .replace("minimum_group = 2", "")
+                .replace("members = 2", "members = 500")
+                .replace("weights = { 5 = 3 }", "")
+            + "[[question]]\ntext = 'Again?'\nsections = ['South']\n";
+    String refusal = assertThrows(IllegalArgumentException.class, () -> read(text)).getMessage();
+    assertTrue(
+        refusal.matches(".*question 2 is put to only 3 .*question 3 \\(3 members.*"), refusal);
+
+    for (String south : List.of("members = 12", "members = 3\npublic = true")) {
+      String summary =
+          DefinitionSummary.of(read(text.replace("members = 3", south)), Instant.EPOCH);
+      assertEquals(
+          List.of("2", "3"),
+          summary
+              .lines()
+              .filter(line -> line.startsWith("Warning: question"))
+              .map(line -> line.split(" ", -1)[2])
+              .toList(),
+          summary);
+    }
   }
 
   @Test

@@ -8,11 +8,11 @@ import org.quorate.protocol.definition.Parameters;
 
 /** What rides on the answer to a member's open, beside her masks. */
 public final class OpenHeaders {
-  /** Ends the path of a hello or an open that also asks whether her code has voted. */
+  /**
+   * Ends the path of a hello or an open that also asks whether her code has voted. See {@link
+   * Greeting#LOOK_UP_HEADER}.
+   */
   public static final String LOOK_UP = "/look-up";
-
-  /** With the value 1: a replica has said that her code has not voted. That is not proven. */
-  public static final String LOOKED_UP = "looked-up";
 
   /** Her ticket, if her open carried none. */
   public static final String TICKET = "ticket";

@@ -26,6 +26,7 @@ import org.quorate.client.health.BoardWatch;
 import org.quorate.client.health.DiskSpace;
 import org.quorate.client.health.HealthChecks;
 import org.quorate.client.health.KeyFileWatch;
+import org.quorate.client.orders.AmendmentGroup;
 import org.quorate.client.reading.ElectionRepair;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
@@ -98,6 +99,8 @@ public final class ReplicaNode implements AutoCloseable {
   }
 
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  private @Nullable LocalSequencer ownSequencer;
 
   private ReplicaNode() {}
 
@@ -194,6 +197,7 @@ public final class ReplicaNode implements AutoCloseable {
       storage = both(storage, sequencer::trouble);
       toCome.add(() -> sequencer.bytesToCome(manifest.definition().members()));
       ordering = sequencer;
+      ownSequencer = sequencer;
       witnesses = own(sequencer.witnessPoll(manifest, network, ownWorkers));
     } else {
       contact.followSequencer();
@@ -238,6 +242,7 @@ public final class ReplicaNode implements AutoCloseable {
                   // board.
                   .withHandshakes(HandshakeLimit.SIXTH)
                   .behind(door)
+                  .takingBodiesAt(AmendmentGroup.PATH, AmendmentGroup.MAX_BYTES)
                   .withKnownPeers(sealers),
               publicRoutes));
       if (!replica.manifest().definition().makesBallots()) {
@@ -261,6 +266,19 @@ public final class ReplicaNode implements AutoCloseable {
                     contact.watching(address, routes))));
     if (witnesses != null) {
       witnesses.start();
+    }
+    if (ownSequencer != null) {
+      own(ownSequencer.missedOpening(manifest.definition(), network)).ask();
+    }
+  }
+
+  /**
+   * Lets its sequencer, if it has one, begin the log without asking the authorities. Only for the
+   * program that has just made the election, as a drill has: after lost disks it begins a second.
+   */
+  public void beginLog() {
+    if (ownSequencer != null) {
+      ownSequencer.beginLog();
     }
   }
 
