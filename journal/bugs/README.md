@@ -636,3 +636,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1791](B1791.md) | A second export keeps a spare that the log has given to another, and a revoked code votes | fixed |
 | [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
+| [B2120](B2120.md) | Sites that freeze in turn hold up every other site's members | fixed |

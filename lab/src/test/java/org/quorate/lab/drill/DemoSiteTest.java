@@ -20,6 +20,8 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
+import org.quorate.base.NewDoor;
+import org.quorate.base.testing.Eventually;
 import org.quorate.protocol.definition.Manifest;
 
 class DemoSiteTest {
@@ -40,6 +42,18 @@ class DemoSiteTest {
       assertEquals(200, status(http, site, "relay/" + worker.address() + "/checkpoint"));
       assertEquals(502, status(http, site, "relay/" + server + "/nonce"));
       assertEquals(List.of(worker.address(), server), asked);
+    }
+  }
+
+  @Test
+  void underTheNewDoorItGathersAndServesLights(@TempDir Path folder) throws Exception {
+    Manifest manifest = LocalElection.offline(3, 4).members(2).create(folder).folder().manifest();
+    try (var _ = NewDoor.turnedOn();
+        Network nodes = onlyCheckpoints();
+        DemoSite site = DemoSite.start(manifest, nodes, 0);
+        HttpClient http = HttpClient.newHttpClient()) {
+      Eventually.sees("the lights", () -> status(http, site, "lights"), status -> status == 200);
+      assertEquals(manifest.definition().authority(1).servers().getFirst(), asked.getFirst());
     }
   }
 
