@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.NewDoor;
+import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -20,8 +22,6 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.net.Unreachable;
-import org.quorate.base.NewDoor;
-import org.quorate.base.testing.Eventually;
 import org.quorate.protocol.definition.Manifest;
 
 class DemoSiteTest {

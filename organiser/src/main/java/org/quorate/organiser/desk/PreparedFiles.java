@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.apache.commons.io.function.Uncheck;
 import org.quorate.client.lights.LightFeed;
+import java.util.ArrayList;
 import org.quorate.organiser.prepare.OrganiserSteps;
 
 /**
@@ -105,19 +105,27 @@ record PreparedFiles(OrganiserSteps work, Supplier<Instant> deadline) {
   }
 
   private void sendSite(PageCall call) throws IOException {
-    // The lights change while it reads, and would be out of date wherever the archive goes.
-    try (Stream<Path> top = Files.list(work.folder.site);
-        Stream<Path> all =
-            top.filter(file -> !LightFeed.isPassing(file))
-                .flatMap(path -> Uncheck.get(() -> Files.walk(path)))) {
-      // After a failure the archive is left unfinished, so that it cannot pass for a whole one.
-      ZipOutputStream zip = new ZipOutputStream(call.stream("application/zip", POLICY));
-      zip.setLevel(Deflater.NO_COMPRESSION);
-      for (Path file : all.filter(Files::isRegularFile).toList()) {
-        zip.putNextEntry(new ZipEntry(work.folder.site.relativize(file).toString()));
-        transfer(file, zip);
-      }
-      zip.close();
+    List<Path> files = lastingFiles(work.folder.site);
+    // After a failure the archive is left unfinished, so that it cannot pass for a whole one.
+    ZipOutputStream zip = new ZipOutputStream(call.stream("application/zip", POLICY));
+    zip.setLevel(Deflater.NO_COMPRESSION);
+    for (Path file : files) {
+      zip.putNextEntry(new ZipEntry(work.folder.site.relativize(file).toString()));
+      transfer(file, zip);
     }
+    zip.close();
+  }
+
+  /** The lights change while it reads, and would be out of date wherever the archive goes. */
+  private static List<Path> lastingFiles(Path site) throws IOException {
+    List<Path> files = new ArrayList<>();
+    try (Stream<Path> top = Files.list(site)) {
+      for (Path entry : top.filter(each -> !LightFeed.isPassing(each)).toList()) {
+        try (Stream<Path> all = Files.walk(entry)) {
+          all.filter(Files::isRegularFile).forEach(files::add);
+        }
+      }
+    }
+    return files;
   }
 }

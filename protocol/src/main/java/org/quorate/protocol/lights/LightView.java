@@ -2,6 +2,7 @@ package org.quorate.protocol.lights;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Function;
@@ -127,18 +128,19 @@ public final class LightView {
   public int server(int authority, long now) {
     int own = own(servers.apply(authority));
     return believed(
-        now, own, lights -> lights.of(authority) instanceof Light hers ? hers.server() : own);
+        now, own, lights -> Optional.ofNullable(lights.of(authority)).map(Light::server).orElse(own));
   }
 
   /** Whether a browser may call the server that she uses there by its name for Cast. */
   public boolean hasCastName(int authority, long now) {
     return believed(
-        now, false, lights -> lights.of(authority) instanceof Light hers && hers.castName());
+        now, false, lights -> Optional.ofNullable(lights.of(authority)).filter(Light::castName).isPresent());
   }
 
   /** Whether t authorities have time for a hello. It is unchecked, since it holds nobody up. */
   public boolean isQuiet(long now) {
-    return live(claimed, now) instanceof ChosenLights lights && lights.isAgreed(Light::quiet);
+    ChosenLights lights = live(claimed, now);
+    return lights != null && lights.isAgreed(Light::quiet);
   }
 
   /** A hint, on which she fetches the proof. */

@@ -29,7 +29,7 @@ final class LyingHostTest {
     for (; second < 10; second++) {
       host.put("lights", new byte[] {(byte) second});
       host.refresh();
-      read.add(Files.exists(file) ? Files.readAllBytes(file)[0] : -1);
+      read.add(Files.exists(file) ? (int) Files.readAllBytes(file)[0] : -1);
     }
     assertEquals(List.of(0, -1, -1, 3, 3, 3, 6, 2, 3, 9), read);
   }

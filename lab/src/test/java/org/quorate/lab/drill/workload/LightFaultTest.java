@@ -14,7 +14,8 @@ final class LightFaultTest {
   @Test
   void aWorkloadKeepsThemWhenAnotherFieldChanges() {
     Workload workload = parse("\"how\": \"replay\", \"age_s\": 3").with("seed", 5);
-    assertEquals(List.of(new LightFault(2, LightFault.How.REPLAY, 3.0, null)), workload.lightFaults());
+    assertEquals(
+        List.of(new LightFault(2, LightFault.How.REPLAY, 3.0, null)), workload.lightFaults());
   }
 
   @ParameterizedTest
