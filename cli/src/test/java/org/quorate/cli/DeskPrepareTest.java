@@ -18,6 +18,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
@@ -159,7 +160,15 @@ class DeskPrepareTest extends ServedDeskFixture {
         await(organiser, "/prepare/setup", "Codes. <code>" + party.get(2, MINUTES).idHex());
       }
       press(organiser, "setup", "stop");
-      assertHolds("4 codes made", press(organiser, "codes", "issue_codes"));
+      try (var _ = NewDoor.turnedOn()) {
+        assertHolds("4 codes made", press(organiser, "codes", "issue_codes"));
+      }
+      Eventually.holds("the desk's lights", () -> Files.exists(dir.resolve("site/lights")));
+      // In a zip's directory each name is followed by the next record's "PK".
+      organiser.get("/prepare/files/site.zip");
+      assertEquals(
+          List.of(true, false),
+          List.of(organiser.page.contains("manifestPK"), organiser.page.contains("lightsPK")));
 
       String signed = Files.readString(dir.resolve("election.toml"));
       Files.writeString(dir.resolve("election.toml"), "quorum = 4\n" + signed);

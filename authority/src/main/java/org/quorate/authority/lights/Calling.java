@@ -82,7 +82,8 @@ public final class Calling {
     }
     boolean idle = isIdle(line, quiet);
     idleFor = idle ? Math.min(idleFor + step, LONGEST_IDLE) : 0;
-    double next = Math.min((double) now, calling + step * Math.pow(2, (LEVEL - line + idleFor) / OCTAVE));
+    double next =
+        Math.min((double) now, calling + step * Math.pow(2, (LEVEL - line + idleFor) / OCTAVE));
     if (idle) {
       calling = Math.max(calling, Math.min(next, others + lead));
     } else {

@@ -128,13 +128,17 @@ public final class LightView {
   public int server(int authority, long now) {
     int own = own(servers.apply(authority));
     return believed(
-        now, own, lights -> Optional.ofNullable(lights.of(authority)).map(Light::server).orElse(own));
+        now,
+        own,
+        lights -> Optional.ofNullable(lights.of(authority)).map(Light::server).orElse(own));
   }
 
   /** Whether a browser may call the server that she uses there by its name for Cast. */
   public boolean hasCastName(int authority, long now) {
     return believed(
-        now, false, lights -> Optional.ofNullable(lights.of(authority)).filter(Light::castName).isPresent());
+        now,
+        false,
+        lights -> Optional.ofNullable(lights.of(authority)).filter(Light::castName).isPresent());
   }
 
   /** Whether t authorities have time for a hello. It is unchecked, since it holds nobody up. */
