@@ -210,7 +210,8 @@ public final class Door {
     return new State(
         members.trustedSize(),
         members.size() - members.trustedSize(),
-        members.waitMs(now),
+        // Nobody knows how many wait in the kernel behind a full line.
+        hasRoom() ? members.waitMs(now) : WaitingLine.LONGEST,
         members.longestWait(now),
         keptWaiting,
         members.seats.count(now),

@@ -20,7 +20,6 @@ import org.quorate.client.member.Answer;
 import org.quorate.client.member.Ask;
 import org.quorate.client.member.Peer;
 import org.quorate.client.member.Verdict;
-import org.quorate.client.visit.MemberTimes;
 import org.quorate.client.visit.Try;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Entrance;
@@ -48,7 +47,7 @@ final class MemberRequests {
   }
 
   /** The task gives up first. This only frees a request whose task is asleep. */
-  private static final Duration TIMEOUT = Duration.ofMillis(2L * MemberTimes.HEARD_LIFE);
+  private static final Duration TIMEOUT = Duration.ofHours(1);
 
   private static final Response NO_REPLY = Response.text(0, "");
 

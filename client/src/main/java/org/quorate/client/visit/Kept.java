@@ -23,7 +23,9 @@ public final class Kept {
   /** When she first wanted a session. Servers call members in that order. */
   long since = Try.NEVER;
 
-  boolean wasKeptAtHome;
+  /** Whether she has been kept at home, or has spent her quick tries. A backlog passes nobody. */
+  boolean hasWaited;
+
   @Nullable Ticket ticket;
 
   /** For a member who has just come. {@code draw} is as {@link Surroundings#draw}. */

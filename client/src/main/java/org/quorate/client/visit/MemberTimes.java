@@ -7,10 +7,10 @@ public final class MemberTimes {
 
   public static final int LONGEST_ROUND_TRIP = 1_000;
 
-  /** What she allows for an ack or a greeting, beyond the way there and back. */
+  /** What she allows for an ack, beyond the way there and back. */
   public static final int ACK = 100;
 
-  /** The same for an answer that needs a replica's word, and for a replica's first word. */
+  /** The same for a first answer that comes with no ack, and may need a replica's word. */
   public static final int LOOK_UP = 500;
 
   /** The same for a step of her session, and for a receipt when she has no lights. */
@@ -19,7 +19,7 @@ public final class MemberTimes {
   /** The least that she allows for a receipt after its ack. */
   public static final int RECEIPT = 600;
 
-  /** A line shows in the lights within this long. Before Cast she allows it for anything. */
+  /** A line shows in the lights within this long. Before Cast she allows it for any first word. */
   public static final int LIGHTS_LAG = 2_000;
 
   /** From a proven wait of this long, the servers are crowded. */
@@ -28,7 +28,7 @@ public final class MemberTimes {
   /** A try that has had no word ends after this long. A server has closed its hello by then. */
   public static final int UNHEARD_LIFE = 32_000;
 
-  /** Any other try ends after this long. */
+  /** Any other try ends after this long, but for a post that has had its ack. */
   public static final int HEARD_LIFE = 60_000;
 
   /** After her quick tries, the gaps between tries double from this. */

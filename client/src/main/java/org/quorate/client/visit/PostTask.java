@@ -117,7 +117,7 @@ public final class PostTask extends Task {
       return sent.sentAt + way(sent.way) + sent.forUpload + (sent.to.isAuthority() ? ACK : LOOK_UP);
     }
     long usual = lights.isFresh(now) ? lights.provenBoard(2 * RECEIPT / 3, now) * 3L / 2 : STEP;
-    return sent.ackedAt + usual * holders();
+    return sent.ackedAt + usual * (holders() + 1) / 2;
   }
 
   @Override
@@ -139,7 +139,8 @@ public final class PostTask extends Task {
     wasLastPreferred = now >= preferredAt && !(now >= otherAt && (wasLastPreferred || other));
     if (wasLastPreferred == prefersAuthorities) {
       // Sites fail together. So when her sealer is silent she starts two, unless there is a crowd.
-      boolean isSealerSilent = turns == 0 && unansweredTries == 1 && !isCrowded(now);
+      boolean isSealerSilent =
+          turns == 0 && unansweredTries == 1 && holders() == 0 && !isCrowded(now);
       tryAuthority(now);
       if (isSealerSilent && now >= nextTryAt(true, now)) {
         tryAuthority(now);
@@ -188,6 +189,7 @@ public final class PostTask extends Task {
 
   private void tryAuthority(long now) {
     Peer server = turnToServer(candidates(true, now).getFirst(), kept.carriers, now);
+    leaveEarlierAt(server);
     kept.carriers.spend(now, outside::draw);
     start(new Try(server, isSearching() ? new Ask.Hello(false) : question, Way.FIRST, false));
     turns++;
@@ -196,6 +198,7 @@ public final class PostTask extends Task {
 
   private void tryReplica(long now) {
     Peer first = turnToWorker(candidates(false, now).getFirst());
+    leaveEarlierAt(first);
     int workers = outside.workers(first.number());
     for (int i = 0; i < (isSearching() ? Math.min(workers, WORKERS_AT_ONCE) : 1); i++) {
       Peer worker = Peer.worker(first.number(), (first.index() + i) % workers);
@@ -204,6 +207,11 @@ public final class PostTask extends Task {
     kept.replicas.spend(now, outside::draw);
     turns++;
     unansweredTries++;
+  }
+
+  /** A post that an organisation holds runs on until her next try there. */
+  private void leaveEarlierAt(Peer node) {
+    leave(one -> one.to.isAuthority() == node.isAuthority() && one.to.number() == node.number());
   }
 
   /**
@@ -222,9 +230,7 @@ public final class PostTask extends Task {
       start(new Try(node, question, Way.CONNECTED, false)).forUpload = ballotBytes / SLOWEST_UPLINK;
       return;
     }
-    long now = outside.now();
-    boolean isExcused =
-        answer == null && (isLoadProven(now) || (ended.isHeld() && now >= ended.endsAt()));
+    boolean isExcused = answer == null && isLoadProven(outside.now());
     if (node.isAuthority() == prefersAuthorities && !isExcused) {
       failed.add(node.number());
     }

@@ -1,6 +1,7 @@
 package org.quorate.client.visit;
 
 import static org.quorate.client.visit.MemberTimes.ACK;
+import static org.quorate.client.visit.MemberTimes.FIRST_GAP;
 import static org.quorate.client.visit.MemberTimes.LIGHTS_LAG;
 import static org.quorate.client.visit.MemberTimes.LONGEST_GAP;
 import static org.quorate.client.visit.MemberTimes.LOOK_UP;
@@ -42,6 +43,7 @@ public final class SealTask extends Task {
   private final Set<Integer> sayUnrecognised = new HashSet<>(0);
   private Need need = Need.NOTHING;
   private long needSince;
+  private long checkAgainAt;
   private boolean isNearEnd;
   private boolean hasSeenLights;
   private boolean wantsCheck;
@@ -155,14 +157,16 @@ public final class SealTask extends Task {
     if (isNearEnd && !sessions.isOneReady()) {
       need = Need.SESSION;
     } else {
-      boolean wantsHello = (wantsCheck && !isChecked) || hours.wantsHello(now);
+      boolean wantsHello =
+          (wantsCheck && !isChecked && now >= checkAgainAt) || hours.wantsHello(now);
       need = wantsHello && !sessions.isCast() ? Need.HELLO : Need.NOTHING;
     }
     if (need != before) {
       needSince = now;
       leave(one -> !one.isHeard && !one.hasLanded);
     }
-    return Math.min(markAt, hours.ticketAt(now));
+    long checkAt = wantsCheck && !isChecked && now < checkAgainAt ? checkAgainAt : NEVER;
+    return Math.min(Math.min(markAt, checkAt), hours.ticketAt(now));
   }
 
   @Override
@@ -203,16 +207,26 @@ public final class SealTask extends Task {
         switch (sent.question) {
           case Ask.Open open when !open.ahead() -> way(sent.way) + ACK;
           case Ask.Hello _, Ask.LookUp _ -> way(sent.way) + LOOK_UP;
+          case Ask.Open _ when !sent.isHeard && lights.isFresh(now) -> way(sent.way) + LOOK_UP;
           default -> way(sent.way) + STEP;
         };
     if (lights.isFresh(now)) {
-      allowed = sessions.isCast() ? allowed : Math.max(allowed, LIGHTS_LAG);
+      boolean awaitsLights = !sent.isHeard && (!sessions.isCast() || isSecondSilence(sent, now));
+      allowed = awaitsLights ? Math.max(allowed, LIGHTS_LAG) : allowed;
     } else if (!sent.isHeard) {
       // With no lights her own wait is her only measure of the line. She allows 3/5 of it on top.
       long waited = Math.max(0, sent.sentAt - needSince);
       allowed = Math.max(allowed, Math.min((5 * allowed + 3 * waited) / 2, LONGEST_GAP));
     }
     return sent.sentAt + allowed;
+  }
+
+  /**
+   * Two silent servers may be a crowd that the lights do not show yet. More tries would feed it.
+   */
+  private boolean isSecondSilence(Try sent, long now) {
+    return tries.subList(0, tries.indexOf(sent)).stream()
+        .anyMatch(one -> !one.isHeard && !lights.isOut(one.to.number(), now));
   }
 
   /** While she needs a ticket, she leaves herself the time to reach an honest server. */
@@ -278,13 +292,14 @@ public final class SealTask extends Task {
       called = order.stream().mapToInt(j -> j).findFirst();
     }
     if (called.isEmpty()) {
-      kept.wasKeptAtHome |= need == Need.SESSION && isCrowded(now);
+      kept.hasWaited |= need == Need.SESSION && isCrowded(now);
       return false;
     }
     Peer server = spendOn(called.getAsInt(), now);
     if (need == Need.SESSION) {
+      kept.hasWaited |= kept.sealers.isPastQuick();
       sessions.resendReleased();
-      sessions.begin(server, sessions.isCast() && !kept.wasKeptAtHome ? Way.FIRST : Way.IN_LINE);
+      sessions.begin(server, sessions.isCast() && !kept.hasWaited ? Way.FIRST : Way.IN_LINE);
     } else {
       start(new Try(server, new Ask.Hello(!isChecked), Way.IN_LINE, !isChecked));
     }
@@ -320,7 +335,11 @@ public final class SealTask extends Task {
         settle(closed);
         return;
       }
-      case Answer.Greeted _ -> greeter = greeter == 0 ? from : greeter;
+      case Answer.Greeted _ -> {
+        greeter = greeter == 0 ? from : greeter;
+        // The board is slow, and another server would find it so too.
+        checkAgainAt = outside.now() + FIRST_GAP;
+      }
       case Answer.NoBallot _ -> {
         foundNoBallot();
         isNewWord = true;

@@ -215,15 +215,25 @@ public abstract sealed class Task permits SealTask, PostTask {
     if (one.isWrittenOff || (one.to.isAuthority() && lights.isOut(number, now))) {
       return 0;
     }
-    int proven = one.to.isAuthority() ? lights.provenWait(now) : 0;
-    if (2 * proven > one.forLoad) {
-      List<Integer> servers = outside.servers(number);
-      int line = lights.line(number, servers.get(one.to.index() % servers.size()), now);
-      // Once it has let her in, its own line is no reason to be slower than the others.
-      line = one.isHeard ? Math.min(line, lights.provenLine(now)) : line;
-      one.forLoad = Math.max(one.forLoad, Math.min(2 * line + LIGHTS_LAG, 2 * proven));
+    if (one.to.isAuthority() && lights.isFresh(now)) {
+      int load = load(one, now);
+      // She is ahead of a newcomer. So if a line has gone and she is not served, she is not in it.
+      long asNewcomer = now - one.sentAt + load + LIGHTS_LAG;
+      one.forLoad = (int) Math.max(load, Math.min(one.forLoad, asNewcomer));
     }
     return Math.min(dueAt(one, now) + one.forLoad, latestDueAt(one, now));
+  }
+
+  private int load(Try one, long now) {
+    int proven = lights.provenWait(now);
+    if (proven == 0) {
+      return 0;
+    }
+    List<Integer> servers = outside.servers(one.to.number());
+    int line = lights.line(one.to.number(), servers.get(one.to.index() % servers.size()), now);
+    // Once it has let her in, its own line is no reason to be slower than the others.
+    line = one.isHeard ? Math.min(line, lights.provenLine(now)) : line;
+    return Math.min(2 * line + LIGHTS_LAG, 2 * proven);
   }
 
   /** Reads the lights if that is due, and says when it next is. */

@@ -41,7 +41,7 @@ public final class Try {
   /** What she allows on top for her upload, in ms. */
   int forUpload;
 
-  /** What she allows on top for load, in ms. It shrinks only at the node's first word. */
+  /** What she allows on top for load, in ms. */
   int forLoad;
 
   Try(Peer to, Ask.Question question, Way way, boolean looksUp) {
@@ -56,8 +56,9 @@ public final class Try {
     return ackedAt != NEVER && !isWrittenOff;
   }
 
+  /** A post that a node has acked has no end: the posts that wait are how it sees a stall. */
   long endsAt() {
-    return sentAt == NEVER || hasLanded
+    return sentAt == NEVER || hasLanded || (ackedAt != NEVER && question instanceof Ask.Post)
         ? NEVER
         : sentAt + (isHeard ? MemberTimes.HEARD_LIFE : MemberTimes.UNHEARD_LIFE);
   }

@@ -106,6 +106,19 @@ final class PlainVisitTest {
   }
 
   @Test
+  void aCrowdThatTheLightsDoNotShowYetCostsHerOneMoreConnection() {
+    her.nodes.line = time -> time >= 5_000 ? 8_000 : 0;
+    her.pass(5_000);
+    her.castAtOnce();
+    her.receiver =
+        request ->
+            her.after(
+                request.way == Try.Way.CONNECTED ? 0 : 8_000, () -> her.nodes.receive(request));
+    her.finishBy(16_000, "her receipt");
+    assertEquals(2, her.count(Ask.Open.class));
+  }
+
+  @Test
   void ifHerSealerDiesInABacklogSheKeepsHerPlace() {
     her.inOrderFrom(1).nodes.behind = _ -> 90_000;
     her.nodes.conduct = (node, time) -> node.number() == 1 && time > 95_000 ? REFUSES : WELL;

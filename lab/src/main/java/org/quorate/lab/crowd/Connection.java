@@ -15,6 +15,12 @@ final class Connection {
   /** How often the kernel's full queue has dropped it. */
   int resends;
 
+  /** Whether she has dialled the second name. */
+  boolean goesFirst;
+
+  /** Whether its seat is still to be used by a request. */
+  boolean hasSeat = true;
+
   boolean accepted;
 
   /** Whether she closed it before it was accepted. */

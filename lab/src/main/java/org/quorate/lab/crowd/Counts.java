@@ -17,6 +17,7 @@ final class Counts {
     BEATS,
     FETCHES,
     COME_BACKS,
+    LIGHT_READS,
     DIRECT_ASKS,
     /** Ballots that a server posted for another sealer. */
     CARRIED_POSTS,

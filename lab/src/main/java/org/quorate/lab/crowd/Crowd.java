@@ -26,6 +26,7 @@ final class Crowd {
   final VirtualTime time = new VirtualTime();
   final Counts counts = new Counts();
   final RandomGenerator random;
+  final CrowdSite site;
   final Board board = new Board(this);
   final List<CrowdMember.Story> stories = new ArrayList<>();
 
@@ -34,6 +35,7 @@ final class Crowd {
   private final List<Processor> machines = new ArrayList<>();
   private final Map<Integer, Integer> added = new HashMap<>();
   private final Map<Integer, AuthorityLie> lies = new HashMap<>();
+  private final Map<Integer, List<Integer>> numbers = new HashMap<>();
   private final BitSet troubled = new BitSet();
   private int present;
 
@@ -45,6 +47,7 @@ final class Crowd {
 
   private Crowd(Setting setting) {
     this.setting = setting;
+    site = new CrowdSite(this);
     random = new SplittableRandom(setting.seed);
     rule = new LingerRule(SIZES.threshold(), NEEDED);
   }
@@ -68,6 +71,10 @@ final class Crowd {
     return setting.variants.contains(variant);
   }
 
+  boolean hasNewDoor() {
+    return has(Variant.NEW_DOOR) || has(Variant.NO_LIGHTS);
+  }
+
   Server server(Peer peer) {
     return servers.get(peer.number() - 1).get(peer.index());
   }
@@ -81,6 +88,11 @@ final class Crowd {
   /** How many servers an authority has listed. */
   int listed(int authority) {
     return setting.servers + added.getOrDefault(authority, 0);
+  }
+
+  List<Integer> serverNumbers(int authority) {
+    return numbers.computeIfAbsent(
+        listed(authority), count -> IntStream.rangeClosed(1, count).boxed().toList());
   }
 
   /** The version of the list of addresses. */
@@ -225,6 +237,8 @@ final class Crowd {
     story.spare = random.nextDouble() < setting.spareShare;
     present += story.spare ? 0 : 1;
     stories.add(story);
-    new CrowdMember(this, stories.size() - 1, story).arrive();
+    int member = stories.size() - 1;
+    (hasNewDoor() ? new TaskMember(this, member, story) : new ErrandMember(this, member, story))
+        .arrive();
   }
 }

@@ -16,7 +16,8 @@ final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
   static final Answer FAILED = new Answer.Failed();
 
   final Connection connection;
-  final Ask ask;
+  final CrowdRequest request;
+  final Ask.Question question;
 
   /** Whether the server knows that she has left. */
   boolean left;
@@ -27,15 +28,25 @@ final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
   boolean answered;
   int cameAt;
 
+  /** The time on the ticket that its answer brings. */
+  long arrival;
+
+  /** Whether it is its connection's first request, and so has had a turn in the line. */
+  boolean hasWaited;
+
+  /** Gives back the seat that it holds, if it holds one. */
+  Runnable freeSeat = () -> {};
+
   /** Its kind, if it had its first beat as it arrived. */
   Waiting.@Nullable Kind beaten;
 
   Supplier<Beat> news = () -> Beat.WORKING;
   Runnable onLeave = () -> {};
 
-  HeldCall(Connection connection, Ask ask) {
+  HeldCall(Connection connection, CrowdRequest request) {
     this.connection = connection;
-    this.ask = ask;
+    this.request = request;
+    question = request.question;
   }
 
   CrowdMember voter() {
@@ -50,6 +61,18 @@ final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
     connection.port.answer(this, answer, true);
   }
 
+  void send(Beat beat) {
+    connection.port.beat(this, () -> request.beat(beat));
+  }
+
+  void ack(boolean working) {
+    connection.port.beat(this, () -> request.acked(working));
+  }
+
+  boolean isStep() {
+    return question instanceof Ask.Commit || question instanceof Ask.Respond;
+  }
+
   @Override
   public boolean isOver() {
     return answered || left;
@@ -58,7 +81,8 @@ final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
   @Override
   public void show(List<Integer> authorities) {
     if (!authorities.isEmpty()) {
-      connection.port.vouch(this, Set.copyOf(authorities));
+      Set<Integer> vouching = Set.copyOf(authorities);
+      connection.port.beat(this, () -> request.vouched(vouching));
     }
   }
 
@@ -67,7 +91,7 @@ final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
     if (isOver()) {
       return false;
     }
-    connection.port.beat(this, news.get());
+    send(news.get());
     return true;
   }
 }

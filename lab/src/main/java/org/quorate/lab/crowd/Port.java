@@ -4,25 +4,16 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.client.member.Answer;
-import org.quorate.client.member.Held;
 import org.quorate.lab.crowd.Counts.Count;
-import org.quorate.net.HandshakeLimit;
-import org.quorate.protocol.line.Beat;
 
-/** A model of a process's public port: the transport's rules for handshakes and for sockets. */
-final class Port {
-
+/** A model of a process's public port: its kernel's queue, its sockets and its requests. */
+abstract sealed class Port permits GatedPort, SeatedPort {
   private static final int MOST_KEPT_FREE = 192;
-  private static final int LARGE = 5_000;
-  private static final int PERIOD = 10;
-  private static final int LONGEST_WAIT = 3_000;
   private static final int LEAST_BACKLOG = 256;
   private static final int BACKLOG_PER_LOOP = 64;
-  private static final int HELLOS_PER_LOOP = 16;
   private static final int ACCEPT_PAUSE = 5;
 
   /** When her kernel first tries again, if the server's has no room. The gaps double. */
@@ -30,37 +21,46 @@ final class Port {
 
   final Processor machine;
   final Processor.Strand loops;
-  final Held held = new Held();
   long shed;
 
-  private final Crowd crowd;
+  final Crowd crowd;
   private final Consumer<HeldCall> handler;
-  private final HandshakeLimit handshakes;
-  private final int limit;
+  final int limit;
   private final Processor.Strand acceptor;
   private final Queue<Connection> backlog = new ArrayDeque<>();
 
   /** Each has the oldest first. */
-  private final LinkedHashSet<Connection> knocking = new LinkedHashSet<>();
-
   private final LinkedHashSet<Connection> idle = new LinkedHashSet<>();
+
   private final LinkedHashSet<Connection> all = new LinkedHashSet<>();
-  private int open;
-  private int onTheirWay;
-  private double credit;
-  private boolean earning;
+  int open;
+
+  /** Accepted, and not yet read. */
+  int onTheirWay;
+
   private boolean accepting;
 
-  Port(Crowd crowd, Processor machine, Consumer<HeldCall> handler, HandshakeLimit handshakes) {
+  Port(Crowd crowd, Processor machine, Consumer<HeldCall> handler) {
     this.crowd = crowd;
     this.machine = machine;
     this.handler = handler;
-    this.handshakes = handshakes;
     limit = crowd.setting.sockets;
     loops = machine.strand(machine.cores);
     acceptor = machine.strand(1);
-    credit = saved();
   }
+
+  abstract boolean mayAccept();
+
+  /** It has read her hello. */
+  abstract void accept(Connection connection);
+
+  /** The connection has closed, perhaps before its handshake. */
+  abstract void forget(Connection connection);
+
+  abstract boolean isStillDialled(Connection connection);
+
+  /** The server has taken this request. */
+  void handled(HeldCall call) {}
 
   boolean isShort() {
     return open >= limit - 2 * keptFree();
@@ -88,8 +88,11 @@ final class Port {
   }
 
   private void knockAgain(Connection connection) {
-    if (connection.awaited == null) {
+    if (!isStillDialled(connection)) {
       all.remove(connection);
+      if (crowd.hasNewDoor()) {
+        connection.voter.lost(connection, false);
+      }
     } else {
       knock(connection);
     }
@@ -100,7 +103,7 @@ final class Port {
       return;
     }
     accepting = true;
-    if (onTheirWay + knocking.size() >= HELLOS_PER_LOOP * machine.cores && isPaced()) {
+    if (!mayAccept()) {
       crowd.time.after(ACCEPT_PAUSE, this::resume);
       return;
     }
@@ -109,7 +112,13 @@ final class Port {
         () -> {
           Connection connection = backlog.remove();
           onTheirWay++;
-          loops.run(Costs.ACCEPT / 2, () -> accept(connection));
+          loops.run(
+              Costs.ACCEPT / 2,
+              () -> {
+                onTheirWay--;
+                connection.accepted = true;
+                accept(connection);
+              });
           resume();
         });
   }
@@ -119,8 +128,20 @@ final class Port {
     acceptNext();
   }
 
-  private boolean isPaced() {
-    return !crowd.has(Variant.ACCEPTS_ALL) && !crowd.has(Variant.PAYS_FOR_EVERY_HANDSHAKE);
+  /** Pays for her handshake, and then runs {@code done}. */
+  void shakeHands(Connection connection, Runnable done) {
+    open++;
+    connection.admitted = true;
+    crowd.counts.add(Count.HANDSHAKES, 1);
+    loops.run(
+        Costs.HANDSHAKE,
+        () -> {
+          done.run();
+          send(() -> connection.voter.connected(connection));
+        });
+    if (open >= limit - keptFree() && !idle.isEmpty()) {
+      cut(idle.getFirst(), true);
+    }
   }
 
   void request(HeldCall call) {
@@ -132,11 +153,7 @@ final class Port {
           if (!connection.closedByServer) {
             connection.serving = call;
             handler.accept(call);
-            if (call.beaten != null) {
-              held.addBeaten(call, call.beaten, crowd.now());
-            } else if (!call.answered) {
-              held.add(call, crowd.now());
-            }
+            handled(call);
           }
         });
   }
@@ -160,6 +177,7 @@ final class Port {
       return;
     }
     call.answered = true;
+    call.freeSeat.run();
     Connection connection = call.connection;
     loops.run(
         Costs.REQUEST / 2,
@@ -174,14 +192,10 @@ final class Port {
         });
   }
 
-  void beat(HeldCall call, Beat beat) {
+  /** Sends her a short message ahead of the answer. */
+  void beat(HeldCall call, Runnable arrival) {
     crowd.counts.add(Count.BEATS, 1);
-    loops.run(Costs.BEAT, () -> send(() -> call.voter().heard(call, beat)));
-  }
-
-  void vouch(HeldCall call, Set<Integer> authorities) {
-    crowd.counts.add(Count.BEATS, 1);
-    loops.run(Costs.BEAT, () -> send(() -> call.voter().vouched(call, authorities)));
+    loops.run(Costs.BEAT, () -> send(() -> call.voter().ifAwaited(call, arrival)));
   }
 
   /** The process ends, and the kernel resets its connections. */
@@ -190,59 +204,7 @@ final class Port {
     List.copyOf(all).forEach(connection -> cut(connection, false));
   }
 
-  private void accept(Connection connection) {
-    onTheirWay--;
-    connection.accepted = true;
-    if (connection.abandoned || crowd.now() - connection.knockedAt > LONGEST_WAIT) {
-      shed(connection);
-      return;
-    }
-    knocking.add(connection);
-    if (knocking.size() > limit - open + Math.min(limit, LARGE) / 16) {
-      shed(knocking.getFirst());
-    }
-    shakeHands();
-  }
-
-  private void shakeHands() {
-    boolean unlimited = crowd.has(Variant.PAYS_FOR_EVERY_HANDSHAKE);
-    while (!knocking.isEmpty()
-        && (unlimited || (credit > 0 && handshakes.takeTurn().getAsBoolean()))) {
-      Connection connection = knocking.removeLast();
-      if (open >= limit) {
-        shed(connection);
-        continue;
-      }
-      credit -= Costs.HANDSHAKE;
-      open++;
-      connection.admitted = true;
-      crowd.counts.add(Count.HANDSHAKES, 1);
-      loops.run(Costs.HANDSHAKE, () -> send(() -> connection.voter.connected(connection)));
-      if (open >= limit - keptFree() && !idle.isEmpty()) {
-        cut(idle.getFirst(), true);
-      }
-    }
-    if (!earning && (credit < saved() / 2 || !knocking.isEmpty())) {
-      earning = true;
-      crowd.time.after(PERIOD, () -> loops.run(0, this::earn));
-    }
-  }
-
-  private void earn() {
-    earning = false;
-    double share = handshakes.share();
-    credit = Math.min(saved(), credit + share * PERIOD * machine.cores * machine.pace());
-    while (!knocking.isEmpty() && crowd.now() - knocking.getFirst().knockedAt > LONGEST_WAIT) {
-      shed(knocking.getFirst());
-    }
-    shakeHands();
-  }
-
-  private double saved() {
-    return PERIOD * 1_000.0 * machine.cores;
-  }
-
-  private void shed(Connection connection) {
+  void shed(Connection connection) {
     crowd.counts.add(Count.SHED, 1);
     shed++;
     cut(connection, false);
@@ -261,7 +223,7 @@ final class Port {
     open -= connection.admitted ? 1 : 0;
     all.remove(connection);
     idle.remove(connection);
-    knocking.remove(connection);
+    forget(connection);
     loops.run(Costs.CLOSE, () -> {});
     lose(connection.serving);
   }
@@ -269,11 +231,12 @@ final class Port {
   private void lose(@Nullable HeldCall call) {
     if (call != null && !call.isOver() && !machine.dead) {
       call.left = true;
+      call.freeSeat.run();
       call.onLeave.run();
     }
   }
 
-  private void send(Runnable arrival) {
+  void send(Runnable arrival) {
     crowd.time.after(crowd.setting.voterDelay + machine.lag, arrival);
   }
 }

@@ -16,21 +16,28 @@ final class ReplicaPort {
 
   ReplicaPort(Crowd crowd) {
     this.crowd = crowd;
-    port =
-        new Port(
-            crowd, new Processor(crowd, crowd.setting.cores), this::serve, HandshakeLimit.SIXTH);
-    tick();
+    Processor machine = new Processor(crowd, crowd.setting.cores);
+    if (crowd.hasNewDoor()) {
+      port = new SeatedPort(crowd, machine, this::serve);
+    } else {
+      GatedPort gated = new GatedPort(crowd, machine, this::serve, HandshakeLimit.SIXTH);
+      port = gated;
+      tick(gated);
+    }
   }
 
-  private void tick() {
-    port.held.tick(crowd.now());
-    crowd.time.after(TICK, () -> port.loops.run(0, this::tick));
+  private void tick(GatedPort gated) {
+    gated.held.tick(crowd.now());
+    crowd.time.after(TICK, () -> gated.loops.run(0, () -> tick(gated)));
   }
 
   private void serve(HeldCall call) {
     Board board = crowd.board;
-    if (call.ask.question instanceof Ask.Post) {
+    if (call.question instanceof Ask.Post) {
       call.news = () -> board.hasQuorum && !call.voter().isSpare() ? Beat.WORKING : STALLED;
+      if (crowd.hasNewDoor()) {
+        call.ack(true);
+      }
       board.post(call, call::answerAndClose);
     } else if (board.counted.get(call.voter().member)) {
       call.answerAndClose(Board.VOTED);

@@ -2,6 +2,10 @@ package org.quorate.lab.crowd;
 
 /** A departure from the product, made in the simulator's own parts. */
 public enum Variant {
+  /** Members and servers follow the rules of the new front door. */
+  NEW_DOOR,
+  /** The same, with a site that has no lights. */
+  NO_LIGHTS,
 
   /** She opens her session as she arrives, and not at review. */
   OPENS_ON_ARRIVAL,
