@@ -3,11 +3,14 @@ package org.quorate.net;
 import io.micrometer.core.instrument.FunctionCounter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.quorate.base.Tasks;
+import org.quorate.base.TokenBucket;
 import org.quorate.net.admission.Seats;
 import org.quorate.net.admission.WaitingLine;
 import org.quorate.net.admission.WaitingLine.Waiter;
@@ -22,6 +25,13 @@ public final class Door {
 
   /** More than can be on their way from the kernel's queue to the line. */
   private static final int SPARE_PLACES = 64;
+
+  /** Sockets from sources with no credit that are read, for each core: more than can be seated. */
+  private static final int UNTRUSTED_PER_SECOND = 200;
+
+  private static final int MOST_PEERS_SOURCES = 4_096;
+
+  private static final int LEAST_SIDE_PLACES = 256;
 
   /** How often a line looks for free seats. */
   private static final Duration LOOK_EVERY = Duration.ofMillis(5);
@@ -86,43 +96,57 @@ public final class Door {
       synchronized (Door.this) {
         line.seats.giveBack(waiter);
         line.trust(source, millis.getAsLong());
+        peersSources.addLast(source);
+        if (peersSources.size() > MOST_PEERS_SOURCES) {
+          peersSources.removeFirst();
+        }
       }
     }
   }
 
   private final WaitingLine<Pass> members;
   private final WaitingLine<Pass> side;
-  private final int sparePlaces;
   private final LongSupplier millis;
   private final BiConsumer<Duration, Runnable> timer;
+  private final TokenBucket untrusted;
+
+  /** Where peers have lately come from. A proxy that names no callers is among them. */
+  private final SequencedSet<Long> peersSources = new LinkedHashSet<>();
+
   private boolean looking;
   private long keptWaiting;
 
-  /** The members' line may fill half of the {@code sockets}. The rest are for those inside. */
-  Door(
-      Seats seats,
-      int cores,
-      int sockets,
-      LongSupplier millis,
-      BiConsumer<Duration, Runnable> timer) {
+  Door(Seats seats, int cores, LongSupplier millis, BiConsumer<Duration, Runnable> timer) {
     this.millis = millis;
     this.timer = timer;
-    members = new WaitingLine<>(seats, Math.ceilDiv(sockets, 2));
-    side = new WaitingLine<>(new Seats(SPARE_SEATS_PER_CORE, cores), Math.max(256, sockets / 16));
-    sparePlaces = Math.min(SPARE_PLACES, sockets / 16);
+    int rate = UNTRUSTED_PER_SECOND * cores;
+    untrusted = new TokenBucket(rate, 1_000_000_000L / rate, () -> millis.getAsLong() * 1_000_000);
+    members = new WaitingLine<>(seats, Sockets.limit() / 2);
+    side = new WaitingLine<>(new Seats(SPARE_SEATS_PER_CORE, cores), LEAST_SIDE_PLACES);
   }
 
   /** For a server that reports its work, so that its seats follow its speed. */
   public static Door forSealer(int cores, LongSupplier millis, Network network) {
     Seats seats = new Seats(SPARE_SEATS_PER_CORE, cores);
-    return new Door(seats, cores, Sockets.limit(), millis, network::after);
+    return new Door(seats, cores, millis, network::after);
   }
 
   /** For a port whose strangers matter less than the process's other work. */
   public static Door plain(int cores, BiConsumer<Duration, Runnable> timer) {
     long start = System.nanoTime();
     LongSupplier millis = () -> (System.nanoTime() - start) / 1_000_000;
-    return new Door(new Seats(SPARE_SEATS_PER_CORE, cores), cores, Sockets.limit(), millis, timer);
+    return new Door(new Seats(SPARE_SEATS_PER_CORE, cores), cores, millis, timer);
+  }
+
+  /**
+   * Whether a socket that has just been accepted is worth reading. To read a hello and keep it in a
+   * line costs a good part of a handshake, so most of a flood is closed unread.
+   */
+  synchronized boolean reads(long source) {
+    if ((members.isTrusted(source) && side.isTrusted(source)) || peersSources.contains(source)) {
+      return true;
+    }
+    return untrusted.trySpend(1);
   }
 
   /** Her turn may be taken before this returns. {@code source} is as in {@link Caller}. */
@@ -200,9 +224,14 @@ public final class Door {
     members.trust(source, millis.getAsLong());
   }
 
-  /** While members fill the line, newcomers are better left in the kernel's queue. */
-  synchronized boolean hasRoom() {
-    return members.room() > sparePlaces;
+  /**
+   * Fits the lines to its port's share of the sockets. The members' may fill half, and the rest are
+   * for those inside. False while members fill it: newcomers are then better left in the kernel.
+   */
+  synchronized boolean hasRoomWithin(int sockets) {
+    members.setPlaces(Math.ceilDiv(sockets, 2));
+    side.setPlaces(Math.max(LEAST_SIDE_PLACES, sockets / 16));
+    return members.room() > Math.min(SPARE_PLACES, sockets / 16);
   }
 
   public synchronized State state() {
