@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.base.NewDoor;
+import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -40,6 +42,18 @@ class DemoSiteTest {
       assertEquals(200, status(http, site, "relay/" + worker.address() + "/checkpoint"));
       assertEquals(502, status(http, site, "relay/" + server + "/nonce"));
       assertEquals(List.of(worker.address(), server), asked);
+    }
+  }
+
+  @Test
+  void underTheNewDoorItGathersAndServesLights(@TempDir Path folder) throws Exception {
+    Manifest manifest = LocalElection.offline(3, 4).members(2).create(folder).folder().manifest();
+    try (var _ = NewDoor.turnedOn();
+        Network nodes = onlyCheckpoints();
+        DemoSite site = DemoSite.start(manifest, nodes, 0);
+        HttpClient http = HttpClient.newHttpClient()) {
+      Eventually.sees("the lights", () -> status(http, site, "lights"), status -> status == 200);
+      assertEquals(manifest.definition().authority(1).servers().getFirst(), asked.getFirst());
     }
   }
 
