@@ -231,7 +231,7 @@ final class SeatedDoor implements FrontDoor {
   }
 
   private UnaryOperator<Response> ticket(int member, long came) {
-    Ticket ticket = Ticket.issue(self.manifest(), self.number(), self.secrets(), member, came);
+    Ticket ticket = hours.ticket(member, came);
     return answer -> answer.withHeader(OpenHeaders.TICKET, OpenHeaders.encode(ticket));
   }
 
