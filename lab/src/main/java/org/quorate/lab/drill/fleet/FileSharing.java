@@ -3,6 +3,7 @@ package org.quorate.lab.drill.fleet;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quorate.base.Json;
+import org.quorate.client.reading.RecordSource;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -156,6 +158,22 @@ final class FileSharing implements AutoCloseable {
       Thread.sleep(POLL);
     }
     throw new IOException(address + " did not serve " + file + "; see that host's output");
+  }
+
+  /** The small files that a load host shows in one folder. */
+  RecordSource folderAt(Host source, Path shown) {
+    return (name, offset) -> {
+      Request request = Request.get("/" + shown.resolve(name));
+      Response reply =
+          network
+              .send(endpoint(source.loadAddress()), request, STATUS_TIMEOUT)
+              .exceptionally(_ -> Response.busy(POLL))
+              .join();
+      if (reply.status() != 200) {
+        throw new IOException(source.name() + " did not serve " + name);
+      }
+      return new ByteArrayInputStream(reply.body(), (int) offset, reply.body().length);
+    };
   }
 
   private Endpoint endpoint(String address) {
