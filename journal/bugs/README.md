@@ -500,7 +500,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1126](B1126.md) | Typing into a form for 31 minutes loses all of it | fixed |
 | [B1127](B1127.md) | Ordinary member lists are refused, or blamed for the wrong cause | fixed |
 | [B1128](B1128.md) | Some of the desk's pages are stale, or lead nowhere | fixed |
-| [B1200](B1200.md) | With no backup that knows of them, a snapshot loses corrections and can print a code twice | open |
+| [B1200](B1200.md) | With no backup that knows of them, a snapshot loses corrections and can print a code twice | fixed |
 | [B1201](B1201.md) | With the board silent, a letter with a replaced code goes to her old address | fixed |
 | [B1202](B1202.md) | One garbled heading in the member list stops every change at the desk | fixed |
 | [B1203](B1203.md) | A release that is unpacked over another runs a mixture of both | fixed |
@@ -521,7 +521,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1246](B1246.md) | A mirror cannot mend its own manifest | fixed |
 | [B1270](B1270.md) | A batch's upload counts against its time-out, so a short burst jams the links between replicas | fixed |
 | [B1271](B1271.md) | Two lying authorities can put enough of a chosen member's shares in escrow | fixed |
-| [B1300](B1300.md) | A board that begins again, with no node that remembers, does not ask the registrar | open |
+| [B1300](B1300.md) | A board that begins again, with no node that remembers, does not ask the registrar | fixed |
 | [B1301](B1301.md) | One liar, or a flood, holds the officer's close for its whole wait | a limit |
 | [B1302](B1302.md) | An old hold, or a slow clock, lets a counter close before the time that its operator signed | fixed |
 | [B1303](B1303.md) | `node INVITATION` waits for ever on a rebuilt machine | fixed |
@@ -562,9 +562,9 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1503](B1503.md) | After a pause, a server can divide by zero as it quotes a wait | fixed |
 | [B1520](B1520.md) | Reloading hastens the tries of a member who waits for her receipt | fixed |
 | [B1521](B1521.md) | `status` blames the count when only the board is off | fixed |
-| [B1540](B1540.md) | With the board, the register and its latest backup all lost, a lost code can still go to a second member | open |
+| [B1540](B1540.md) | With the board, the register and its latest backup all lost, a lost code can still go to a second member | fixed |
 | [B1541](B1541.md) | A refused move leaves her new street with her old state | fixed |
-| [B1542](B1542.md) | A replacement that is logged just after the deadline leaves her no code that can vote | open |
+| [B1542](B1542.md) | A replacement that is logged just after the deadline leaves her no code that can vote | a limit remains |
 | [B1543](B1543.md) | Changes are confirmed though the backup is out of reach | fixed |
 | [B1544](B1544.md) | A backup's disk that hangs blocks every command of the registrar | fixed |
 | [B1545](B1545.md) | After a migration, a member's id says that she has no code, but her first one votes | fixed |
@@ -605,7 +605,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1700](B1700.md) | On a restored board, planning a long list stops every other command | fixed |
 | [B1701](B1701.md) | A late member whom an old copy lacks cannot be revoked | fixed |
 | [B1702](B1702.md) | A replacement that an export makes again never cancels letters | fixed |
-| [B1703](B1703.md) | A restore is refused if a node has the head of a lost amendment, and nobody has the amendment | open |
+| [B1703](B1703.md) | A restore is refused if a node has the head of a lost amendment, and nobody has the amendment | fixed |
 | [B1704](B1704.md) | With the backup out of reach, `lookup` and `waiting` fail, and the desk blames the board | fixed |
 | [B1705](B1705.md) | With two registrars, a member whom only one file's migration renamed cannot be revoked | fixed |
 | [B1706](B1706.md) | With two registrars, a list of revocations that withdraws an addition is refused whole | fixed |
@@ -636,4 +636,33 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1791](B1791.md) | A second export keeps a spare that the log has given to another, and a revoked code votes | fixed |
 | [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
+| [B2000](B2000.md) | The copy of the secret that the manual asked for gives every member's code | fixed |
+| [B2040](B2040.md) | The desk deletes the only copy of codes that were never sent | fixed |
+| [B2041](B2041.md) | Reminders go to members with no code, and a second one goes to nobody | fixed |
+| [B2042](B2042.md) | The desk's log is untrue | fixed |
+| [B2043](B2043.md) | A late member breaks the page of codes | fixed |
+| [B2044](B2044.md) | Another mark in her name gets one person two codes | fixed |
+| [B2045](B2045.md) | The organiser's pages miss what has changed since the codes were made | fixed |
+| [B2046](B2046.md) | Behind a proxy that ends TLS, the desk refuses every form | fixed |
+| [B2047](B2047.md) | The desk cannot start while the portal is down, and a second tab spoils a sign-in | fixed |
+| [B2048](B2048.md) | The portal takes another client's token, and fails with usual providers | fixed |
+| [B2049](B2049.md) | One name's tries count for another | fixed |
+| [B2070](B2070.md) | The sender's full mailbox or spent quota changes an address unannounced, or revokes a code | fixed |
+| [B2071](B2071.md) | A fault in the sender's domain is blamed on every member | fixed |
+| [B2072](B2072.md) | A TLS port given as smtp:// hangs in silence | fixed |
+| [B2073](B2073.md) | The result claims secrecy, and shows a vote | fixed |
+| [B2074](B2074.md) | A printed page of the result does not say whose figures it holds | fixed |
+| [B2075](B2075.md) | A healthy board pages its operator at usual scrape intervals | fixed |
+| [B2076](B2076.md) | The monitor trips a host's rate limit, and reports a changed page | fixed |
+| [B2077](B2077.md) | `election new --like` fails for a run-off in one region | fixed |
+| [B2078](B2078.md) | The count sheet refuses a title row and `sep=` | fixed |
+| [B2090](B2090.md) | A member who has voted is shown an empty ballot | fixed |
+| [B2091](B2091.md) | Back online, she waits out a gap and misses the deadline | fixed |
+| [B2092](B2092.md) | Another link drops a ballot that is being cast | fixed |
+| [B2093](B2093.md) | Continue takes away a test's key, and an honest device fails | fixed |
+| [B2094](B2094.md) | Two seconds offline at Cast fail an honest device | fixed |
+| [B2095](B2095.md) | With three of seven authorities down, she is told that no ballot can be cast | fixed |
+| [B2096](B2096.md) | The idle lock ends a wait for the servers | fixed |
+| [B2097](B2097.md) | Leave and a change of language lose her place | fixed |
+| [B2098](B2098.md) | Five of the page's messages mislead | fixed |
 | [B2120](B2120.md) | Sites that freeze in turn hold up every other site's members | fixed |

@@ -13,7 +13,7 @@ import { areOpened } from "../src/client/opened-sums.ts";
 import { fetchPaper, readPaper } from "../src/client/paper.ts";
 import { PublicRecord } from "../src/client/record.ts";
 import { fetchMirroredEnding } from "../src/client/result.ts";
-import { at, concat, Invalid, utf8 } from "../src/protocol/bytes.ts";
+import { at, concat, Invalid, times, utf8 } from "../src/protocol/bytes.ts";
 import { decryptDisclosure, encryptDisclosure } from "../src/protocol/disclosure-key.ts";
 import { markOfBallot, openMark } from "../src/protocol/escrow/mark.ts";
 import { decodeScalar, sign } from "../src/protocol/group.ts";
@@ -229,7 +229,10 @@ test("the status page decides nothing without signed paper counts, and with them
   assert.match(`${paper}`, /^1. Accounts. Yes: 12 /);
   assert.doesNotMatch(`${paper}`, /Isles/);
   await page.getByText("The quorum of 10 ballots was met").waitFor();
-  assert.match(`${total}`, /Spoilt on paper: 1\. .* Only some sections were asked this/);
+  assert.match(
+    `${total}`,
+    /Spoilt on paper: 1 \(votes, by weight\)\. .* Only some sections were asked this/,
+  );
   await page.getByText("What follows is about the online figures alone").waitFor();
   await scan(page, "paper-result");
 
@@ -246,5 +249,49 @@ test("the status page decides nothing without signed paper counts, and with them
     await Promise.all([page.waitForResponse("**/record/paper"), page.reload()]);
     await page.getByText("the result is out").waitFor();
     assert.equal(await signed.innerText(), recount);
+  }
+});
+
+test("the receipt page says that the result covers a ballot once the paper counts are signed, and not in red", async (t) => {
+  const folder = mkdtempSync(join(tmpdir(), "quorate-paper-"));
+  t.after(() => rmSync(folder, { recursive: true }));
+  await quorate("site", "--election", `${frozen}/record`, "--out", folder);
+  await bundleInto(folder);
+  cpSync(`${frozen}/record`, `${folder}/record`, { recursive: true });
+  const [{ address, close }, browser] = [await serve(folder), await launch()];
+  t.after(() => Promise.all([close(), browser.close()]));
+  const page = await newDevice(browser);
+  await page.route("https://**", (route) => route.abort());
+  await page.goto(`${address}receipt.html`);
+  await quorate("mirror", `${frozen}/record`, "--out", `${folder}/mirror`);
+  const record = new PublicRecord(manifest, async ({ path }) => ({
+    status: 200,
+    body: readFileSync(`${folder}/mirror${path}`),
+  }));
+  const found = await Promise.all(times(manifest.members, (i) => record.ballotInMirror(i)));
+  const { proof } = found.find(Boolean) ?? assert.fail("the record has no ballot");
+  await page.getByLabel("Or paste the receipt").fill(proof);
+  const verdict = page.getByText(/part of the count|the published result covers it/);
+  const check = async () => {
+    await page.getByRole("button", { name: "Check the receipt" }).click();
+    return verdict.innerText();
+  };
+  rmSync(`${folder}/record/paper`);
+  assert.match(await check(), /part of the count/);
+  writeFileSync(`${folder}/record/paper`, sample("paper_counts"));
+  assert.match(await check(), /the published result covers it/);
+
+  // As `useColour` does for an election whose colour is red.
+  await page.evaluate(`document.documentElement.classList.add("coloured");
+    for (const shade of ["dark", "pale", "light", "deep"])
+      document.documentElement.style.setProperty("--own-" + shade, "#cc0000");
+    document.querySelector("main").insertAdjacentElement("beforeend", document.createElement("div")).className = "mark tick"`);
+  for (const colorScheme of ["light", "dark"] as const) {
+    await page.emulateMedia({ colorScheme });
+    for (const good of [verdict, page.locator(".tick")]) {
+      const colour = await good.evaluate((it) => getComputedStyle(it).backgroundColor);
+      const [red = 0, green = 0] = (colour.match(/\d+/g) ?? []).map(Number);
+      assert.ok(green > red, colour);
+    }
   }
 });

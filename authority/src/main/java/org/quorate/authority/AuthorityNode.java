@@ -21,6 +21,7 @@ import org.quorate.authority.counting.Arrears;
 import org.quorate.authority.counting.Counter;
 import org.quorate.authority.counting.CounterFiles;
 import org.quorate.authority.counting.Dispatcher;
+import org.quorate.authority.counting.JournalRoutes;
 import org.quorate.authority.counting.LocalCounting;
 import org.quorate.authority.counting.Shard;
 import org.quorate.authority.counting.ShardWatch;
@@ -64,6 +65,7 @@ import org.quorate.net.Sockets;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.escrow.sums.CountSize;
+import org.quorate.protocol.journal.JournalRequest;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.tlog.Hash;
@@ -383,6 +385,7 @@ public final class AuthorityNode implements AutoCloseable {
       Counter counter = own(newCounter(counterFiles, metrics, casting));
       counter.addTo(routes, metrics, around);
       new RestoredRounds(self.manifest(), data).addTo(routes);
+      own(new JournalRoutes(self, counterFiles)).addTo(routes);
       hours.counterFound(counter.countedDeadline().deadline());
       counter.start();
       counting = () -> counter.status().health();
@@ -403,7 +406,8 @@ public final class AuthorityNode implements AutoCloseable {
     int longest = Math.max(CastingRequest.maxBytes(parameters), parameters.maxBallotBytes());
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
-            .withKnownPeers(nodeKeys());
+            .withKnownPeers(nodeKeys())
+            .takingBodiesAt(JournalRequest.PATH, elsewhere == null ? JournalRequest.MAX_BYTES : 0);
     own(
         network.listen(
             casting == null ? options : casting.guard(options),
@@ -512,7 +516,7 @@ public final class AuthorityNode implements AutoCloseable {
     HeadTracker heads = newTracker();
     LocalCounting local = newCounting();
     metrics.gauge(
-        "quorate.counter.vouched", "Ballots that its own replica had verified", local::skipped);
+        "quorate.tally.vouched", "Ballots that its own replica had verified", local::skipped);
     if (casting == null) {
       // A counter that is behind has not reached the close entry, and needs the servers most.
       repeat(CHORES_EVERY, new CloseWatch(self, network, hours)::poll);

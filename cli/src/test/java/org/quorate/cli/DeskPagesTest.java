@@ -87,6 +87,9 @@ class DeskPagesTest extends ServedDeskFixture {
     assertHolds("nothing was changed", olive.post("/approve"));
     assertHolds("bo@example.org", roll(0, 1, "lookup", "02"));
     carl.get("/member?id=03");
+    assertHolds("nothing was changed", carl.post("/new-code"));
+    takesNoticesAnyway = true;
+    carl.get("/member?id=03");
     assertHolds("may not have gone out", carl.post("/new-code"));
     deferring = false;
     olive.get("/approvals");
@@ -125,7 +128,7 @@ class DeskPagesTest extends ServedDeskFixture {
         Files.writeString(dir.resolve("new.csv"), "member_id,email\n05,ed@example.net\n"));
     assertHolds("<td>Correct the details<td>05<td>Done", olive.get("/log"));
     await(olive, "/overview", "<td>3<td>5<td>");
-    assertHolds("<td>carl<td>Approve<td>02<td>Failed", olive.get("/log?q=02"));
+    assertHolds("<td>carl<td>Approve a correction<td>02<td>Failed", olive.get("/log?q=02"));
     assertFalse(
         Files.readString(secret(1), ISO_8859_1)
             .contains(HexFormat.of().formatHex(credential(adas).secret())));

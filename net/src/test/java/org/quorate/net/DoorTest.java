@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,13 +31,14 @@ class DoorTest {
   private static final Duration PATIENT = Duration.ofSeconds(50);
   private static final Request GET = Request.get("/");
   private static final int LOAN = 100;
+  private static final int SOCKETS = 128;
 
   private final TlsIdentity identity = TlsIdentity.generate();
   private final TlsIdentity friend = TlsIdentity.generate();
   private final HttpNetwork server = HttpNetwork.node(identity, 2);
   private final HttpNetwork client = HttpNetwork.client(1);
   private final AtomicLong millis = new AtomicLong();
-  private final Door door = new Door(new Seats(2, 1), 1, 128, millis::get, server::after);
+  private final Door door = new Door(new Seats(2, 1), 1, millis::get, server::after);
   private final List<Socket> sockets = new ArrayList<>();
   private final ListenOptions options =
       ListenOptions.open("127.0.0.1:0", identity, 1000).withKnownPeers(Set.of(friend.pin()));
@@ -53,7 +56,7 @@ class DoorTest {
   }
 
   private int listen(ListenOptions how) {
-    return server.listen(how, routes, new ConnectionLimit(1_000)).port();
+    return server.listen(how, routes, new ConnectionLimit(SOCKETS)).port();
   }
 
   private CompletableFuture<Response> ask(Network from, Entrance entrance) {
@@ -185,7 +188,7 @@ class DoorTest {
 
   @Test
   void aFloodThatFillsTheLineMakesWayForAMember() throws Exception {
-    while (door.state().given() < 16) {
+    while (door.state().given() < 4) {
       assertTrue(RawHello.isAnswered(hello("a.example", "127.0.4.1")));
       endLoans();
     }
@@ -198,15 +201,35 @@ class DoorTest {
     assertFalse(RawHello.isAnswered(newest));
     seats.forEach(Runnable::run);
     assertEquals(200, hers.join().status());
-    assertEquals(18, door.state().given());
+    assertEquals(6, door.state().given());
+  }
+
+  @Test
+  void mostOfAFloodIsClosedUnreadButNothingFromAPeersAddress() throws Exception {
+    try (HttpNetwork peer = HttpNetwork.node(friend, 1)) {
+      ask(peer, Entrance.SIDE).join();
+    }
+    for (String from : List.of("127.0.4.1", "127.0.0.1")) {
+      for (int i = 0; i < 4; i++) {
+        assertTrue(RawHello.isAnswered(hello("a.example", from)));
+        endLoans();
+      }
+    }
+    long flood = SourceNetwork.of(InetAddress.ofLiteral("127.0.4.1"));
+    assertEquals(200, IntStream.range(0, 1_000).filter(_ -> door.reads(flood)).count());
+    sockets.add(RawHello.send(RawHello.bytes("a.example"), "127.0.4.1", port));
+    assertFalse(RawHello.isAnswered(sockets.getLast()));
+    assertTrue(RawHello.isAnswered(hello("a.example", "127.0.0.1")));
+    assertTrue(RawHello.isAnswered(hello("a.example", "127.0.4.2")));
   }
 
   @Test
   void whileMembersFillTheLineTheRestWaitInTheKernelAndNoneIsRefused() throws Exception {
     List<Runnable> seats = shut();
-    while (door.hasRoom()) {
+    while (door.hasRoomWithin(SOCKETS)) {
       hello("a.example", "127.0.4." + (sockets.size() + 1));
     }
+    assertEquals(WaitingLine.LONGEST, door.state().waitMs());
     byte[] hello = RawHello.bytes("a.example");
     for (int i = 0; i < 7; i++) {
       sockets.add(RawHello.send(hello, "127.0.5." + (i + 1), port));

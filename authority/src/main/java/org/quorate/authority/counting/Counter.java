@@ -191,6 +191,10 @@ public final class Counter implements AutoCloseable {
 
   public void addTo(Routes routes, Metrics metrics, Supplier<Health> healthChecks) {
     later.addTo(routes);
+    if (clock.instant().isBefore(self.definition().opens())) {
+      counterFiles.orHalt(counterFiles.notYet()::votingIsYetToOpen);
+    }
+    memory.head().ifPresent(counterFiles::noteHead);
     routes.get("/status", _ -> Response.json(status().and(healthChecks.get())).now());
     routes.get("/result", _ -> result().now());
     routes.get("/checkpoint", _ -> headOr(Response.busy(POLL, NO_HEAD)).now());
@@ -199,10 +203,10 @@ public final class Counter implements AutoCloseable {
     routes.get(ClosingState.PATH, _ -> Response.json(closingState()).now());
     routes.post(ClosingState.CONFIRM, opener.consent()::give);
     routes.get("/evidence", _ -> savedEvidence().now());
-    metrics.gauge("quorate.counter.entries", "Log entries verified", () -> status.size());
-    metrics.gauge("quorate.counter.ballots", "Ballots verified", () -> status.ballots());
+    metrics.gauge("quorate.tally.entries", "Log entries verified", () -> status.size());
+    metrics.gauge("quorate.tally.ballots", "Ballots verified", () -> status.ballots());
     metrics.gauge(
-        "quorate.counter.lag",
+        "quorate.tally.lag",
         "Certified entries not verified yet",
         () -> heads.latest().map(CertifiedLog::size).orElse(0L) - status.size());
     metrics.gauge(
@@ -210,11 +214,9 @@ public final class Counter implements AutoCloseable {
         "How long the grace period has been over with no close in the log",
         this::secondsOverdue);
     metrics.gauge(
-        "quorate.counter.opened", "1 once the opening is logged", () -> status.opened() ? 1 : 0);
+        "quorate.tally.opened", "1 once the opening is logged", () -> status.opened() ? 1 : 0);
     metrics.gauge(
-        "quorate.counter.halted",
-        "1 after a fork or an invalid log",
-        () -> haltedBy != null ? 1 : 0);
+        "quorate.tally.halted", "1 after a fork or an invalid log", () -> haltedBy != null ? 1 : 0);
   }
 
   /** By its saved count, until the board has answered. */
@@ -361,6 +363,7 @@ public final class Counter implements AutoCloseable {
       checkpointScrubs.done();
     }
     CertifiedLog log = countRound();
+    counterFiles.noteHead(log.head());
     addUncountedLeaves(log);
     counterFiles.orHalt(() -> memory.raise(log.head()));
     lastEntries.keep(ledger, log);

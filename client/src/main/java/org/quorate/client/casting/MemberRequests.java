@@ -29,6 +29,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.escrow.MarkedSession;
 import org.quorate.protocol.line.CastAck;
+import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
@@ -191,7 +192,9 @@ final class MemberRequests {
           ? completedFuture(Reply.of(new Answer.OutOfHours(isEarly)))
           : judged(request, response).thenApply(Reply::of);
     }
-    boolean noBallot = request.looksUp && "1".equals(response.headers().get(OpenHeaders.LOOKED_UP));
+    boolean noBallot =
+        request.looksUp
+            && Greeting.NO_BALLOT.equals(response.headers().get(Greeting.LOOK_UP_HEADER));
     CompletableFuture<Answer> answer = exchange.read().apply(response.body());
     if (request.question instanceof Ask.Hello) {
       return answer.thenCompose(

@@ -49,11 +49,11 @@ public final class WaitingLine<T> {
   }
 
   public final Seats seats;
-  private final int places;
   private final Sources<T> sources = new Sources<>();
   private final SequencedSet<Waiter<T>> all = new LinkedHashSet<>();
   private final SequencedSet<Waiter<T>> hurried = new LinkedHashSet<>();
   private final RecentCount pace = new RecentCount();
+  private int places;
   private long joined;
   private long given;
   private long formedAt;
@@ -63,6 +63,11 @@ public final class WaitingLine<T> {
   public WaitingLine(Seats seats, int places) {
     this.seats = seats;
     this.places = places;
+  }
+
+  /** It takes effect at the next {@link #trim}. */
+  public void setPlaces(int count) {
+    places = count;
   }
 
   /** {@code source} stands for the network that she comes from. */
@@ -106,7 +111,7 @@ public final class WaitingLine<T> {
   public @Nullable Waiter<T> next(long now) {
     Waiter<T> next = all.isEmpty() || !seats.isOneFree(now) ? null : choose();
     if (next != null) {
-      boolean trusted = sources.isTrusted(next);
+      boolean trusted = sources.isTrusted(next.source);
       seats.lend(next, trusted);
       if (trusted) {
         pace.add(now);
@@ -129,7 +134,7 @@ public final class WaitingLine<T> {
             && given - untrustedAt >= UNTRUSTED_EVERY)) {
       return untrusted;
     }
-    while (!hurried.isEmpty() && !sources.isTrusted(hurried.getFirst())) {
+    while (!hurried.isEmpty() && !sources.isTrusted(hurried.getFirst().source)) {
       hurried.removeFirst();
     }
     boolean hurries = mayHurry && !hurried.isEmpty();
@@ -140,6 +145,10 @@ public final class WaitingLine<T> {
   /** A caller from this source has proved to be a member, or a peer. */
   public void trust(long source, long now) {
     sources.creditMember(source, now);
+  }
+
+  public boolean isTrusted(long source) {
+    return sources.isTrusted(source);
   }
 
   public int size() {

@@ -11,12 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.IntConsumer;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.quorate.base.PendingFile;
 import org.quorate.base.SecretDraft;
 import org.quorate.election.Progress;
-import org.quorate.election.SafeText;
 import org.quorate.organiser.mail.MailMerge.Use;
 import org.quorate.organiser.members.Member;
 import org.quorate.organiser.members.PostalColumns;
@@ -63,14 +61,14 @@ public final class Letters {
     return write(merge, everyone, addressLines, folder, progress, _ -> {});
   }
 
-  /** The same, and {@code onLetter} takes the roll index of each letter's code. */
+  /** The same, and {@code onLetter} takes each letter's code, in the files' order. */
   public static String write(
       MailMerge merge,
       boolean everyone,
       List<String> addressLines,
       Path folder,
       Progress progress,
-      IntConsumer onLetter)
+      Consumer<SentCodes.Code> onLetter)
       throws IOException {
     if (Files.exists(folder)) {
       throw new FileAlreadyExistsException(folder.toString());
@@ -93,7 +91,7 @@ public final class Letters {
             }
             if (isDue(member, everyone) && !letters.leftOut.add(member, use)) {
               letters.add(member);
-              onLetter.accept(merge.index(member));
+              onLetter.accept(merge.sentCode(member));
             }
           });
       letters.flush();
@@ -104,6 +102,11 @@ public final class Letters {
       letters.deleteDraft();
     }
     return letters.report();
+  }
+
+  /** The name of the file that has the letter after this many. */
+  public static String fileOf(int letter) {
+    return String.format(Locale.ROOT, "letters-%04d.html", letter / LETTERS_IN_A_FILE + 1);
   }
 
   private static boolean isDue(Member member, boolean everyone) {
@@ -156,11 +159,9 @@ public final class Letters {
   private void flush() throws IOException {
     if (!waiting.isEmpty()) {
       String html =
-          head(merge.messages) + waiting.parallelStream().map(this::page).collect(joining());
-      SecretDraft.create(
-          draft.resolve(
-              String.format(Locale.ROOT, "letters-%04d.html", written / LETTERS_IN_A_FILE + 1)),
-          html.getBytes(UTF_8));
+          LetterPage.head(merge.messages)
+              + waiting.parallelStream().map(this::page).collect(joining());
+      SecretDraft.create(draft.resolve(fileOf(written)), html.getBytes(UTF_8));
       written += waiting.size();
       waiting.clear();
     }
@@ -168,7 +169,7 @@ public final class Letters {
 
   private String page(Member member) {
     String name = MailMerge.name(member);
-    return page(
+    return LetterPage.of(
             merge.words(member),
             name.isEmpty() ? member.id() : name,
             postal.of(member),
@@ -186,48 +187,5 @@ public final class Letters {
         merge.words(member).language(),
         parameters.band(hers.member()),
         EnvelopeCode.of(merge.manifest, hers, EnvelopeCode.Rule.LASTING));
-  }
-
-  /** What a file of letters begins with. */
-  static String head(Messages messages) throws IOException {
-    return Template.resource("letters.html")
-        .replace("</style>", messages.about(messages.usual().language()).printStyle() + "</style>");
-  }
-
-  static String page(MessageText words, String name, List<String> lines, String link) {
-    String address = Stream.concat(Stream.of(name), lines.stream()).collect(joining("\n"));
-    if (ReadingOrder.hasRightToLeft(address)) {
-      address = ReadingOrder.kept(address);
-    }
-    // The square follows her code, so that a long description cannot push it onto another sheet.
-    String body = words.body();
-    String code = link.substring(link.indexOf('#') + 1);
-    int end = body.indexOf("\n\n", body.lastIndexOf(code));
-    int cut = end < 0 ? body.length() : end;
-    return """
-        <section lang="%s">
-        <div class="logo"></div><address dir="auto">%s</address>
-        <h1 dir="auto">%s</h1>
-        %s%s
-        %s
-        </section>
-        """
-        .formatted(
-            words.language().toLanguageTag(),
-            SafeText.html(MessageText.printable(address)),
-            SafeText.html(words.subject()),
-            paragraphs(body.substring(0, cut), code),
-            QrCode.svg(link),
-            paragraphs(body.substring(cut), code));
-  }
-
-  /** Among right-to-left words a code stays on one line, since its halves would lie far apart. */
-  private static String paragraphs(String text, String code) {
-    String marked = ReadingOrder.MARK + SafeText.html(code);
-    return Stream.of(text.split("\n\n"))
-        .filter(paragraph -> !paragraph.isBlank())
-        .map(paragraph -> "<p dir=\"auto\">" + SafeText.html(paragraph.stripTrailing()) + "</p>\n")
-        .map(html -> html.replace(marked, "<span>" + marked + "</span>"))
-        .collect(joining());
   }
 }

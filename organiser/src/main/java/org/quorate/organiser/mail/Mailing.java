@@ -114,8 +114,14 @@ public final class Mailing {
               FailureList.read(failures), log.hasAnySent(), merge.kind() == Messages.Kind.REMINDER);
       MessageKeys keys = new MessageKeys(merge, settings.round(), log);
       long[] due = {0};
+      log.noteElection(merge.manifest.idHex());
       merge.forEach(
-          "Counting the messages", progress, member -> due[0] += isDue(member, keys) ? 1 : 0);
+          "Counting the messages",
+          progress,
+          member -> {
+            due[0] += isDue(member, keys) ? 1 : 0;
+            keys.noteIfSentByEarlierRelease(member);
+          });
       if (due[0] > 0) {
         SmtpConnection first = connections.take();
         first.connect();
@@ -125,6 +131,9 @@ public final class Mailing {
             Forecast.of(
                 due[0], settings.perSecond(), Instant.now(), merge.state(), merge.definition()));
       }
+      if (merge.kind() == Messages.Kind.CODE && merge.hasEveryCode()) {
+        log.noteFact(SentCodes.EVERYONE);
+      }
       if (settings.resend() == Resend.ALL) {
         merge.forEach("", Progress.NONE, member -> log.forget(keys.of(member)));
       }
@@ -133,6 +142,9 @@ public final class Mailing {
         new Run(log, keys, connections, senders, report, task, say).sendAll();
       }
       pace.whyStopped().ifPresent(report::stopped);
+      if (merge.kind() == Messages.Kind.REMINDER && !merge.isRestricted() && report.endsARound()) {
+        log.noteFact(SentCodes.ROUND + settings.round());
+      }
       return report;
     }
   }
@@ -304,7 +316,7 @@ public final class Mailing {
         return;
       }
       if (attempt.ending() == Ending.SENT) {
-        log.noteEnd(key, State.SENT, whose);
+        keys.noteSent(member);
       } else if (attempt.ending() != Ending.UNKNOWN) {
         log.noteEnd(key, job.before == State.UNKNOWN ? State.UNKNOWN : State.FAILED, whose);
       }
@@ -314,7 +326,7 @@ public final class Mailing {
     /** One at a time, so that no connection starts another message while the run is stopping. */
     private synchronized void settle(Job job, Attempt attempt) {
       if (attempt.ending() == Ending.DEFERRED) {
-        if (!attempt.isAboutRecipient()) {
+        if (!attempt.cause().isRecipient()) {
           if (job.before == State.FAILED || job.deferral != null) {
             deferralInRound = attempt;
             keepPatience(pace.noteDeferral(), attempt.reason());
@@ -322,7 +334,7 @@ public final class Mailing {
             waitForServer(attempt.reason());
           }
         }
-        if (!attempt.isAboutRecipient() || ++job.attempts < ATTEMPTS) {
+        if (!attempt.cause().isRecipient() || ++job.attempts < ATTEMPTS) {
           job.deferral = attempt;
           later.add(job);
           return;

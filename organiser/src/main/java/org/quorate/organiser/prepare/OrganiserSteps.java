@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.organiser.electionfile.DefinitionSummary;
 import org.quorate.organiser.electionfile.ElectionFile;
+import org.quorate.organiser.mail.CodeDeliveries;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.organiser.members.Banding;
 import org.quorate.organiser.members.Census;
 import org.quorate.organiser.members.MemberList;
@@ -56,6 +58,13 @@ public final class OrganiserSteps implements AutoCloseable {
     PUBLISH_RESULT
   }
 
+  /** Whose letters to make. Each is the key of its words. */
+  public enum LettersFor {
+    THOSE_WITHOUT_EMAIL,
+    THOSE_NOT_SENT,
+    ALL_MEMBERS
+  }
+
   /**
    * What only the person who starts the desk can set.
    *
@@ -81,7 +90,7 @@ public final class OrganiserSteps implements AutoCloseable {
   public final OfficeFolder folder;
   public final Settings settings;
   private final HelpDeskOpener opener;
-  private volatile @Nullable HelpDesk helpDesk;
+  private volatile @Nullable CodeRecords records;
   private volatile @Nullable LetterSources letters;
   private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
   private volatile String previewed = "";
@@ -198,8 +207,14 @@ public final class OrganiserSteps implements AutoCloseable {
         });
   }
 
-  /** {@code address} has the headings of the postal address, or none for the usual ones. */
-  public synchronized DeskJob makePreview(List<String> address) throws IOException {
+  /**
+   * Writes the ballot, the mails and the letters as members will see them.
+   *
+   * @param address the headings of the postal address, or none for the usual ones
+   * @param deadline the one in force, once the codes are out
+   */
+  public synchronized DeskJob makePreview(List<String> address, Optional<Instant> deadline)
+      throws IOException {
     requireSoundFile();
     var preview =
         new PreviewFolder(
@@ -213,17 +228,21 @@ public final class OrganiserSteps implements AutoCloseable {
     return start(
         Step.MAKE_PREVIEW,
         _ -> {
-          previewed = folder.text();
-          preview.writeTo(folder.preview);
+          previewed = folder.text() + deadline;
+          if (deadline.isPresent()) {
+            preview.writeTo(folder.preview, deadline.get());
+          } else {
+            preview.writeTo(folder.preview);
+          }
         });
   }
 
-  /** Whether this run of the desk has made a preview since the last edit. */
-  public boolean hasCurrentPreview() throws IOException {
+  /** Whether this run of the desk has made a preview since the last edit or extension. */
+  public boolean hasCurrentPreview(Optional<Instant> deadline) throws IOException {
     return job(Step.MAKE_PREVIEW)
             .filter(job -> job.view().state() == DeskJob.State.DONE)
             .isPresent()
-        && previewed.equals(folder.text());
+        && previewed.equals(folder.text() + deadline);
   }
 
   private void requireSoundFile() throws IOException {
@@ -351,7 +370,7 @@ public final class OrganiserSteps implements AutoCloseable {
         folder,
         settings,
         folder.manifest().orElseThrow(() -> new DeskRefusal(DeskRefusal.Reason.NOT_SET_UP)),
-        helpDesk);
+        records);
   }
 
   public synchronized DeskJob issueCodes() throws IOException {
@@ -367,9 +386,9 @@ public final class OrganiserSteps implements AutoCloseable {
   }
 
   private void openToMembers() throws IOException {
-    if (helpDesk == null && folder.codesAreOut()) {
+    if (records == null && folder.codesAreOut()) {
       signed().writeSiteOnce();
-      helpDesk = opener.open(signed().messages(Kind.CODE));
+      records = new CodeRecords(folder, opener.open(signed().messages(Kind.CODE)));
     }
   }
 
@@ -385,12 +404,12 @@ public final class OrganiserSteps implements AutoCloseable {
     return start(Step.SEND_REMINDERS, job -> signed().sendReminders(perSecond, round, job));
   }
 
-  public DeskJob writeLetters(boolean everyone, List<String> address) {
+  public DeskJob writeLetters(LettersFor whom, List<String> address) {
     return start(
         Step.WRITE_LETTERS,
         job -> {
           letters = null;
-          letters = signed().writeLetters(everyone, address, job);
+          letters = signed().writeLetters(whom, address, job);
         });
   }
 
@@ -400,8 +419,28 @@ public final class OrganiserSteps implements AutoCloseable {
     return made != null && made.areUnchanged(deadline);
   }
 
+  /** Call it once the organiser has been given this whole file of the current letters. */
+  public void noteLettersOpened(String file) throws IOException {
+    LetterSources made = letters;
+    if (made != null) {
+      made.noteOpened(file);
+    }
+  }
+
+  /** Empty until the codes are out. */
+  public Optional<CodeDeliveries> deliveries(VotingState voting) throws IOException {
+    CodeRecords open = records;
+    return open == null ? Optional.empty() : Optional.of(open.deliveries(voting));
+  }
+
+  /** The reminder that comes next, or that was stopped before its end. */
+  public int nextRound() throws IOException {
+    CodeRecords open = records;
+    return open == null ? 1 : open.nextRound();
+  }
+
   public DeskJob deleteCodes() {
-    return start(Step.DELETE_CODES, _ -> signed().deleteCodes());
+    return start(Step.DELETE_CODES, job -> signed().deleteCodes(job));
   }
 
   public DeskJob closeEarly() {

@@ -150,6 +150,15 @@ public record Definition(
 
   /** The same with another packing, since what fits depends on both. */
   public Definition with(int newVersion, Terms newTerms, int newAnswersPerLane) {
+    return with(newVersion, newTerms, newAnswersPerLane, closes);
+  }
+
+  /** For a preview. An extension leaves the signed definition as it is. */
+  public Definition withClose(Instant newClose) {
+    return with(version, terms, answersPerLane, newClose);
+  }
+
+  private Definition with(int newVersion, Terms newTerms, int newAnswersPerLane, Instant newClose) {
     return new Definition(
         title,
         questions,
@@ -157,7 +166,7 @@ public record Definition(
         newAnswersPerLane,
         members,
         opens,
-        closes,
+        newClose,
         zoneName,
         grace,
         salt,
@@ -228,6 +237,12 @@ public record Definition(
   /** Who answers which questions, and with what weight. */
   public Sections sections() {
     return sections(questions, members, terms);
+  }
+
+  /** Figures from fewer ballots of one weight can show how those members voted. */
+  public int fewestHidden() {
+    int onPaper = paperVoting().map(PaperVoting::minimum).orElse(0);
+    return Math.max(2, Math.max(sections().minimum(), onPaper));
   }
 
   private static Sections sections(List<String> questions, int members, Terms terms) {
