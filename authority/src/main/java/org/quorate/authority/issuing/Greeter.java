@@ -32,7 +32,12 @@ record Greeter(
 
   private Response greeting(int member, boolean reading) {
     Ticket ticket =
-        Ticket.issue(self.manifest(), self.number(), self.secrets(), member, arrival(member));
+        Ticket.issue(
+            self.manifest(),
+            self.number(),
+            self.secrets(),
+            member,
+            hours.arrivalOf(member, door.arrival()));
     Response reply =
         Response.ok(new Greeting(ticket, peers.namedTo(self.number()), hours.extension()).encode())
             .withHeader("cache-control", "no-store");
