@@ -151,7 +151,9 @@ class DeskPrepareTest extends ServedDeskFixture {
       relay.start();
       small = new SmallElection(dir, "minimum_turnout = 2");
       PathUtils.deleteDirectory(small.election);
-      start();
+      try (var _ = NewDoor.turnedOn()) {
+        start();
+      }
       DeskVisitor organiser = as("organiser");
       draft(organiser);
       press(organiser, "setup", "coordinate");
@@ -162,9 +164,7 @@ class DeskPrepareTest extends ServedDeskFixture {
         await(organiser, "/prepare/setup", "Codes. <code>" + party.get(2, MINUTES).idHex());
       }
       press(organiser, "setup", "stop");
-      try (var _ = NewDoor.turnedOn()) {
-        assertHolds("4 codes made", press(organiser, "codes", "issue_codes"));
-      }
+      assertHolds("4 codes made", press(organiser, "codes", "issue_codes"));
       Eventually.holds("the desk's lights", () -> Files.exists(dir.resolve("site/lights")));
       // In a zip's directory each name is followed by the next record's "PK".
       organiser.get("/prepare/files/site.zip");
