@@ -21,12 +21,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
+import org.quorate.base.Json;
+import org.quorate.base.Require;
 import org.quorate.base.testing.Eventually;
+import org.quorate.client.health.ReplicaStatus;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.AuthorityKeyring;
@@ -34,8 +38,12 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
+import org.quorate.net.Health;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.protocol.definition.Manifest;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 
@@ -47,6 +55,8 @@ final class SmallElection {
   static final String SITE = "--site=https://vote.example.org/";
 
   private static final Pattern CODE = Pattern.compile("(?<![#\\w-])\\w{5}(-\\w{5}){7}");
+
+  private static final Pattern MEMBERS = Pattern.compile("(?m)^members =");
 
   final Path dir;
   final Path election;
@@ -81,14 +91,16 @@ final class SmallElection {
             version = 1
             title = "Small"
             questions = ["Agreed?"]
-            members = 5
             time_zone = "UTC"
             opens = "%s"
             closes = "%s"
             officer_card = "officer.card"
             %s
             """
-                .formatted(inMinutes(-1), inMinutes(60), settings));
+                .formatted(
+                    inMinutes(-1),
+                    inMinutes(60),
+                    MEMBERS.matcher(settings).find() ? settings : "members = 5\n" + settings));
     for (String name : List.of("a1", "a2", "a3", "r1", "r2", "r3", "r4")) {
       String role = name.startsWith("a") ? "authority" : "replica";
       newKeys(role, name);
@@ -145,20 +157,32 @@ final class SmallElection {
     command(0, "election", "assemble");
   }
 
-  /** And on to running nodes, which wait for a late start. */
+  /** And on to running nodes, which have missed the opening. */
   void signAndStart() throws IOException {
     sign();
     start("a1", "a2", "a3", "r1", "r2", "r3", "r4");
   }
 
-  /** Takes the nodes that are not running, such as {@code replica-4}. */
-  void startLate(String... absent) {
-    for (String replica : List.of("r1", "r2", "r3")) {
-      List<Object> words =
-          new ArrayList<>(List.of("replica", "start-late", keys(replica), "--yes"));
-      Stream.of(absent).forEach(node -> words.add("--without=" + node));
-      command(0, words.toArray());
+  /** Waits until a board that missed its opening has begun its log, which it does by itself. */
+  void startLate() throws IOException {
+    Manifest manifest = ElectionFolder.readManifest(election);
+    try (Network network = HttpNetwork.client(1)) {
+      Eventually.holds(
+          "a quorum of replicas have begun",
+          () ->
+              new BoardQuery(manifest, network)
+                      .ask(Request.get("/status"), SmallElection::begun, 3, Duration.ofSeconds(5))
+                      .size()
+                  >= 3);
     }
+  }
+
+  private static ReplicaStatus begun(Response reply) {
+    ReplicaStatus status = Json.read(reply.body(), ReplicaStatus.class);
+    Require.that(
+        status.votes() && status.serves() && status.state() != Health.State.JOINING,
+        "it still waits");
+    return status;
   }
 
   String id() throws IOException {
@@ -226,7 +250,8 @@ final class SmallElection {
 
   void stop(String... names) throws Exception {
     for (String name : names) {
-      for (AutoCloseable part : running.remove(name)) {
+      for (AutoCloseable part :
+          Objects.requireNonNullElse(running.remove(name), List.<AutoCloseable>of())) {
         part.close();
       }
     }

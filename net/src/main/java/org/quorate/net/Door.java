@@ -113,6 +113,7 @@ public final class Door {
   /** Where peers have lately come from. A proxy that names no callers is among them. */
   private final SequencedSet<Long> peersSources = new LinkedHashSet<>();
 
+  private int sparePlaces;
   private boolean looking;
   private long keptWaiting;
 
@@ -231,7 +232,12 @@ public final class Door {
   synchronized boolean hasRoomWithin(int sockets) {
     members.setPlaces(Math.ceilDiv(sockets, 2));
     side.setPlaces(Math.max(LEAST_SIDE_PLACES, sockets / 16));
-    return members.room() > Math.min(SPARE_PLACES, sockets / 16);
+    sparePlaces = Math.min(SPARE_PLACES, sockets / 16);
+    return hasRoom();
+  }
+
+  private boolean hasRoom() {
+    return members.room() > sparePlaces;
   }
 
   public synchronized State state() {

@@ -1,5 +1,7 @@
 package org.quorate.net;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * interfaces, since a published name is often not a local one.
  *
  * @param peers the only TLS keys that may connect, or null to accept anyone
+ * @param longerBodies the paths that take more than {@code maxBodyBytes}, and how much
  */
 public record ListenOptions(
     String address,
@@ -18,6 +21,7 @@ public record ListenOptions(
     Set<Pin> knownPeers,
     HandshakeLimit handshakes,
     @Nullable String local,
+    Map<String, Integer> longerBodies,
     @Nullable Door door,
     TcpFilters filters) {
   /** The largest body that a known peer may send to a public port. */
@@ -38,6 +42,7 @@ public record ListenOptions(
         Set.of(),
         HandshakeLimit.HALF,
         null,
+        Map.of(),
         null,
         TcpFilters.NONE);
   }
@@ -67,6 +72,7 @@ public record ListenOptions(
         Set.copyOf(pins),
         handshakes,
         local,
+        longerBodies,
         door,
         filters);
   }
@@ -81,6 +87,7 @@ public record ListenOptions(
         knownPeers,
         limit,
         local,
+        longerBodies,
         door,
         filters);
   }
@@ -96,6 +103,7 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         local,
+        longerBodies,
         other,
         filters);
   }
@@ -110,6 +118,7 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         local,
+        longerBodies,
         door,
         others);
   }
@@ -125,6 +134,25 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         local,
+        longerBodies,
+        door,
+        filters);
+  }
+
+  /** Lets requests to this one path have bodies of so many bytes. */
+  public ListenOptions takingBodiesAt(String path, int bytes) {
+    Map<String, Integer> more = new HashMap<>(longerBodies);
+    more.put(path, bytes);
+    return new ListenOptions(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        Map.copyOf(more),
         door,
         filters);
   }
@@ -139,6 +167,7 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         local,
+        longerBodies,
         door,
         filters);
   }
@@ -154,6 +183,7 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         other,
+        longerBodies,
         door,
         filters);
   }

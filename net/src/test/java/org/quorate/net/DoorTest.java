@@ -229,6 +229,7 @@ class DoorTest {
     while (door.hasRoomWithin(SOCKETS)) {
       hello("a.example", "127.0.4." + (sockets.size() + 1));
     }
+    assertEquals(WaitingLine.LONGEST, door.state().waitMs());
     byte[] hello = RawHello.bytes("a.example");
     for (int i = 0; i < 7; i++) {
       sockets.add(RawHello.send(hello, "127.0.5." + (i + 1), port));

@@ -8,7 +8,7 @@ import org.quorate.client.reading.Proven;
 import org.quorate.net.Response;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.entries.Amendment;
-import org.quorate.protocol.line.OpenHeaders;
+import org.quorate.protocol.line.Greeting;
 
 /** Asks the board whether a member's code has voted or been revoked. */
 record EarlierVotes(Authority self, BoardRelay board) {
@@ -22,7 +22,10 @@ record EarlierVotes(Authority self, BoardRelay board) {
 
   private UnaryOperator<Response> outcome(int member, @Nullable Response reply) {
     if (reply != null && reply.status() == 404) {
-      return answer -> answer.withHeader(OpenHeaders.LOOKED_UP, "1");
+      return answer ->
+          answer.status() == 200
+              ? answer.withHeader(Greeting.LOOK_UP_HEADER, Greeting.NO_BALLOT)
+              : answer;
     }
     return reply != null && isProof(member, reply)
         ? _ -> Response.bytes(reply.status() == 200 ? 409 : 403, reply.body()).thenClose()

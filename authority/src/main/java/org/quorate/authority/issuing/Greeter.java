@@ -32,7 +32,7 @@ record Greeter(
 
   private Response greeting(int member, boolean reading) {
     Ticket ticket =
-        Ticket.issue(self.manifest(), self.number(), self.secrets(), member, door.arrival());
+        Ticket.issue(self.manifest(), self.number(), self.secrets(), member, arrival(member));
     Response reply =
         Response.ok(new Greeting(ticket, peers.namedTo(self.number()), hours.extension()).encode())
             .withHeader("cache-control", "no-store");

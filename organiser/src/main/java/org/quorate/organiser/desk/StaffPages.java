@@ -2,13 +2,13 @@ package org.quorate.organiser.desk;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.quorate.organiser.mail.VotingState;
 import org.quorate.protocol.definition.Definition;
 
 /** Lets staff in, and sends each request to its page if her role allows it. */
@@ -28,7 +28,7 @@ final class StaffPages implements WebFront.Pages {
   /** The pages that need the register. */
   record AboutMembers(ClerkPages clerk, OfficerPages officer) {}
 
-  private final BookBackup backup;
+  private final BookJournal journal;
   private final SignIns signIns;
   private final FormSeal seal = new FormSeal();
   private final StaffListPage staffList;
@@ -42,10 +42,10 @@ final class StaffPages implements WebFront.Pages {
   /** Null unless this desk prepares the election too. */
   volatile @Nullable PreparationPages preparation;
 
-  StaffPages(DeskBook book, BookBackup backup, InstantSource clock) {
-    this.backup = backup;
+  StaffPages(DeskBook book, BookJournal journal, InstantSource clock) {
+    this.journal = journal;
     signIns = new SignIns(book, clock);
-    staffList = new StaffListPage(book, backup, new RecentValues<>(Duration.ofMinutes(10), clock));
+    staffList = new StaffListPage(book, journal, new RecentValues<>(Duration.ofMinutes(10), clock));
     posts = new RepeatedPosts(clock);
     typing = new KeptTyping(clock);
   }
@@ -55,10 +55,9 @@ final class StaffPages implements WebFront.Pages {
     return Optional.ofNullable(members).map(open -> open.officer.live().definition());
   }
 
-  /** The one in force. There is none until the codes are out. */
-  Instant deadline() {
-    AboutMembers open = members;
-    return open == null ? Instant.MAX : open.clerk.work().deadline().get();
+  /** What the board last showed. Empty until the codes are out. */
+  Optional<VotingState> voting() {
+    return Optional.ofNullable(members).map(open -> open.clerk.work().voting());
   }
 
   @Override
@@ -184,7 +183,7 @@ final class StaffPages implements WebFront.Pages {
   }
 
   private void signIn(PageCall call) throws IOException {
-    if (!backup.isCompared()) {
+    if (!journal.vouchesFor(call.field("name"))) {
       refuseSignIn(call, 503, "not_compared");
       return;
     }
