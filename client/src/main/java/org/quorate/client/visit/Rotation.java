@@ -47,7 +47,7 @@ final class Rotation {
   }
 
   void putFirst(Integer number) {
-    order.remove(number);
+    order.remove(/* element */ number);
     order.addFirst(number);
   }
 

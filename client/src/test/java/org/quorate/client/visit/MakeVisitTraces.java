@@ -143,8 +143,7 @@ final class MakeVisitTraces {
       for (Peer node : List.of(Peer.server(number, 0), Peer.worker(number, 0))) {
         int from = dice.nextInt(-4_000, 10_000);
         int to = from + dice.nextInt(FAULTS_END - 10_000);
-        NodeConduct fault =
-            dice.nextDouble() < share ? FAULTS.get(dice.nextInt(FAULTS.size())) : WELL;
+        NodeConduct fault = dice.nextDouble() < share ? oneOf(FAULTS, dice) : WELL;
         faults.put(node, (_, time) -> time >= from && time < to ? fault : WELL);
       }
     }
@@ -163,10 +162,13 @@ final class MakeVisitTraces {
       nodes.boardStallsAt = dice.nextInt(10_000);
       nodes.boardReturnsAt = nodes.boardStallsAt + dice.nextInt(20_000);
     }
-    her.site.serves =
-        dice.nextBoolean() ? Serves.LIGHTS : Serves.values()[dice.nextInt(Serves.values().length)];
-    her.site.liarsClaim = Claim.values()[dice.nextInt(Claim.values().length)];
+    her.site.serves = dice.nextBoolean() ? Serves.LIGHTS : oneOf(List.of(Serves.values()), dice);
+    her.site.liarsClaim = oneOf(List.of(Claim.values()), dice);
     her.site.isQuiet = dice.nextBoolean();
     return her;
+  }
+
+  private static <T> T oneOf(List<T> all, SplittableRandom dice) {
+    return all.get(dice.nextInt(all.size()));
   }
 }

@@ -165,7 +165,7 @@ final class PlayedNodes {
         case Ask.Hello _ -> answer(request, 0, greeting(request, ticketTime()));
         case Ask.Open open -> open(request, open);
         case Ask.Fetch fetch ->
-            answer(request, stepTakes, notes(request, fetch.session(), fetch.wanted()::contains));
+            answer(request, stepTakes, notes(request, fetch.wanted()::contains));
         case Ask.Commit _ -> answer(request, stepTakes, new Answer.Committed());
         case Ask.Respond respond ->
             answer(
@@ -224,7 +224,7 @@ final class PlayedNodes {
       answer(
           request,
           stepTakes + (lingers ? 250 : ROUND_TRIP),
-          notes(request, open.session(), j -> !open.without().contains(j)));
+          notes(request, j -> !open.without().contains(j)));
     } else if (visit.awaits(request)) {
       visit.after(100, () -> awaitMasks(request, open));
     }
@@ -234,7 +234,7 @@ final class PlayedNodes {
     return AUTHORITIES.stream().filter(j -> givesMasks(j, visit.time)).count() >= 4;
   }
 
-  private Answer notes(Try request, int session, IntPredicate wanted) {
+  private Answer notes(Try request, IntPredicate wanted) {
     Map<Integer, List<Integer>> reports = new TreeMap<>();
     Set<Integer> liars = new TreeSet<>();
     Set<Integer> unopened = new TreeSet<>();

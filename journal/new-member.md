@@ -1,0 +1,71 @@
+# The member under the new front door
+
+[The specification](../docs/spec/member.md) has her rules. [The front door](front-door.md) and [the lights](lights.md) have the other two parts of the design.
+
+## The problem
+
+The member of 0.6.0 guessed at load from silence. Silence means both "busy" and "dead", so she had places, reserves, siblings, probes, parked sessions and a search, with over twenty time limits.
+Each mended the last. In a collapse at Kestrel's peak a visit still tried 18 connections, and 2.2 million requests went straight to the replicas.
+
+A prototype of 340 lines showed that one rule is enough once lights tell her of load: when all her tries are overdue, she starts one more. It had no helpers, blame, tickets, replicas or liars. This entry is about adding those without growing the old member again.
+
+## How it is built
+
+`client.visit` has no clock, thread or socket. `Task` is the one rule. `SealTask` and `PostTask` say only what she awaits, and whom she asks next. A helper is a try like any other.
+
+Three things run it:
+
+- A played world for one member, with every lie of the lab, lying lights, and a site that withholds, freezes or replays them. It also writes the traces in `testdata/visits`.
+- `quorate crowd SCENARIO --small --with NEW_DOOR`, with the product's line, seats and call. `NO_LIGHTS` takes the lights away. The old door's reports for five scenarios were the same to the byte after the simulator was split for this.
+- The driver in `client.casting`, for the terminal and the drills.
+
+## What the prototype's rule lacked
+
+| rule | why |
+|---|---|
+| Gaps between tries, after the first `t` | A refused connection is overdue at once, so seven dead servers made her spin. The old gaps stay, and outlast a reload |
+| Only a node's *first* word ends other tries | If each step did, three liars could time their answers to end every honest try. They see her mask orders, so they know when |
+| Only the lights on arrival decide her hello | Otherwise a site that fails at the peak sends every reader to the servers within 30 s |
+| A signed deadline in `t` lights is believed | Fetching its proof would cost every visit after an extension a second handshake |
+| A ticket even once she is sealed | She may change her answers after the deadline. Her open brings one, so it costs nothing |
+| She stays at home in the last minute only for a proven wait in that minute's lights | Only then is an honest server sure to admit her late |
+| The search for a node that takes her post | Replicas have no lights. It is quick and wide, since only members who were let in have ballots. Its small first request also replaces the old rule for slow uplinks |
+
+## What the played world and the crowd found
+
+Figures are from `--small`, seed 1, one run each. They are in virtual time, so the machine does not matter.
+
+| found | cause | change, and its gain alone |
+|---|---|---|
+| She stayed at home for ever | The site served three liars' lights and one honest one. An authority with no light called her only if `t` lights did | It calls her unless `t` lights do not |
+| A replayed overload cost her the deadline | Load was added after the cap near the deadline | The cap is on the sum |
+| A liar held each step for a minute in a backlog | Its own line, or no light, was worth twice the whole proven wait | After its first word it has the proven line |
+| `full-burst-10`: 2.15 connections a ballot, and 89% served in fair time | A full line still reported 13 s, so the call ran on and the overflow sat in the kernel | A full line reports 30 s: 1.17 connections, and 99.9% |
+| `burst-3`: 1.20 connections a ballot | In the 2 s before lights show a crowd, each member who had cast made four tries | A second silent sealer waits for the lights: 1.09. In `full-burst-10`, 1.25 became 1.17 |
+| A board stalled for ten minutes drew members to the replicas, with 101 connections each | She gave up a held post after 60 s. Her sealer then had no late post, so its light said that the board was well | An acked post runs on: at most 73 |
+| The p99 after a 20 s stall, with few sockets, was 31 s | What she allowed for load never shrank, so she sat out her kernel's 31 s of resends while the line was empty | She is never allowed more than a newcomer and 2 s: under 30 s |
+| Three sealers that hold posts cost 3.8 s | She started two tries though her sealer had acked, and each holder added a whole receipt's time | Two only after silence, and a half for each holder: under 3 s |
+| Three sealers that hold commits outlasted a review of 5 s | Every step before Cast had 2 s | Only a first word has. The p99 fell from 543 ms to under 400 |
+
+**The second silence has a price.** When three sites fail at once, the hasty member whose first two sealers are both dead waits for the lights. In `far-three-paused` the worst 5 s had a p99 of 2.8 s for the hasty, against 2.1 s without the rule. For all members it was 944 against 937 ms.
+The old door gave 1.0 s and 817 ms there, since it hedges at once. A commit to a dead sealer costs 1.2 s, which is the other part of that gap.
+
+| `burst-3`, 197,000 members | old door | new |
+|---|---|---|
+| Connections a ballot | 7.86 | 1.09 |
+| Handshakes a ballot | 1.56 | 1.09 |
+| Requests to replicas a ballot | 0.48 | 0 |
+| Share of capacity in the backlog; in its worst 5 s | 93%; 79% | 99%; 94% |
+| Served in fair time | 82% | 99.4% |
+
+That run came before the last four changes in the first table.
+
+## What is weaker, or still open
+
+- **With no lights, overload costs more than order.** She allows 3/5 of her wait, but 12 s at most, so that a dead server costs her no more than it did. A line of over 12 s then brings more tries. `full-burst-10` kept 84% of capacity, with 2.4 handshakes a ballot and nobody lost.
+- With no lights, three silent sealers in a row cost 7 s after Cast. After a long outage each costs a gap, so [B1062](bugs/B1062.md) is mended only where there are lights. She also no longer calls a silent server's siblings at once.
+- In an outage she has three requests out, where she had two. To leave a hello would not spare the server its handshake.
+- A page that is asleep or closed for the whole last minute, and had not connected at a peak, has no ticket. She is let in late only by a server that had a line.
+- With no lights, a reader learns of an early close only when she connects.
+- A site that withholds all honest lights but one, in a backlog, gave three liars 49% of the members and not 43%. It could already change the page.
+- On four starved cores with cold JVMs, a drill of 782 ballots had 3.0 connections a visit, against the old door's 2.2. The median wait was 1.6 s against 3.7 s, and the p99 9.5 s for both. Servers that are slow and have no line show no load in their lights. That was one run each, before the changes above.
