@@ -55,6 +55,11 @@ final class DoorHours {
     return attendance.arrival(deadline(), now());
   }
 
+  Ticket ticket(int member, long came) {
+    return Ticket.issue(
+        self.manifest(), self.number(), self.secrets(), member, hours.arrivalOf(member, came));
+  }
+
   /** The answer to every open just now, if there is one. */
   @Nullable Response refusalOfAll() {
     Response closed = hours.closed();
@@ -71,7 +76,7 @@ final class DoorHours {
   @Nullable Response refusal(int member, long came, @Nullable Ticket ticket) {
     long deadline = deadline();
     Response ofAll = refusalOfAll();
-    if (ofAll != null || came < deadline) {
+    if (ofAll != null || hours.arrivalOf(member, came) < deadline) {
       return ofAll;
     }
     return ticket != null && ticket.time() < deadline && ticket.isFor(self.manifest(), member)
