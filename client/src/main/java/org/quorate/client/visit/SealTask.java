@@ -38,7 +38,7 @@ public final class SealTask extends Task {
     SESSION
   }
 
-  private final VotingHours hours;
+  private final KnownHours hours;
   private final Sessions sessions = new Sessions(this);
   private final Set<Integer> sayUnrecognised = new HashSet<>(0);
   private Need need = Need.NOTHING;
@@ -56,7 +56,7 @@ public final class SealTask extends Task {
 
   public SealTask(Surroundings outside, Kept kept, LightView lights) {
     super(outside, kept, lights);
-    hours = new VotingHours(outside, kept, lights);
+    hours = new KnownHours(outside, kept, lights);
   }
 
   /** Two questions are left. */

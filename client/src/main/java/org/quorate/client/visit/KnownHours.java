@@ -14,7 +14,7 @@ import org.quorate.protocol.line.Ticket;
  * on the word of t authorities. Her own clock and the lights' may each be wrong, so she fetches her
  * ticket as soon as either says that it is time.
  */
-final class VotingHours {
+final class KnownHours {
   private final Surroundings outside;
   private final Kept kept;
   private final LightView lights;
@@ -28,7 +28,7 @@ final class VotingHours {
   private boolean hasOpened;
   private boolean seemsClosed;
 
-  VotingHours(Surroundings outside, Kept kept, LightView lights) {
+  KnownHours(Surroundings outside, Kept kept, LightView lights) {
     this.outside = outside;
     this.kept = kept;
     this.lights = lights;

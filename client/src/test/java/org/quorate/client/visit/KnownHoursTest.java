@@ -26,7 +26,7 @@ import org.quorate.client.visit.PlayedSite.Serves;
 
 /** The opening, the deadline, the grace period and the close. */
 @Tag("simulator")
-final class VotingHoursTest {
+final class KnownHoursTest {
   private static final int DEADLINE = 200_000;
 
   private final PlayedVisit her = until(DEADLINE, 1);
