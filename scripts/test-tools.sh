@@ -34,7 +34,7 @@ ensure_faketime() {
 or set FAKETIME_LIBRARY to the path of libfaketime.so.1."
 }
 
-# PostfixTest starts a mail server of its own, which only root can do.
+# PostfixTest starts a mail server of its own, which only root can do. For other users it is skipped.
 ensure_postfix() {
   local packages=(postfix sasl2-bin libsasl2-modules openssl)
   [[ -x /usr/sbin/postfix && -x /usr/sbin/saslpasswd2 ]] &&
@@ -60,7 +60,7 @@ fetch_portal() {
 ensure_tools() {
   case $1 in
     cli) fetch_portal && ensure_deployment_tools && ensure_faketime ;;
-    organiser) ensure_postfix ;;
+    organiser) ((EUID != 0)) || ensure_postfix ;;
     model) ensure_program SPIN spin && ensure_program CC gcc ;;
     web/booth)
       ensure_program CHROMIUM chromium chromium-browser google-chrome

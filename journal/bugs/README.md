@@ -667,5 +667,3 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2098](B2098.md) | Five of the page's messages mislead | fixed |
 | [B2099](B2099.md) | The page's test of the line fails on a busy machine | fixed |
 | [B2120](B2120.md) | Sites that freeze in turn hold up every other site's members | fixed |
-| [B2120](B2120.md) | Sites that freeze in turn hold up every other site's members | fixed |
-| [B2099](B2099.md) | The page's test of the line fails on a busy machine | fixed |

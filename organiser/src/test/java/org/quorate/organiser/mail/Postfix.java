@@ -1,8 +1,8 @@
 package org.quorate.organiser.mail;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -86,7 +86,7 @@ final class Postfix {
     assertTrue(
         Files.isExecutable(Path.of(POSTFIX)) && Files.isExecutable(Path.of(SASLPASSWD)),
         "this test needs Postfix and Cyrus SASL. On Debian: sudo apt-get install postfix sasl2-bin libsasl2-modules");
-    assertEquals("root", System.getProperty("user.name"), "only root can start a Postfix");
+    assumeTrue(System.getProperty("user.name").equals("root"), "only root can start a Postfix");
     this.dir = dir;
     ports = PortBlock.reserve();
     port = URI.create("smtp://" + ports.nextAddress()).getPort();
