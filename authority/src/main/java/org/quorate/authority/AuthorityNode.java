@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.counting.Arrears;
@@ -33,9 +34,11 @@ import org.quorate.authority.issuing.MovingServers;
 import org.quorate.authority.issuing.OwnPortCheck;
 import org.quorate.authority.issuing.SessionTable;
 import org.quorate.authority.issuing.VotingHours;
+import org.quorate.authority.lights.LightSource;
 import org.quorate.base.CpuUse;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
+import org.quorate.base.NewDoor;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.DiskSpace;
@@ -52,7 +55,6 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.SigningRecord;
 import org.quorate.group.Group;
 import org.quorate.net.Endpoint;
-import org.quorate.net.HandshakeLimit;
 import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
@@ -421,12 +423,10 @@ public final class AuthorityNode implements AutoCloseable {
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(nodeKeys())
-            .takingBodiesAt(JournalRequest.PATH, elsewhere == null ? JournalRequest.MAX_BYTES : 0)
-            .withHandshakes(
-                HandshakeLimit.HALF.byTurns(() -> casting == null || casting.takeHandshake()));
+            .takingBodiesAt(JournalRequest.PATH, elsewhere == null ? JournalRequest.MAX_BYTES : 0);
     own(
         network.listen(
-            options,
+            casting == null ? options : casting.guard(options),
             gate.around(
                 relayed.around(routes.observed(metrics, self.manifest().idHex(), health)))));
     return counting;
@@ -471,6 +471,9 @@ public final class AuthorityNode implements AutoCloseable {
                 new Endpoint(network.place(address, self.keys().tls()), self.keys().tls().pin())));
     repeat(Duration.ofMillis(CastingLimits.TICK), casting::tick);
     repeat(CHORES_EVERY, casting::doChores);
+    if (NewDoor.isOn()) {
+      showLight(address, casting, routes);
+    }
     CloseWatch watch = new CloseWatch(self, network, hours);
     watch.addTo(routes);
     repeat(CHORES_EVERY, watch::poll);
@@ -479,6 +482,22 @@ public final class AuthorityNode implements AutoCloseable {
       relayed.follow(watch.followHead());
     }
     return casting;
+  }
+
+  private void showLight(String address, CastingServer casting, Routes routes) {
+    PublicCertificate certificate = config.certificate();
+    var server =
+        new LightSource.Server(
+            address,
+            casting::load,
+            () ->
+                certificate != null
+                    && certificate.coversCastName(network.place(address, self.keys().tls())),
+            casting::keptMembersAtHome);
+    LongSupplier uptime = () -> (System.nanoTime() - startedAt) / 1_000_000;
+    LightSource light = new LightSource(self, server, network, config.clock(), uptime);
+    light.addTo(routes);
+    repeat(LightSource.TICK, light::tick);
   }
 
   private void repeat(Duration every, Runnable task) {

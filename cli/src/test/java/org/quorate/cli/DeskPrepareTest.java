@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
@@ -150,7 +151,9 @@ class DeskPrepareTest extends ServedDeskFixture {
       relay.start();
       small = new SmallElection(dir, "minimum_turnout = 2");
       PathUtils.deleteDirectory(small.election);
-      start();
+      try (var _ = NewDoor.turnedOn()) {
+        start();
+      }
       DeskVisitor organiser = as("organiser");
       draft(organiser);
       press(organiser, "setup", "coordinate");
@@ -162,6 +165,12 @@ class DeskPrepareTest extends ServedDeskFixture {
       }
       press(organiser, "setup", "stop");
       assertHolds("4 codes made", press(organiser, "codes", "issue_codes"));
+      Eventually.holds("the desk's lights", () -> Files.exists(dir.resolve("site/lights")));
+      // In a zip's directory each name is followed by the next record's "PK".
+      organiser.get("/prepare/files/site.zip");
+      assertEquals(
+          List.of(true, false),
+          List.of(organiser.page.contains("manifestPK"), organiser.page.contains("lightsPK")));
 
       String signed = Files.readString(dir.resolve("election.toml"));
       Files.writeString(dir.resolve("election.toml"), "quorum = 4\n" + signed);

@@ -21,7 +21,9 @@ public record ListenOptions(
     Set<Pin> knownPeers,
     HandshakeLimit handshakes,
     @Nullable String local,
-    Map<String, Integer> longerBodies) {
+    Map<String, Integer> longerBodies,
+    @Nullable Door door,
+    TcpFilters filters) {
   /** The largest body that a known peer may send to a public port. */
   public static final int PEER_BODY_BYTES = 4 << 20;
 
@@ -40,7 +42,9 @@ public record ListenOptions(
         Set.of(),
         HandshakeLimit.HALF,
         null,
-        Map.of());
+        Map.of(),
+        null,
+        TcpFilters.NONE);
   }
 
   /** HTTPS for anyone, pages of any origin included. */
@@ -68,7 +72,9 @@ public record ListenOptions(
         Set.copyOf(pins),
         handshakes,
         local,
-        longerBodies);
+        longerBodies,
+        door,
+        filters);
   }
 
   public ListenOptions withHandshakes(HandshakeLimit limit) {
@@ -81,7 +87,40 @@ public record ListenOptions(
         knownPeers,
         limit,
         local,
-        longerBodies);
+        longerBodies,
+        door,
+        filters);
+  }
+
+  /** Callers wait at this door for their handshakes. */
+  public ListenOptions behind(@Nullable Door other) {
+    return new ListenOptions(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        longerBodies,
+        other,
+        filters);
+  }
+
+  public ListenOptions withFilters(TcpFilters others) {
+    return new ListenOptions(
+        address,
+        identity,
+        maxBodyBytes,
+        peers,
+        publicCertificate,
+        knownPeers,
+        handshakes,
+        local,
+        longerBodies,
+        door,
+        others);
   }
 
   public ListenOptions takingBodiesOf(int bytes) {
@@ -95,7 +134,9 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         local,
-        longerBodies);
+        longerBodies,
+        door,
+        filters);
   }
 
   /** Lets requests to this one path have bodies of so many bytes. */
@@ -111,7 +152,9 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         local,
-        Map.copyOf(more));
+        Map.copyOf(more),
+        door,
+        filters);
   }
 
   public ListenOptions publishedAt(String other) {
@@ -124,7 +167,9 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         local,
-        longerBodies);
+        longerBodies,
+        door,
+        filters);
   }
 
   /** Binds exactly this {@code host:port} in place of the published address. */
@@ -138,6 +183,8 @@ public record ListenOptions(
         knownPeers,
         handshakes,
         other,
-        longerBodies);
+        longerBodies,
+        door,
+        filters);
   }
 }

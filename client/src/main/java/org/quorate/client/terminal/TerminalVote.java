@@ -209,7 +209,7 @@ public final class TerminalVote {
       return;
     }
     if (hers != null) {
-      awaitPost(member, client.post(member, hers, client.anyReplica()));
+      awaitPost(member, client.postSaved(member, hers));
     } else if (saved != null) {
       judgeOnBoard(member, saved, file);
     } else if (definition.makesBallots()) {
@@ -279,6 +279,7 @@ public final class TerminalVote {
             ? client.lookUp(member, client.anyReplica())
             : CompletableFuture.completedFuture(Optional.empty());
     try {
+      visit.lookUp();
       tellDeadline();
       awaitGreeting(visit, ticket);
       awaitLookUp(visit, earlier);
@@ -551,6 +552,7 @@ public final class TerminalVote {
                   ? "You are in a line."
                   : "You are in a line. The wait is about %d s.".formatted(quote / 1000 + 1);
           case BOARD_IS_SLOW -> "The board is slow to answer. Still waiting.";
+          case NO_CONNECTION -> "No server answers, so this computer may be offline. Still trying.";
           case TOO_FEW_AUTHORITIES -> "Too few authorities answer. Still trying.";
         };
     if (delay == Delay.AUTHORITIES_SAY_CLOSED) {
