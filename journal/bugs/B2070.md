@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** `SmtpCause` holds only an answer to `RCPT TO` against the member. Before it revokes a code, the desk mails her a notice, and goes on only if the server takes the whole of it.
 - **Test:** `MailTroubleTest.aServerThatTakesNoWholeMessageRevokesNoCodeAndChangesNoAddress`, and `PostfixTest.theSendersFaultIsNeverHerMailbox`.
 - **Other ways, not built:** Remembering the last refusal costs the first member her code. A test message to the sender's own address passes a quota that spares the server's own domain ([B1742](B1742.md)). Mailing the new code before the old one is revoked would leave no gap, but she would hold a dead code whenever the board then refused the change, and the register would be locked while the server thinks.
-- **Cost:** Two messages for each new code. If the notice is the quota's last message, that one member's code is revoked. Her new one is kept and her page says so, as for any server that fails between the two.
+- **Cost:** Two messages for each new code. If the notice is the quota's last message, that one member's code is revoked ([B2050](B2050.md)). Her new one is kept and her page says so, as for any server that fails between the two.

@@ -647,6 +647,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2047](B2047.md) | The desk cannot start while the portal is down, and a second tab spoils a sign-in | fixed |
 | [B2048](B2048.md) | The portal takes another client's token, and fails with usual providers | fixed |
 | [B2049](B2049.md) | One name's tries count for another | fixed |
+| [B2050](B2050.md) | A quota that ends with the desk's notice leaves one member without a code | open |
+| [B2051](B2051.md) | Mail and the desk leave an old election's files unreadable for 0.6.0 | fixed |
 | [B2070](B2070.md) | The sender's full mailbox or spent quota changes an address unannounced, or revokes a code | fixed |
 | [B2071](B2071.md) | A fault in the sender's domain is blamed on every member | fixed |
 | [B2072](B2072.md) | A TLS port given as smtp:// hangs in silence | fixed |

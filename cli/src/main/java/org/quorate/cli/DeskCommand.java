@@ -19,6 +19,8 @@ import org.quorate.organiser.desk.Staff;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.registrar.HelpDesk;
+import org.quorate.organiser.registrar.RegisterFiles;
+import org.quorate.protocol.definition.Definition;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +32,13 @@ import picocli.CommandLine.Parameters;
     subcommands = {DeskPrepareCommand.class, DeskCommand.Serve.class},
     footer = {"%nExample:", "  quorate desk add ann --secret roll.secret"})
 final class DeskCommand {
+  /** Release 0.6.0 could not read the desk's file once this one has opened it. */
+  private static void requireBallots(Definition definition) {
+    Require.that(
+        definition.makesBallots(),
+        "this release has no help desk for it. " + definition.whyNoBallots());
+  }
+
   static final class BookOptions {
     @Option(
         names = "--secret",
@@ -54,6 +63,13 @@ final class DeskCommand {
       // `desk prepare` has staff before it has a secret.
       boolean isEarly = !Files.exists(secret) && Files.exists(DeskBook.beside(secret));
       Path real = isEarly ? secret : secret.toRealPath();
+      if (election != null) {
+        requireBallots(ElectionFolder.readManifest(election).definition());
+      } else {
+        Require.that(
+            isEarly || !RegisterFiles.hasEarlierFormat(real),
+            secret + " has an earlier release's format. Give the election's folder with --election.");
+      }
       Consumer<String> note = text -> System.err.println("note: " + text);
       BookJournal journal = new BookJournal(real, InstantSource.system(), note);
       Path folder = election == null ? journal.election().orElse(null) : election;
@@ -185,6 +201,7 @@ final class DeskCommand {
 
     @Override
     int run(HelpDesk desk) throws IOException {
+      requireBallots(desk.board().manifest().definition());
       DeskService.Settings settings =
           options.settings(log == null ? secret.resolveSibling("mail.sent") : log);
       MailServer smtp = options.server.smtp();

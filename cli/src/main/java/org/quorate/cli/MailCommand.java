@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.reading.BoardQuery;
 import org.quorate.election.ElectionFolder;
@@ -160,6 +161,8 @@ final class MailCommand {
     <T> T with(Kind kind, List<Path> codes, Work<T> work) throws IOException {
       Manifest manifest = ElectionFolder.readManifest(folder.dir);
       Definition definition = manifest.definition();
+      // Release 0.6.0 could not read the log of mails afterwards.
+      Require.that(definition.makesBallots(), "nothing was sent. " + definition.whyNoBallots());
       Messages messages = words.messages(definition, kind);
       try (Network network = Directory.open(manifest, folder.dir);
           VotingWatch watch =

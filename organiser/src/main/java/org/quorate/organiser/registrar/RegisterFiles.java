@@ -18,6 +18,7 @@ import org.quorate.protocol.definition.Manifest;
 
 /** What is done to a register's file as a whole: knowing it, migrating it and locking it. */
 public final class RegisterFiles {
+  private static final int VERSION_AT = 60;
   private static final int APPLICATION_AT = 68;
 
   private interface Content {
@@ -30,6 +31,13 @@ public final class RegisterFiles {
   public static boolean isRegister(Path path) throws IOException {
     ByteBuffer start = ByteBuffer.wrap(start(path));
     return isText(path) || start.getInt(APPLICATION_AT) == RegisterTables.APPLICATION;
+  }
+
+  /** Whether it is a register that an earlier release can still read. */
+  public static boolean hasEarlierFormat(Path path) throws IOException {
+    return isText(path)
+        || (isRegister(path)
+            && ByteBuffer.wrap(start(path)).getInt(VERSION_AT) < RegisterTables.VERSION);
   }
 
   static boolean isText(Path path) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.organiser.registrar.OpenRoll.assertHolds;
 import static org.quorate.organiser.registrar.OpenRoll.assertRefused;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.testing.Eventually;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.mail.MailServer;
 import org.quorate.organiser.mail.Messages;
 import org.quorate.organiser.mail.ScriptedRelay;
@@ -365,6 +367,16 @@ class MailTroubleTest {
     }
     assertEquals(0, roll.board.amendments());
     assertEquals(her, roll.member("M1"));
+  }
+
+  @Test
+  @KnownBug(id = "B2050", failsWith = "holds no code that can vote")
+  void aQuotaThatEndsWithTheNoticeLeavesHerACode() throws Exception {
+    relay.onDot = _ -> "550 5.4.5 Daily user sending limit exceeded";
+    Holder her = roll.member("M1");
+    assertThrows(DeskRefusal.class, () -> work.replaceAndMail(her));
+    assertEquals(List.of(), relay.taken);
+    assertTrue(roll.board.canVote(her.index()), "the member holds no code that can vote");
   }
 
   @Test
