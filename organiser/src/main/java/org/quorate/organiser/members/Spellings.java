@@ -1,15 +1,18 @@
 package org.quorate.organiser.members;
 
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The ways to write one name. Between two of its letters people type an apostrophe, an accent that
  * looks like one, a hyphen, a space, an invisible mark or nothing: O'Dale, O´Dale, O Dale, ODale.
- * {@link TypedWords} keeps those apart, and a register's index holds them so.
+ * They write Müller as Mueller too. {@link TypedWords} keeps those apart, and a register's index holds them so.
  */
 public final class Spellings {
   /** Unicode counts these as letters. */
@@ -18,10 +21,17 @@ public final class Spellings {
   private static final Pattern APOSTROPHE =
       Pattern.compile("['`´‘’‚‛′‵＇｀՚׳΄᾿᾽" + APOSTROPHE_LETTERS + "]");
 
-  /** A longer word is not cut, nor any of a text with more words, so that readings are few. */
+  /** Vowels that a keyboard without them has as two letters. */
+  private static final String VOWELS = "äöøüå";
+
+  private static final List<String> WRITTEN_OUT = List.of("ae", "oe", "oe", "ue", "aa");
+  private static final Pattern VOWEL = Pattern.compile("[" + VOWELS + "]");
+  private static final Pattern LONG_VOWEL = Pattern.compile("(?<=a)[ae]+|(?<=[ou])e+");
+
+  /** A longer word has no other spellings, nor has a text with more words, so that they are few. */
   private static final int LONGEST_WORD = 30;
 
-  private static final int MOST_WORDS = 8;
+  public static final int MOST_WORDS = 8;
 
   /** Those of them that {@link TypedWords} keeps inside a word, as in Saʿid. */
   private static final class KeptMarks {
@@ -46,61 +56,78 @@ public final class Spellings {
     return TypedWords.of(APOSTROPHE.matcher(text).replaceAll(" "));
   }
 
-  /** Its {@link TypedWords} as it is typed, and with each other kind of apostrophe. */
-  public static Set<List<String>> withEachApostrophe(String text) {
-    Set<List<String>> readings = new LinkedHashSet<>(List.of(TypedWords.of(text)));
-    if (APOSTROPHE.matcher(text).find()) {
-      for (char mark : ("' " + APOSTROPHE_LETTERS).toCharArray()) {
-        readings.add(TypedWords.of(APOSTROPHE.matcher(text).replaceAll(String.valueOf(mark))));
-      }
-    }
-    return readings;
+  /** Its parts as they are, with ü and its kind written out as ue, and with ue and its kind as u. */
+  public static Set<List<String>> withEachVowel(String text) {
+    String writtenOut =
+        VOWEL
+            .matcher(Normalizer.normalize(text, Normalizer.Form.NFC).toLowerCase(Locale.ROOT))
+            .replaceAll(vowel -> WRITTEN_OUT.get(VOWELS.indexOf(vowel.group())));
+    List<String> parts = parts(text);
+    return new LinkedHashSet<>(
+        List.of(parts, parts(writtenOut), parts.stream().map(Spellings::withShortVowels).toList()));
   }
 
-  /** These words with each run of two or more neighbours closed up, one run at a time. */
-  public static List<List<String>> closedUp(List<String> words) {
-    List<List<String>> readings = new ArrayList<>();
-    for (int from = 0; words.size() <= MOST_WORDS && from < words.size(); from++) {
-      for (int to = from + 1; to <= words.size() && isLetters(words.get(to - 1)); to++) {
-        if (to - from > 1) {
-          readings.add(with(words, from, to, List.of(String.join("", words.subList(from, to)))));
+  /** The same for the parts of Müller, Mueller and Muller. */
+  public static String withShortVowels(String part) {
+    return LONG_VOWEL.matcher(part).replaceAll("");
+  }
+
+  /** A part with up to {@code most} cuts in it, as Vanderberg is van der Berg with two. */
+  public static List<List<String>> cut(String part, int most) {
+    List<List<String>> ways = new ArrayList<>(List.of(List.of(part)));
+    for (int at = 1; most > 0 && mayVary(part) && at < part.length(); at++) {
+      for (List<String> rest : cut(part.substring(at), most - 1)) {
+        ways.add(Stream.concat(Stream.of(part.substring(0, at)), rest.stream()).toList());
+      }
+    }
+    return ways;
+  }
+
+  /** A part with up to {@code most} of one mark put in, or of its vowels lengthened or shortened. */
+  public static Set<String> respelt(String part, int most) {
+    Set<String> ways = new LinkedHashSet<>();
+    if (mayVary(part)) {
+      KeptMarks.ALL.forEach(mark -> addMarked(part, 0, mark, most, ways));
+      addVowels(part, 1, most, ways);
+    }
+    return ways;
+  }
+
+  private static void addMarked(String part, int from, String mark, int most, Set<String> ways) {
+    for (int at = from; most > 0 && at <= part.length(); at++) {
+      String marked = part.substring(0, at) + mark + part.substring(at);
+      ways.add(marked);
+      addMarked(marked, at + mark.length() + 1, mark, most - 1, ways);
+    }
+  }
+
+  private static void addVowels(String part, int from, int most, Set<String> ways) {
+    for (int at = from; most > 0 && at <= part.length(); at++) {
+      for (String pair : Set.copyOf(WRITTEN_OUT)) {
+        if (part.charAt(at - 1) == pair.charAt(0)) {
+          boolean isLong = part.startsWith(pair, at - 1);
+          String other =
+              isLong
+                  ? part.substring(0, at) + part.substring(at + 1)
+                  : part.substring(0, at - 1) + pair + part.substring(at);
+          ways.add(other);
+          addVowels(other, isLong ? at + 1 : at + 2, most - 1, ways);
         }
       }
     }
-    return readings;
   }
 
-  /** These words with one of them cut in two, at each place. */
-  public static List<List<String>> cut(List<String> words) {
-    List<List<String>> readings = new ArrayList<>();
-    for (int w = 0; words.size() <= MOST_WORDS && w < words.size(); w++) {
-      String word = words.get(w);
-      for (int at = 1;
-          word.length() <= LONGEST_WORD && isLetters(word) && at < word.length();
-          at++) {
-        readings.add(with(words, w, w + 1, List.of(word.substring(0, at), word.substring(at))));
-      }
-    }
-    return readings;
+  /** These neighbours as one word, with nothing between them, and then with each mark. */
+  public static List<String> closedUp(List<String> parts) {
+    return parts.stream().allMatch(Spellings::isLetters)
+        ? Stream.concat(Stream.of(""), KeptMarks.ALL.stream())
+            .map(mark -> String.join(mark, parts))
+            .toList()
+        : List.of();
   }
 
-  /** These words with a mark that counts as a letter put in, at each place. None for an address. */
-  public static List<List<String>> marked(List<String> words) {
-    List<List<String>> readings = new ArrayList<>();
-    String text = String.join(" ", words);
-    if (words.size() <= MOST_WORDS
-        && words.stream().allMatch(word -> isLetters(word) && word.length() <= LONGEST_WORD)) {
-      for (String mark : KeptMarks.ALL) {
-        for (int at = 0; !words.isEmpty() && at <= text.length(); at++) {
-          readings.add(List.of((text.substring(0, at) + mark + text.substring(at)).split(" ")));
-          if (text.startsWith(" ", at)) {
-            readings.add(
-                List.of((text.substring(0, at) + mark + text.substring(at + 1)).split(" ")));
-          }
-        }
-      }
-    }
-    return readings;
+  private static boolean mayVary(String part) {
+    return part.length() <= LONGEST_WORD && isLetters(part);
   }
 
   /** Its parts, and each run of neighbouring ones closed up. */
@@ -118,29 +145,34 @@ public final class Spellings {
     return runs;
   }
 
-  /** The same for all spellings of a name, with its words in any order, and for its anagrams. */
-  public static String letters(String name) {
-    int[] letters = String.join("", parts(name)).codePoints().sorted().toArray();
-    return new String(letters, 0, letters.length);
+  /** The same for all spellings of a name, and for some other names. Empty if it has no words. */
+  public static String key(String name) {
+    String letters = letters(parts(name));
+    return letters.isEmpty() ? "" : "name " + letters.replace("a", "").replace("e", "");
   }
 
-  /** Whether these differ only in marks, spaces and the order of their words. */
+  /** Whether these differ only in marks, spaces, the order of their words, and as ü from ue. */
   public static boolean areOneName(String one, String other) {
+    Set<List<String>> others = withEachVowel(other);
+    return withEachVowel(one).stream()
+        .anyMatch(parts -> others.stream().anyMatch(some -> haveOneText(parts, some)));
+  }
+
+  /** Whether these parts differ only in their order, and in where they are cut. */
+  static boolean haveOneText(List<String> one, List<String> other) {
     return letters(one).equals(letters(other)) && (isIn(one, other) || isIn(other, one));
   }
 
-  private static boolean isIn(String name, String other) {
-    return parts(name).stream().allMatch(String.join("", parts(other))::contains);
+  private static String letters(List<String> parts) {
+    int[] letters = String.join("", parts).codePoints().sorted().toArray();
+    return new String(letters, 0, letters.length);
+  }
+
+  private static boolean isIn(List<String> parts, List<String> others) {
+    return parts.stream().allMatch(String.join("", others)::contains);
   }
 
   private static boolean isLetters(String word) {
     return word.chars().allMatch(Character::isLetter);
-  }
-
-  private static List<String> with(List<String> words, int from, int to, List<String> others) {
-    List<String> reading = new ArrayList<>(words.subList(0, from));
-    reading.addAll(others);
-    reading.addAll(words.subList(to, words.size()));
-    return reading;
   }
 }

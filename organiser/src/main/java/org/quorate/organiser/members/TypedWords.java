@@ -42,7 +42,7 @@ public final class TypedWords {
   public static boolean mayBeOneName(String one, String other) {
     return of(one).containsAll(of(other))
         || of(other).containsAll(of(one))
-        || Spellings.areOneName(one, other);
+        || Spellings.haveOneText(Spellings.parts(one), Spellings.parts(other));
   }
 
   /** Whether it is more than a placeholder, such as a dash. */

@@ -46,7 +46,7 @@ final class Likeness {
   }
 
   private static List<String> keysOf(Holder member) {
-    return Stream.concat(addressesOf(member).stream(), Stream.of(Spellings.letters(member.name())))
+    return Stream.concat(addressesOf(member).stream(), Stream.of(Spellings.key(member.name())))
         .filter(key -> !key.isEmpty())
         .toList();
   }
@@ -81,7 +81,7 @@ final class Likeness {
   }
 
   static boolean haveOneName(Holder one, Holder other) {
-    return !Spellings.letters(one.name()).isEmpty()
+    return !Spellings.key(one.name()).isEmpty()
         && Spellings.areOneName(one.name(), other.name());
   }
 

@@ -37,7 +37,7 @@ record Lookalikes(Register register) {
     for (Holder newcomer : newcomers) {
       for (String query : queriesFor(newcomer)) {
         if (searched.add(query)) {
-          register.search(query, Integer.MAX_VALUE).members().stream()
+          register.withAnySpelling(query).stream()
               .filter(Holder::hasCode)
               .forEach(others::add);
         }

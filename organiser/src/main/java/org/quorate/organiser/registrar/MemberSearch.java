@@ -2,23 +2,19 @@ package org.quorate.organiser.registrar;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.organiser.members.MailAddress;
-import org.quorate.organiser.members.Spellings;
 import org.quorate.organiser.members.TypedWords;
 
 /**
  * Matches the members who have every word of a query in their id, name, address or other cells. The
  * start of a word is enough, but not the start of a number. An e-mail address must match whole. It
- * finds each of a name's {@link Spellings}, by asking the index for each in turn, and gives those
- * with the typed one first.
+ * finds a name's {@link OtherSpellings} too, and gives those with the typed one first.
  *
  * <p>In a locked register every word must. Hashes of words' starts would show the tree of them all,
  * from which names can be read letter by letter.
@@ -33,29 +29,34 @@ public final class MemberSearch {
   /** Reading this many members costs about as much as walking a common term's list. */
   private static final int QUICK_EFFORT = 300;
 
+  private static final int MOST_CHANGES = 2;
+
   private final boolean wholeWords;
   private final String email;
+  private final List<String> typed;
+  private final OtherSpellings others;
 
-  /** A match has every word of one of these readings of the query. */
-  private final Set<List<String>> wanted = new LinkedHashSet<>();
-
-  /** The index has a match under one of those or of these. */
-  private final Set<List<String>> cut = new LinkedHashSet<>();
-
-  MemberSearch(String query, boolean wholeWords) {
+  /** Each word may be spelt with up to {@code changes} cuts, marks or vowels changed. */
+  MemberSearch(String query, boolean wholeWords, int changes) {
     this.wholeWords = wholeWords;
     email = MailAddress.typed(query).orElse("");
-    Set<List<String>> readings = new LinkedHashSet<>(List.of(TypedWords.of(query)));
-    if (email.isEmpty()) {
-      readings.addAll(Spellings.withEachApostrophe(query));
-      readings.addAll(Spellings.closedUp(Spellings.parts(query)));
-      List<String> parts = Spellings.parts(query);
-      Stream.concat(Spellings.cut(parts).stream(), Spellings.marked(parts).stream())
-          .forEach(words -> cut.add(SearchWords.ofQuery(words, wholeWords)));
-    }
-    readings.forEach(words -> wanted.add(SearchWords.ofQuery(words, wholeWords)));
-    cut.removeAll(wanted);
-    wanted.remove(List.<String>of());
+    typed = SearchWords.ofQuery(TypedWords.of(query), wholeWords);
+    others = new OtherSpellings(email.isEmpty() ? query : "", wholeWords, changes);
+  }
+
+  /** Spellings with two changes in a word are slow to find, so they are tried only if no other is. */
+  static Found find(String query, RegisterTables tables, int most, int effort) throws IOException {
+    boolean isLocked = tables.key.isLocked();
+    Found near = new MemberSearch(query, isLocked, 1).in(tables, most, effort);
+    return near.members.isEmpty() && !near.hasMore
+        ? new MemberSearch(query, isLocked, MOST_CHANGES).in(tables, most, effort)
+        : near;
+  }
+
+  static List<Holder> withAnySpelling(String query, RegisterTables tables) throws IOException {
+    return new MemberSearch(query, tables.key.isLocked(), MOST_CHANGES)
+        .in(tables, Integer.MAX_VALUE, Integer.MAX_VALUE)
+        .members;
   }
 
   /** All that the index has for a member. A change to this needs a new format of the register. */
@@ -65,7 +66,7 @@ public final class MemberSearch {
         .filter(cell -> cell.indexOf('@') >= 0)
         .forEach(cell -> terms.add(mailTerm(cell)));
     for (String word : wordsOf(member, wholeWords)) {
-      if (wholeWords || endsWithDigit(word)) {
+      if (SearchWords.mustBeWhole(word, wholeWords)) {
         terms.add(word + ".");
       }
       for (int length = 1;
@@ -84,10 +85,6 @@ public final class MemberSearch {
     return "mail " + address.toLowerCase(Locale.ROOT);
   }
 
-  private static boolean endsWithDigit(String word) {
-    return Character.isDigit(word.charAt(word.length() - 1));
-  }
-
   private static List<String> wordsOf(Holder member, boolean wholeWords) {
     List<String> words = new ArrayList<>();
     Stream.concat(
@@ -97,50 +94,44 @@ public final class MemberSearch {
     return words;
   }
 
-  /** Terms that every match of this reading has. */
-  private List<String> terms(List<String> reading) {
-    if (!email.isEmpty()) {
-      return List.of(mailTerm(email));
-    }
-    List<String> terms = new ArrayList<>();
-    for (String word : reading) {
-      if (wholeWords || endsWithDigit(word)) {
-        terms.add(word + ".");
-      } else {
-        terms.add(word.substring(0, Math.min(LONGEST_START, word.length())));
-      }
-    }
-    return terms;
+  /** The term that a member has if she has this word of a query. */
+  private String termOf(String word) {
+    return SearchWords.mustBeWhole(word, wholeWords)
+        ? word + "."
+        : word.substring(0, Math.min(LONGEST_START, word.length()));
   }
 
-  /** It gives a reading up once it has read {@code effort} members for it. */
+  /** It gives up once it has read {@code effort} members as typed, or as many in other spellings. */
   Found in(RegisterTables tables, int most, int effort) throws IOException {
-    Set<Holder> found = new LinkedHashSet<>();
-    Map<String, Boolean> isCommon = new HashMap<>();
-    Set<List<String>> asked = new HashSet<>();
-    boolean hasMore = false;
-    for (List<String> reading : Stream.concat(wanted.stream(), cut.stream()).toList()) {
-      if (!hasMore && asked.add(terms(reading))) {
-        Found some = with(tables, terms(reading), isCommon, most, effort);
-        found.addAll(some.members);
-        hasMore = found.size() > most || (some.hasMore && wanted.contains(reading));
-      }
+    List<Set<List<String>>> asTyped =
+        (email.isEmpty() ? typed.stream().map(this::termOf) : Stream.of(mailTerm(email)))
+            .map(term -> Set.of(List.of(term)))
+            .toList();
+    Found first = with(tables, asTyped, most, effort);
+    if (first.hasMore) {
+      return first;
     }
-    return new Found(found.stream().limit(most).toList(), hasMore);
+    List<Set<List<String>>> choices = others.in(tables, this::termOf);
+    if (choices.equals(asTyped)) {
+      return first;
+    }
+    Set<Holder> found = new LinkedHashSet<>(first.members);
+    Found more = with(tables, choices, most, effort);
+    found.addAll(more.members);
+    return new Found(
+        found.stream().limit(most).toList(),
+        found.size() > most || (more.hasMore && more.members.size() == most));
   }
 
-  private Found with(
-      RegisterTables tables, List<String> all, Map<String, Boolean> isCommon, int most, int effort)
+  private Found with(RegisterTables tables, List<Set<List<String>>> all, int most, int effort)
       throws IOException {
     // The index walks the whole list of each term, which for "road" is millions long. So it is
-    // first asked for the other terms alone. Every candidate is checked anyway.
-    List<String> rare = new ArrayList<>();
-    for (String term : all) {
-      if (all.size() > 1 && !isCommon.containsKey(term)) {
-        isCommon.put(term, tables.isCommon(term));
-      }
-      if (!isCommon.getOrDefault(term, false)) {
-        rare.add(term);
+    // first asked for the other words alone. Every candidate is checked anyway.
+    List<Set<List<String>>> rare = new ArrayList<>();
+    for (Set<List<String>> choice : all) {
+      List<String> plainest = choice.iterator().next();
+      if (all.size() == 1 || plainest.size() > 1 || !tables.isCommon(plainest.getFirst())) {
+        rare.add(choice);
       }
     }
     if (!rare.isEmpty() && rare.size() < all.size()) {
@@ -152,13 +143,13 @@ public final class MemberSearch {
     return among(tables, all, most, effort);
   }
 
-  private Found among(RegisterTables tables, List<String> terms, int most, int effort)
+  private Found among(RegisterTables tables, List<Set<List<String>>> choices, int most, int effort)
       throws IOException {
     List<Holder> found = new ArrayList<>();
     int[] read = {0};
-    if (!terms.isEmpty()) {
-      tables.candidates(
-          terms,
+    if (!choices.isEmpty()) {
+      tables.candidatesFor(
+          choices,
           member -> {
             if (matches(member)) {
               found.add(member);
@@ -175,28 +166,7 @@ public final class MemberSearch {
           || member.details().cells().stream().anyMatch(email::equalsIgnoreCase);
     }
     List<String> words = wordsOf(member, wholeWords);
-    if (hasOneOf(wanted, words)) {
-      return true;
-    }
-    // The two pieces of a word that was cut must be neighbours in one of her cells.
-    return hasOneOf(cut, words)
-        && hasOneOf(
-            wanted,
-            Stream.concat(
-                    words.stream(),
-                    Stream.concat(Stream.of(member.name()), member.details().cells().stream())
-                        .flatMap(cell -> Spellings.runs(cell).stream()))
-                .toList());
-  }
-
-  private boolean hasOneOf(Set<List<String>> readings, List<String> words) {
-    return readings.stream()
-        .anyMatch(reading -> reading.stream().allMatch(part -> has(part, words)));
-  }
-
-  private boolean has(String part, List<String> words) {
-    return (wholeWords || endsWithDigit(part))
-        ? words.contains(part)
-        : words.stream().anyMatch(word -> word.startsWith(part));
+    return (!typed.isEmpty() && SearchWords.areAmong(typed, words, wholeWords))
+        || others.match(member, words);
   }
 }

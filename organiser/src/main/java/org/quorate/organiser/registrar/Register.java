@@ -247,11 +247,13 @@ final class Register implements AutoCloseable {
   }
 
   MemberSearch.Found search(String query, int most) throws IOException {
-    MemberSearch.Found found =
-        new MemberSearch(query, file.tables().key.isLocked())
-            .in(file.tables(), most, Integer.MAX_VALUE);
+    MemberSearch.Found found = MemberSearch.find(query, file.tables(), most, Integer.MAX_VALUE);
     return new MemberSearch.Found(
         found.members().stream().map(this::current).toList(), found.hasMore());
+  }
+
+  List<Holder> withAnySpelling(String query) throws IOException {
+    return MemberSearch.withAnySpelling(query, file.tables()).stream().map(this::current).toList();
   }
 
   Map<String, Integer> olderCodes() {

@@ -40,7 +40,7 @@ final class RegisterReaders implements AutoCloseable {
         tables -> {
           List<Holder> byId = tables.with(Likeness.idTerm(query));
           return byId.isEmpty()
-              ? new MemberSearch(query, tables.key.isLocked()).in(tables, HelpDesk.SHOWN, EFFORT)
+              ? MemberSearch.find(query, tables, HelpDesk.SHOWN, EFFORT)
               : new MemberSearch.Found(byId, false);
         });
   }

@@ -1,5 +1,7 @@
 package org.quorate.organiser.registrar;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.quorate.base.Checksum;
 import org.quorate.election.Passphrase;
@@ -235,7 +238,7 @@ final class RegisterTables implements AutoCloseable {
     if (terms.isEmpty()) {
       database.each("SELECT line FROM members ORDER BY place", rows);
     } else {
-      matching(terms, rows);
+      matching(key.tokens(terms), rows);
     }
   }
 
@@ -255,12 +258,27 @@ final class RegisterTables implements AutoCloseable {
     return database.number(count, key.tokens(List.of(term))) > 50;
   }
 
-  private void matching(Collection<String> terms, Database.Rows rows) throws IOException {
+  /** Whether anyone may have one of these terms. */
+  boolean hasAny(Collection<String> terms) throws IOException {
+    String any = key.tokens(terms).strip().replace(" ", " OR ");
+    return database.number("SELECT EXISTS (SELECT 1 FROM terms WHERE terms MATCH ?)", any) > 0;
+  }
+
+  /** As {@link #candidates}, for all who have every term of one list in each of these choices. */
+  void candidatesFor(List<Set<List<String>>> choices, Members visitor) throws IOException {
+    matching(
+        choices.stream()
+            .map(choice -> choice.stream().map(key::tokens).collect(joining(") OR (", "((", "))")))
+            .collect(joining(" AND ")),
+        found -> visitor.take(member(found.getBytes(1))));
+  }
+
+  private void matching(String expression, Database.Rows rows) throws IOException {
     database.each(
         "SELECT line, place FROM terms CROSS JOIN members ON place = terms.rowid"
             + " WHERE terms MATCH ? ORDER BY terms.rowid",
         rows,
-        key.tokens(terms));
+        expression);
   }
 
   /** All who have this one of {@link Likeness#termsOf}. */

@@ -44,6 +44,23 @@ final class SearchWords {
         : pieces(composed(words), 2);
   }
 
+  /** Otherwise it is enough that one of a member's words starts with this word of a query. */
+  static boolean mustBeWhole(String word, boolean wholeWords) {
+    return wholeWords || Character.isDigit(word.charAt(word.length() - 1));
+  }
+
+  /** Whether a member with these {@code words} has all of a query's. */
+  static boolean areAmong(List<String> query, List<String> words, boolean wholeWords) {
+    for (String wanted : query) {
+      if (mustBeWhole(wanted, wholeWords)
+          ? !words.contains(wanted)
+          : words.stream().noneMatch(word -> word.startsWith(wanted))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private static boolean mayBeUnspaced(String text) {
     for (int at = 0; at < text.length(); at++) {
       if (text.charAt(at) >= FIRST_UNSPACED) {

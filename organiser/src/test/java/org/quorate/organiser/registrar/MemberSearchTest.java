@@ -56,7 +56,7 @@ class MemberSearchTest {
       for (Holder member : members.values()) {
         String start = member.name().substring(0, 1 + random.nextInt(member.name().length()));
         for (String query : List.of(start, member.email(), member.details().get("Town"), word())) {
-          MemberSearch search = new MemberSearch(query, tables.key.isLocked());
+          MemberSearch search = new MemberSearch(query, tables.key.isLocked(), 1 + member.index() % 2);
           assertEquals(
               members.values().stream().filter(search::matches).sorted(BY_CODE).toList(),
               search.in(tables, 1000, 1000).members().stream().sorted(BY_CODE).toList(),
@@ -79,6 +79,9 @@ class MemberSearchTest {
           Di O´Dale    | odale     | true  | true
           Di ODale     | O Dale    | true  | true
           ʿAli Said    | ali said  | true  | true
+          Jo Müller    | Mueller   | true  | true
+          Jo Mueller   | Müller    | true  | true
+          John Lee     | Joe       | false | false
           Alan Davies  | ada       | false | false
           Di Tisdale   | dale      | false | false
           Léa Lebœuf   | Leboeuf   | true  | true
@@ -98,8 +101,8 @@ class MemberSearchTest {
           """)
   void aNameIsFoundByItsParts(String name, String query, boolean plain, boolean locked) {
     Holder member = Holder.named("M1", name, "");
-    assertEquals(plain, new MemberSearch(query, false).matches(member));
-    assertEquals(locked, new MemberSearch(query, true).matches(member));
+    assertEquals(plain, new MemberSearch(query, false, 1).matches(member));
+    assertEquals(locked, new MemberSearch(query, true, 1).matches(member));
   }
 
   @Test
@@ -118,7 +121,7 @@ class MemberSearchTest {
           });
       assertTrue(tables.isCommon("ada"));
       for (String query : List.of("ada bo", "ada cy")) {
-        MemberSearch.Found found = new MemberSearch(query, false).in(tables, 20, 100);
+        MemberSearch.Found found = new MemberSearch(query, false, 1).in(tables, 20, 100);
         assertEquals(List.of("last"), found.members().stream().map(Holder::id).toList());
         assertFalse(found.hasMore());
       }

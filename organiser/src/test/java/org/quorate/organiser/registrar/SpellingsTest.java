@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.members.Spellings;
 import org.quorate.organiser.members.TypedWords;
 
@@ -55,6 +58,48 @@ class SpellingsTest {
       }
     }
     assertEquals(0, roll.board.amendments());
+  }
+
+  /** B2052. Each pair is tried both ways round. */
+  @ParameterizedTest
+  @CsvSource({
+    "Jörg Müller, Joerg Mueller",
+    "Jörg Mueller, MÜLLER Joerg",
+    "Jorg Muller, Joerg Mueller",
+    "Käthe Bräuer, Kaethe Braeuer",
+    "Åse Kjærgård, Aase Kjaergaard",
+    "Søren Møller-Sørensen, Soeren Moellersoerensen",
+    "Uta Größmüller, Uta Groessmueller",
+    "Saʿid Maʿruf, Said Maruf",
+    "Sean O´Dale D´Arcy, Sean ODale DArcy",
+    "ʿAli O´Dale, Ali ODale",
+    "Ana ʿAlaʿi, Ana Alai",
+    "Ana Ma´a´fu, Ana Maafu",
+    "Søren van der Berg, Soren Vanderberg",
+    "Soren Vander Berg, Soren van Derberg",
+    "Mary‑Jane Smith–Hall, Maryjane Smithhall"
+  })
+  void anotherSpellingAtAnotherAddressGetsNoSecondCode(String one, String other, @TempDir Path dir)
+      throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 1);
+    assertIsDoubted(roll, one, other);
+    assertIsDoubted(roll, other, one);
+    assertTrue(roll.desk(1).lookUp(one).getFirst().startsWith("\"M1\""));
+  }
+
+  @Test
+  @KnownBug(id = "B2053", failsWith = "nothing was thrown")
+  void norDoesOneWithThreeChangesInAWord(@TempDir Path dir) throws IOException {
+    assertIsDoubted(new OpenRoll(dir, 1, 6, 1), "Eva van der Wal-Smit", "Eva Vanderwalsmit");
+  }
+
+  private static void assertIsDoubted(OpenRoll roll, String stored, String typed)
+      throws IOException {
+    roll.correct(Holder.named("M1", stored, ""));
+    Amender add = new Amender(roll.desk(1), Amender.Action.ADD, Amender.Permit.NONE, null);
+    assertRefused(
+        "has the name of the member \"M1\"",
+        () -> add.run(List.of(newcomer(typed, "new@example.org", "", "")), _ -> {}));
   }
 
   @Test
