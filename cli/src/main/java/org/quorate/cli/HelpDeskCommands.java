@@ -289,7 +289,7 @@ final class HelpDeskCommands {
     @Option(
         names = "--another-person",
         description =
-            "Add her although a member has her name and address or a like id, as 7 is like 007, or the journal has lost changes.")
+            "Add her although a member has her name, her address or a like id, as 7 is like 007, or the journal has lost changes.")
     private boolean anotherPerson;
 
     @Override

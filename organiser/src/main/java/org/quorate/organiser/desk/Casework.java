@@ -206,7 +206,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return text.replaceAll("[\r\n]", "").strip();
   }
 
-  void askCorrection(Staff staff, Holder seen, Holder typed) throws IOException {
+  void askCorrection(Staff staff, Holder seen, Holder typed, List<String> unlike) throws IOException {
     Holder wanted = edited(seen, typed);
     DeskRefusal.unless(!wanted.equals(seen), Reason.NOTHING_NEW);
     DeskRefusal.unless(
@@ -218,7 +218,7 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
       throw new DeskRefusal(obstacle.get());
     }
     var kind = moves ? DeskProposal.Kind.MOVE : DeskProposal.Kind.CORRECTION;
-    var proposal = DeskProposal.change(staff.name(), kind, seen, wanted);
+    var proposal = new DeskProposal(staff.name(), kind, seen, wanted, unlike);
     change(staff, Act.ASK_CORRECTION, wanted, () -> live.propose(proposal));
   }
 
@@ -256,7 +256,8 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
           if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
             Holder old = member(proposal.member().id());
             // First, so that no kill leaves an address changed and its owner untold.
-            told.set(old.hasAddressesOf(proposal.requireAppliedTo(old)) || tellOldAddress(old));
+            Holder wanted = proposal.requireAppliedTo(old);
+            told.set(old.hasAddressesOf(wanted) || tellOldAddress(old, wanted));
             live.correct(proposal, old);
           } else if (proposal.kind() == DeskProposal.Kind.MOVE) {
             announce(member(proposal.member().id()), true);
@@ -269,8 +270,15 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return told.get();
   }
 
-  private boolean tellOldAddress(Holder old) {
-    return SingleMails.canReach(old.email()) && tell(old, "moved_mail", "", true);
+  private boolean tellOldAddress(Holder old, Holder wanted) {
+    if (!SingleMails.canReach(old.email())) {
+      return false;
+    }
+    boolean isTold = tell(old, "moved_mail", "", true);
+    if (!isTold) {
+      mails.requireOtherRecipient(old, wanted.email());
+    }
+    return isTold;
   }
 
   /** Mails her the words with this key, in her language, and then {@code more}. */

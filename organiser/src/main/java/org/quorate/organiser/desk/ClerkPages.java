@@ -135,9 +135,10 @@ record ClerkPages(Casework work, FormSeal seal) {
       Holder member = seen(call);
       Holder wanted = typed(call, member.index(), member.id(), member.details().headings());
       call.model.put("form", form(wanted));
-      work.askCorrection(staff, member, wanted);
+      work.askCorrection(staff, member, wanted, shownIn(call));
       call.redirect(link(member) + "&news=asked");
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+      show(call, e);
       member(call, staff, call.explain(e));
     }
   }
@@ -154,22 +155,26 @@ record ClerkPages(Casework work, FormSeal seal) {
       work.askAddition(
           staff,
           typed(call, Amendment.NONE, id, work.live().headings()),
-          call.field("another").isEmpty() ? List.of() : shownIn(call));
+          shownIn(call));
       call.redirect("/approvals?news=asked");
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
-      if (e instanceof DeskRefusal refusal) {
-        call.model.put(
-            "shown",
-            refusal.members.stream().map(PageCall::encoded).collect(Collectors.joining(" ")));
-      }
+      show(call, e);
       newcomer(call, call.explain(e));
+    }
+  }
+
+  /** Gives the form a box to tick, if this failure names other members. */
+  private static void show(PageCall call, Exception failure) {
+    if (failure instanceof DeskRefusal refusal) {
+      call.model.put(
+          "shown", refusal.members.stream().map(PageCall::encoded).collect(Collectors.joining(" ")));
     }
   }
 
   /** The ids of those whom the page named when the clerk ticked its box. */
   private static List<String> shownIn(PageCall call) {
     return Stream.of(call.field("shown").split(" ", -1))
-        .filter(id -> !id.isEmpty())
+        .filter(id -> !id.isEmpty() && !call.field("another").isEmpty())
         .map(id -> Holder.named(URLDecoder.decode(id, UTF_8), "", "").id())
         .toList();
   }

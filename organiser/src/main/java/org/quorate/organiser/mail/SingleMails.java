@@ -52,7 +52,23 @@ public final class SingleMails {
 
   /** Asks whether the server takes her address, and sends nothing. */
   public void requireRecipient(Holder member) {
-    requireSent(attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer));
+    requireSent(offer(member));
+  }
+
+  /**
+   * Fails unless the server takes an address that is not hers: {@code other}, or else the sender's.
+   * A server that calls every mailbox full has said nothing of hers.
+   */
+  public void requireOtherRecipient(Holder member, String other) {
+    boolean isOther = canReach(other) && !other.equalsIgnoreCase(member.email());
+    SmtpConnection.Attempt attempt = offer(Holder.named(member.id(), "", isOther ? other : server.sender()));
+    if (attempt.ending() != SmtpConnection.Ending.SENT) {
+      throw mailDown(attempt);
+    }
+  }
+
+  private SmtpConnection.Attempt offer(Holder member) {
+    return attempt(member, new MessageText(Locale.ENGLISH, "", ""), SmtpConnection::offer);
   }
 
   /**

@@ -90,6 +90,12 @@ public record Corrector(HelpDesk desk, @Nullable Path codes) {
         addressed.add(one);
       }
       notes.addAll(corrected.getLast().changesFrom(earlier));
+      Holder mailbox = earlier.withEmail(corrected.getLast().email());
+      for (Holder other : new Lookalikes(register).atHerNewAddress(earlier, mailbox, List.of())) {
+        notes.add(
+            "%s now shares an e-mail address with the member %s, so both codes go to it."
+                .formatted(DisplayText.quoted(one.id()), DisplayText.quoted(other.id())));
+      }
     }
     try (SecretDraft draft = codes == null ? null : SecretDraft.open(codes.toRealPath())) {
       if (codes != null && draft != null) {

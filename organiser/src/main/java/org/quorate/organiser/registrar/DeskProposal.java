@@ -14,7 +14,7 @@ import org.quorate.tlog.Sha256;
  *
  * @param by the name of who asked
  * @param seen the member as that clerk's page showed her. For an addition it is {@code member}
- * @param unlike the ids of those whom the clerk was shown, and knows that a newcomer is not
+ * @param unlike the ids of those whom the clerk was shown, and knows to be other people
  */
 public record DeskProposal(String by, Kind kind, Holder seen, Holder member, List<String> unlike) {
   /** What is asked for. */

@@ -375,6 +375,10 @@ public final class LiveDesk implements AutoCloseable {
               !register.journal().proposals().containsKey(member.id()), Reason.ALREADY_ASKED);
           if (proposal.kind() == DeskProposal.Kind.CORRECTION) {
             IdChange.requireCurrent(register, member.id());
+            List<Holder> waiting =
+                register.journal().proposals().values().stream().map(DeskProposal::member).toList();
+            requireAllShown(
+                proposal, new Lookalikes(register).atHerNewAddress(proposal.seen(), member, waiting));
           } else if (proposal.kind() == DeskProposal.Kind.MOVE) {
             Holder moved = proposal.seen().placedAs(member, banding);
             DeskRefusal.unless(moved.equals(member), Reason.MOVE_ALONE);
@@ -402,9 +406,9 @@ public final class LiveDesk implements AutoCloseable {
     return like.othersWhoMayBe(newcomer);
   }
 
-  private static void requireAllShown(DeskProposal addition, List<Holder> others) {
+  private static void requireAllShown(DeskProposal proposal, List<Holder> others) {
     List<String> ids = others.stream().map(Holder::id).toList();
-    if (!addition.unlike().containsAll(ids)) {
+    if (!proposal.unlike().containsAll(ids)) {
       throw new DeskRefusal(
           Reason.LIKE_A_MEMBER,
           others.stream().map(Holder::describe).collect(Collectors.joining("; ")),
@@ -431,6 +435,7 @@ public final class LiveDesk implements AutoCloseable {
           DeskRefusal.unless(now.equals(seen), Reason.CHANGED_MEANWHILE);
           Holder wanted = proposal.requireAppliedTo(now);
           register.requireSameBand(wanted);
+          requireAllShown(proposal, new Lookalikes(register).atHerNewAddress(now, wanted, List.of()));
           boolean keepsDoubtedMailbox =
               register.journal().wasChangedElsewhere(now.id())
                   && !now.email().isEmpty()

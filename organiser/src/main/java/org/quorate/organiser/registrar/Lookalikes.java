@@ -46,6 +46,29 @@ record Lookalikes(Register register) {
     return new Likeness(Stream.concat(others.stream(), resembling(newcomers.stream())));
   }
 
+  /** Those with a code, and those of {@code waiting}, who have an address that she is to be given. */
+  List<Holder> atHerNewAddress(Holder earlier, Holder wanted, List<Holder> waiting)
+      throws IOException {
+    if (wanted.hasAddressesOf(earlier)) {
+      return List.of();
+    }
+    boolean keepsEmail = wanted.withoutPostal().hasAddressesOf(earlier.withoutPostal());
+    boolean keepsPostal = wanted.withEmail(earlier.email()).hasAddressesOf(earlier);
+    Holder addresses =
+        new Holder(
+            wanted.index(),
+            wanted.id(),
+            "",
+            keepsEmail ? "" : wanted.email(),
+            "",
+            (keepsPostal ? wanted.withoutPostal() : wanted).details());
+    Likeness like = likenessForNewcomers(List.of(addresses));
+    waiting.forEach(like::add);
+    return like.othersWhoMayBe(addresses).stream()
+        .filter(other -> Likeness.haveOneAddress(other, addresses))
+        .toList();
+  }
+
   private static List<String> queriesFor(Holder newcomer) {
     Stream<String> streets =
         newcomer.details().streets().filter(street -> street.chars().anyMatch(Character::isDigit));

@@ -80,13 +80,19 @@ final class OtherSpellings {
       for (List<String> words : some.cut) {
         List<String> terms = asQuery(words).stream().map(termOf).toList();
         if (!terms.isEmpty() && areUsed(terms, tables, isUsed)) {
-          kept.add(terms);
+          kept.add(withoutShort(terms));
         }
       }
       addUsed(some.respelt.stream().map(termOf).distinct().toList(), tables, kept);
       choices.subList(some.run.from, some.run.to).forEach(choice -> choice.addAll(kept));
     }
     return choices.stream().anyMatch(Set::isEmpty) ? List.of() : choices;
+  }
+
+  /** The index would walk the list of each, and for one or two letters that is much of the roll. */
+  private static List<String> withoutShort(List<String> terms) {
+    List<String> longer = terms.stream().filter(term -> term.length() > 2).toList();
+    return longer.isEmpty() ? terms : longer;
   }
 
   private static boolean areUsed(

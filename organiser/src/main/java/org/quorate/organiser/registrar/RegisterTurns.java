@@ -229,7 +229,10 @@ public final class RegisterTurns implements AutoCloseable {
         }
       }
       if (migrated) {
-        tell.accept(path + " now has a newer format, which the release that made it cannot read.");
+        tell.accept(
+            path
+                + " now has a newer format, which the release that made it cannot read."
+                + (keepsJournal() ? "" : " Release 0.6.0 can."));
       }
     } finally {
       handles.writeLock().unlock();

@@ -215,7 +215,7 @@ class MailTroubleTest {
     work.askCorrection(
         carl,
         seen,
-        new Holder(seen.index(), "M1", seen.name(), CORRECTED.email(), "", seen.details()));
+        new Holder(seen.index(), "M1", seen.name(), CORRECTED.email(), "", seen.details()), List.of());
     Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
     var asked = work.live().proposals().getFirst();
     // B1606: these say nothing about her mailbox.
@@ -274,7 +274,7 @@ class MailTroubleTest {
             .toList();
     Details moved = new Details(seen.details().headings(), posted);
     try {
-      work.askCorrection(carl, seen, new Holder(seen.index(), "M1", seen.name(), HERS, "", moved));
+      work.askCorrection(carl, seen, new Holder(seen.index(), "M1", seen.name(), HERS, "", moved), List.of());
     } catch (DeskRefusal refusal) {
       throw new AssertionError("refused: " + refusal.reason, refusal);
     }
@@ -286,7 +286,7 @@ class MailTroubleTest {
     Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
     work.book().add("olive", carl.name(), "", carl.role(), carl.limit());
     Holder seen = roll.member("M1");
-    work.askCorrection(carl, seen, new Holder(seen.index(), "M1", "Al", HERS, "", seen.details()));
+    work.askCorrection(carl, seen, new Holder(seen.index(), "M1", "Al", HERS, "", seen.details()), List.of());
     work.book().remove("olive", "carl");
     work.book().add("olive", carl.name(), "", carl.role(), carl.limit());
     Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
@@ -360,13 +360,32 @@ class MailTroubleTest {
         List.of(
             new Holder(her.index(), "M1", her.name(), CORRECTED.email(), "", her.details()),
             new Holder(her.index(), "M1", her.name(), HERS, "", south))) {
-      work.askCorrection(carl, her, wanted);
+      work.askCorrection(carl, her, wanted, List.of());
       var asked = work.live().proposals().getFirst();
       assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
       work.decline(olive, asked);
     }
     assertEquals(0, roll.board.amendments());
     assertEquals(her, roll.member("M1"));
+  }
+
+  /** B2054. */
+  @ParameterizedTest
+  @ValueSource(strings = {"452 4.2.2 Over quota: sending limit", "552 5.2.2 Over quota"})
+  void aServerThatCallsEveryMailboxFullChangesNoAddress(String answer) throws Exception {
+    Holder her = roll.member("M1");
+    Staff carl = work.book().add(DeskBook.COMMAND, "carl", "", Staff.Role.CLERK, 9);
+    Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
+    Holder wanted = new Holder(her.index(), "M1", her.name(), CORRECTED.email(), "", her.details());
+    work.askCorrection(carl, her, wanted, List.of());
+    var asked = work.live().proposals().getFirst();
+    relay.onRecipient = _ -> answer;
+    assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
+    assertEquals(her, roll.member("M1"));
+
+    relay.onRecipient = to -> to.equals(HERS) ? answer : "250 ok";
+    assertFalse(work.approve(olive, asked));
+    assertEquals(CORRECTED.email(), roll.member("M1").email());
   }
 
   @Test

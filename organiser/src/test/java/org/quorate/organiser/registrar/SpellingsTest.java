@@ -122,6 +122,35 @@ class SpellingsTest {
     assertEquals(1, roll.amend(Amender.Action.ADD, elsewhere).done().size());
   }
 
+  private static DeskProposal correction(Holder seen, String email, String... unlike) {
+    return new DeskProposal(
+        "carl", DeskProposal.Kind.CORRECTION, seen, seen.withEmail(email), List.of(unlike));
+  }
+
+  /** B2055. */
+  @Test
+  void aCorrectionToAnotherMembersAddressIsADoubtToo(@TempDir Path dir) throws IOException {
+    OpenRoll roll = new OpenRoll(dir, 1, 6, 1);
+    Holder first = roll.member("M1");
+    Holder third = roll.member("M3");
+    try (LiveDesk desk = new LiveDesk(roll.desk(1))) {
+      assertRefused("LIKE_A_MEMBER", () -> desk.propose(correction(first, "M2@example.org")));
+      desk.propose(correction(first, "M2@example.org", "M2"));
+      desk.correct(desk.proposals().getFirst(), first);
+      assertEquals("M2@example.org", roll.member("M1").email());
+
+      // The address is only asked for, and then it is taken while the request waits.
+      DeskProposal waiting = correction(third, "new@example.org");
+      desk.propose(waiting);
+      assertRefused(
+          "LIKE_A_MEMBER", () -> desk.propose(correction(roll.member("M4"), "new@example.org")));
+      roll.correct(Holder.named("M4", "", "new@example.org"));
+      assertRefused("LIKE_A_MEMBER", () -> desk.correct(waiting, third));
+    }
+    roll.correct(Holder.named("M5", "", "new@example.org"));
+    OpenRoll.assertHolds("shares an e-mail address with the member \"M4\"", roll.notes.toString());
+  }
+
   @Test
   void anAnagramIsAnotherName() {
     assertTrue(Spellings.areOneName("Anne-Marie Mc Donald", "MCDONALD Annemarie"));
