@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class DoorHoursTest {
         LocalElection.builder(servers.toList(), replicas.toList())
             .members(MEMBERS)
             .spares(2)
+            .grace(Duration.ofMinutes(5))
             .create(dir);
     Authority self = Authority.of(election.folder(), election.authorityKeys(1));
     TestClock clock = new TestClock(self.definition().opens());
