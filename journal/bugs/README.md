@@ -649,6 +649,10 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2049](B2049.md) | One name's tries count for another | fixed |
 | [B2050](B2050.md) | A quota that ends with the desk's notice leaves one member without a code | open |
 | [B2051](B2051.md) | Mail and the desk leave an old election's files unreadable for 0.6.0 | fixed |
+| [B2052](B2052.md) | A name with ue for ü, or with two marks or spaces left out, gets a second code | fixed |
+| [B2053](B2053.md) | A name that differs by more than its spelling, at a new address, gets a second code | open |
+| [B2054](B2054.md) | A server that calls every mailbox full changes an address unannounced | fixed |
+| [B2055](B2055.md) | A correction gives a member another member's address with no doubt | fixed |
 | [B2070](B2070.md) | The sender's full mailbox or spent quota changes an address unannounced, or revokes a code | fixed |
 | [B2071](B2071.md) | A fault in the sender's domain is blamed on every member | fixed |
 | [B2072](B2072.md) | A TLS port given as smtp:// hangs in silence | fixed |

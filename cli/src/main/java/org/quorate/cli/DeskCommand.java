@@ -68,7 +68,8 @@ final class DeskCommand {
       } else {
         Require.that(
             isEarly || !RegisterFiles.hasEarlierFormat(real),
-            secret + " has an earlier release's format. Give the election's folder with --election.");
+            secret
+                + " has an earlier release's format. Give the election's folder with --election.");
       }
       Consumer<String> note = text -> System.err.println("note: " + text);
       BookJournal journal = new BookJournal(real, InstantSource.system(), note);

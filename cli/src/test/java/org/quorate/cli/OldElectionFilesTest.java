@@ -53,7 +53,8 @@ class OldElectionFilesTest {
   void aCommandThatWouldChangeTheirFormatIsRefused(String command, String reason) throws Exception {
     String archive = "../testdata/version-2-release-0.5.0/election.tar.gz";
     ProcessBuilder unpack =
-        new ProcessBuilder("tar", "xzf", archive, "-C", dir.toString(), "./election", "./registrar");
+        new ProcessBuilder(
+            "tar", "xzf", archive, "-C", dir.toString(), "./election", "./registrar");
     assertEquals(0, unpack.start().waitFor());
     Files.copy(
         Path.of("../testdata/desk-format-1/roll.secret.desk"),

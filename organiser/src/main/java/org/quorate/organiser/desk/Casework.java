@@ -206,7 +206,8 @@ record Casework(LiveDesk live, DeskBook book, SingleMails mails, Supplier<Instan
     return text.replaceAll("[\r\n]", "").strip();
   }
 
-  void askCorrection(Staff staff, Holder seen, Holder typed, List<String> unlike) throws IOException {
+  void askCorrection(Staff staff, Holder seen, Holder typed, List<String> unlike)
+      throws IOException {
     Holder wanted = edited(seen, typed);
     DeskRefusal.unless(!wanted.equals(seen), Reason.NOTHING_NEW);
     DeskRefusal.unless(

@@ -153,9 +153,7 @@ record ClerkPages(Casework work, FormSeal seal) {
     try {
       String id = Holder.named(call.field("id"), "", "").id();
       work.askAddition(
-          staff,
-          typed(call, Amendment.NONE, id, work.live().headings()),
-          shownIn(call));
+          staff, typed(call, Amendment.NONE, id, work.live().headings()), shownIn(call));
       call.redirect("/approvals?news=asked");
     } catch (IOException | IllegalArgumentException | IllegalStateException e) {
       show(call, e);
@@ -167,7 +165,8 @@ record ClerkPages(Casework work, FormSeal seal) {
   private static void show(PageCall call, Exception failure) {
     if (failure instanceof DeskRefusal refusal) {
       call.model.put(
-          "shown", refusal.members.stream().map(PageCall::encoded).collect(Collectors.joining(" ")));
+          "shown",
+          refusal.members.stream().map(PageCall::encoded).collect(Collectors.joining(" ")));
     }
   }
 

@@ -61,7 +61,8 @@ public final class SingleMails {
    */
   public void requireOtherRecipient(Holder member, String other) {
     boolean isOther = canReach(other) && !other.equalsIgnoreCase(member.email());
-    SmtpConnection.Attempt attempt = offer(Holder.named(member.id(), "", isOther ? other : server.sender()));
+    SmtpConnection.Attempt attempt =
+        offer(Holder.named(member.id(), "", isOther ? other : server.sender()));
     if (attempt.ending() != SmtpConnection.Ending.SENT) {
       throw mailDown(attempt);
     }

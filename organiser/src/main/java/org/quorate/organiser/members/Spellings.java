@@ -12,7 +12,8 @@ import java.util.stream.Stream;
 /**
  * The ways to write one name. Between two of its letters people type an apostrophe, an accent that
  * looks like one, a hyphen, a space, an invisible mark or nothing: O'Dale, O´Dale, O Dale, ODale.
- * They write Müller as Mueller too. {@link TypedWords} keeps those apart, and a register's index holds them so.
+ * They write Müller as Mueller too. {@link TypedWords} keeps those apart, and a register's index
+ * holds them so.
  */
 public final class Spellings {
   /** Unicode counts these as letters. */
@@ -56,7 +57,9 @@ public final class Spellings {
     return TypedWords.of(APOSTROPHE.matcher(text).replaceAll(" "));
   }
 
-  /** Its parts as they are, with ü and its kind written out as ue, and with ue and its kind as u. */
+  /**
+   * Its parts as they are, with ü and its kind written out as ue, and with ue and its kind as u.
+   */
   public static Set<List<String>> withEachVowel(String text) {
     String writtenOut =
         VOWEL
@@ -83,7 +86,9 @@ public final class Spellings {
     return ways;
   }
 
-  /** A part with up to {@code most} of one mark put in, or of its vowels lengthened or shortened. */
+  /**
+   * A part with up to {@code most} of one mark put in, or of its vowels lengthened or shortened.
+   */
   public static Set<String> respelt(String part, int most) {
     Set<String> ways = new LinkedHashSet<>();
     if (mayVary(part)) {

@@ -145,7 +145,18 @@ record SignedElection(
   }
 
   void sendCodes(int perSecond, DeskJob job) throws IOException {
-    merge(Kind.CODE, job, merge -> send(mailing(merge, perSecond, 1), "codes-failed.csv", job));
+    merge(
+        Kind.CODE,
+        job,
+        merge -> {
+          MailReport report = send(mailing(merge, perSecond, 1), "codes-failed.csv", job);
+          if (!report.isComplete()
+              && open().deliveries(merge.state()).count(CodeDeliveries.Route.NOT_SENT) == 0) {
+            job.say("Those members have had their codes by other means, so no letter is needed.");
+          } else {
+            requireComplete(report);
+          }
+        });
   }
 
   /** The register says who is waiting. The file of codes lacks late members and new codes. */
@@ -165,6 +176,7 @@ record SignedElection(
         merge -> {
           MailReport report =
               send(mailing(merge, perSecond, round), "codes-reminders-failed.csv", job);
+          requireComplete(report);
           Require.that(
               report.sent() > 0,
               report.sentBefore() > 0
@@ -189,11 +201,14 @@ record SignedElection(
     MailReport report =
         mailing.send(folder.sentLog, folder.resolve(failures), job.progress(), job::say);
     job.say(report.write(folder.codes));
+    return report;
+  }
+
+  private static void requireComplete(MailReport report) {
     if (!report.isComplete()) {
       String why = "some members were not reached.";
       throw report.sent() > 0 ? new DeskJob.PartlyDone(why) : new IllegalStateException(why);
     }
-    return report;
   }
 
   LetterSources writeLetters(OrganiserSteps.LettersFor whom, List<String> address, DeskJob job)

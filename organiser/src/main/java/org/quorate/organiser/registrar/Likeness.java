@@ -81,8 +81,7 @@ final class Likeness {
   }
 
   static boolean haveOneName(Holder one, Holder other) {
-    return !Spellings.key(one.name()).isEmpty()
-        && Spellings.areOneName(one.name(), other.name());
+    return !Spellings.key(one.name()).isEmpty() && Spellings.areOneName(one.name(), other.name());
   }
 
   /**

@@ -378,7 +378,8 @@ public final class LiveDesk implements AutoCloseable {
             List<Holder> waiting =
                 register.journal().proposals().values().stream().map(DeskProposal::member).toList();
             requireAllShown(
-                proposal, new Lookalikes(register).atHerNewAddress(proposal.seen(), member, waiting));
+                proposal,
+                new Lookalikes(register).atHerNewAddress(proposal.seen(), member, waiting));
           } else if (proposal.kind() == DeskProposal.Kind.MOVE) {
             Holder moved = proposal.seen().placedAs(member, banding);
             DeskRefusal.unless(moved.equals(member), Reason.MOVE_ALONE);
@@ -435,7 +436,8 @@ public final class LiveDesk implements AutoCloseable {
           DeskRefusal.unless(now.equals(seen), Reason.CHANGED_MEANWHILE);
           Holder wanted = proposal.requireAppliedTo(now);
           register.requireSameBand(wanted);
-          requireAllShown(proposal, new Lookalikes(register).atHerNewAddress(now, wanted, List.of()));
+          requireAllShown(
+              proposal, new Lookalikes(register).atHerNewAddress(now, wanted, List.of()));
           boolean keepsDoubtedMailbox =
               register.journal().wasChangedElsewhere(now.id())
                   && !now.email().isEmpty()

@@ -37,16 +37,16 @@ record Lookalikes(Register register) {
     for (Holder newcomer : newcomers) {
       for (String query : queriesFor(newcomer)) {
         if (searched.add(query)) {
-          register.withAnySpelling(query).stream()
-              .filter(Holder::hasCode)
-              .forEach(others::add);
+          register.withAnySpelling(query).stream().filter(Holder::hasCode).forEach(others::add);
         }
       }
     }
     return new Likeness(Stream.concat(others.stream(), resembling(newcomers.stream())));
   }
 
-  /** Those with a code, and those of {@code waiting}, who have an address that she is to be given. */
+  /**
+   * Those with a code, and those of {@code waiting}, who have an address that she is to be given.
+   */
   List<Holder> atHerNewAddress(Holder earlier, Holder wanted, List<Holder> waiting)
       throws IOException {
     if (wanted.hasAddressesOf(earlier)) {

@@ -44,7 +44,9 @@ public final class MemberSearch {
     others = new OtherSpellings(email.isEmpty() ? query : "", wholeWords, changes);
   }
 
-  /** Spellings with two changes in a word are slow to find, so they are tried only if no other is. */
+  /**
+   * Spellings with two changes in a word are slow to find, so they are tried only if no other is.
+   */
   static Found find(String query, RegisterTables tables, int most, int effort) throws IOException {
     boolean isLocked = tables.key.isLocked();
     Found near = new MemberSearch(query, isLocked, 1).in(tables, most, effort);
@@ -101,7 +103,9 @@ public final class MemberSearch {
         : word.substring(0, Math.min(LONGEST_START, word.length()));
   }
 
-  /** It gives up once it has read {@code effort} members as typed, or as many in other spellings. */
+  /**
+   * It gives up once it has read {@code effort} members as typed, or as many in other spellings.
+   */
   Found in(RegisterTables tables, int most, int effort) throws IOException {
     List<Set<List<String>>> asTyped =
         (email.isEmpty() ? typed.stream().map(this::termOf) : Stream.of(mailTerm(email)))

@@ -76,7 +76,8 @@ class DeskStepsTest {
     at.restart();
     assertHolds("Not sent yet<td>1", at.organiser.get(CODES));
     assertFalse(deletesTheCodes(), "her code went to a wrong address");
-    at.press("send_codes");
+    assertHolds("their codes: Done", at.press("send_codes"));
+    assertHolds("no letter is needed", at.organiser.page);
     assertTrue(deletesTheCodes());
   }
 

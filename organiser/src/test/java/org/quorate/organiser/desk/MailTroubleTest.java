@@ -215,7 +215,8 @@ class MailTroubleTest {
     work.askCorrection(
         carl,
         seen,
-        new Holder(seen.index(), "M1", seen.name(), CORRECTED.email(), "", seen.details()), List.of());
+        new Holder(seen.index(), "M1", seen.name(), CORRECTED.email(), "", seen.details()),
+        List.of());
     Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");
     var asked = work.live().proposals().getFirst();
     // B1606: these say nothing about her mailbox.
@@ -231,7 +232,7 @@ class MailTroubleTest {
       relay.onRecipient = _ -> answer;
       assertRefused("MAIL_DOWN", () -> work.approve(olive, asked));
     }
-    relay.onRecipient = _ -> "452 4.2.2 mailbox full";
+    relay.onRecipient = to -> to.equals(HERS) ? "452 4.2.2 mailbox full" : "250 ok";
     assertFalse(work.approve(olive, asked));
   }
 
@@ -274,7 +275,8 @@ class MailTroubleTest {
             .toList();
     Details moved = new Details(seen.details().headings(), posted);
     try {
-      work.askCorrection(carl, seen, new Holder(seen.index(), "M1", seen.name(), HERS, "", moved), List.of());
+      work.askCorrection(
+          carl, seen, new Holder(seen.index(), "M1", seen.name(), HERS, "", moved), List.of());
     } catch (DeskRefusal refusal) {
       throw new AssertionError("refused: " + refusal.reason, refusal);
     }
@@ -286,7 +288,8 @@ class MailTroubleTest {
     Staff carl = new Staff("carl", Staff.Role.CLERK, 9, "");
     work.book().add("olive", carl.name(), "", carl.role(), carl.limit());
     Holder seen = roll.member("M1");
-    work.askCorrection(carl, seen, new Holder(seen.index(), "M1", "Al", HERS, "", seen.details()), List.of());
+    work.askCorrection(
+        carl, seen, new Holder(seen.index(), "M1", "Al", HERS, "", seen.details()), List.of());
     work.book().remove("olive", "carl");
     work.book().add("olive", carl.name(), "", carl.role(), carl.limit());
     Staff olive = new Staff("olive", Staff.Role.CLERK, 9, "");

@@ -56,7 +56,8 @@ class MemberSearchTest {
       for (Holder member : members.values()) {
         String start = member.name().substring(0, 1 + random.nextInt(member.name().length()));
         for (String query : List.of(start, member.email(), member.details().get("Town"), word())) {
-          MemberSearch search = new MemberSearch(query, tables.key.isLocked(), 1 + member.index() % 2);
+          MemberSearch search =
+              new MemberSearch(query, tables.key.isLocked(), 1 + member.index() % 2);
           assertEquals(
               members.values().stream().filter(search::matches).sorted(BY_CODE).toList(),
               search.in(tables, 1000, 1000).members().stream().sorted(BY_CODE).toList(),
