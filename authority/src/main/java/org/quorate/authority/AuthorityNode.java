@@ -12,8 +12,10 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.counting.Arrears;
@@ -32,9 +34,11 @@ import org.quorate.authority.issuing.MovingServers;
 import org.quorate.authority.issuing.OwnPortCheck;
 import org.quorate.authority.issuing.SessionTable;
 import org.quorate.authority.issuing.VotingHours;
+import org.quorate.authority.lights.LightSource;
 import org.quorate.base.CpuUse;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
+import org.quorate.base.NewDoor;
 import org.quorate.base.RepeatedTask;
 import org.quorate.client.addresses.Directory;
 import org.quorate.client.health.DiskSpace;
@@ -51,7 +55,6 @@ import org.quorate.election.ElectionFolder;
 import org.quorate.election.SigningRecord;
 import org.quorate.group.Group;
 import org.quorate.net.Endpoint;
-import org.quorate.net.HandshakeLimit;
 import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
@@ -82,6 +85,9 @@ public final class AuthorityNode implements AutoCloseable {
    * one more for each this many entries that it is behind.
    */
   private static final int BACKLOG_PER_CORE = 4096;
+
+  /** How often a counter that lacks a registrar's journal asks the others for it. */
+  private static final Duration JOURNALS_EVERY = Duration.ofSeconds(5);
 
   /** Above this share of its cores, members' requests queue in a process. */
   private static final double CROWDED_CPU = 0.75;
@@ -370,6 +376,7 @@ public final class AuthorityNode implements AutoCloseable {
         HealthChecks.of(
             () -> network.place(address, self.keys().tls()), config.certificate(), board, metrics);
     Supplier<Health> shards = elsewhere == null ? watchShards() : () -> Health.READY;
+    JournalRoutes journals = elsewhere == null ? own(new JournalRoutes(self, counterFiles)) : null;
     Supplier<Health> around =
         () ->
             outside
@@ -377,19 +384,30 @@ public final class AuthorityNode implements AutoCloseable {
                 .and(files.health())
                 .and(space.health())
                 .and(keys.health())
-                .and(shards.get());
+                .and(shards.get())
+                .and(journals == null ? Health.READY : journals.health());
     Supplier<Health> counting;
-    if (elsewhere == null) {
+    if (journals != null) {
       Counter counter = own(newCounter(counterFiles, metrics, casting));
+
       counter.addTo(routes, metrics, around);
       new RestoredRounds(self.manifest(), data).addTo(routes);
-      own(new JournalRoutes(self, counterFiles)).addTo(routes);
+      journals.addTo(routes);
+      own(
+          new RepeatedTask(
+              "catch-up-journals",
+              Duration.ZERO,
+              () -> {
+                journals.catchUp(network);
+                Thread.sleep(JOURNALS_EVERY);
+              },
+              failure -> LOG.warn("it no longer fetches the register's journal", failure)));
       hours.counterFound(counter.countedDeadline().deadline());
       counter.start();
       counting = () -> counter.status().health();
     } else {
       routes.post(Shard.PATH, newShard().refusingOthers());
-      counting = elsewhere;
+      counting = Objects.requireNonNull(elsewhere);
     }
     HaltGate gate = new HaltGate(counting);
     Supplier<Health> health =
@@ -405,12 +423,10 @@ public final class AuthorityNode implements AutoCloseable {
     ListenOptions options =
         new ListenOptions(address, self.keys().tls(), longest, null, config.certificate())
             .withKnownPeers(nodeKeys())
-            .takingBodiesAt(JournalRequest.PATH, elsewhere == null ? JournalRequest.MAX_BYTES : 0)
-            .withHandshakes(
-                HandshakeLimit.HALF.byTurns(() -> casting == null || casting.takeHandshake()));
+            .takingBodiesAt(JournalRequest.PATH, elsewhere == null ? JournalRequest.MAX_BYTES : 0);
     own(
         network.listen(
-            options,
+            casting == null ? options : casting.guard(options),
             gate.around(
                 relayed.around(routes.observed(metrics, self.manifest().idHex(), health)))));
     return counting;
@@ -455,6 +471,9 @@ public final class AuthorityNode implements AutoCloseable {
                 new Endpoint(network.place(address, self.keys().tls()), self.keys().tls().pin())));
     repeat(Duration.ofMillis(CastingLimits.TICK), casting::tick);
     repeat(CHORES_EVERY, casting::doChores);
+    if (NewDoor.isOn()) {
+      showLight(address, casting, routes);
+    }
     CloseWatch watch = new CloseWatch(self, network, hours);
     watch.addTo(routes);
     repeat(CHORES_EVERY, watch::poll);
@@ -463,6 +482,22 @@ public final class AuthorityNode implements AutoCloseable {
       relayed.follow(watch.followHead());
     }
     return casting;
+  }
+
+  private void showLight(String address, CastingServer casting, Routes routes) {
+    PublicCertificate certificate = config.certificate();
+    var server =
+        new LightSource.Server(
+            address,
+            casting::load,
+            () ->
+                certificate != null
+                    && certificate.coversCastName(network.place(address, self.keys().tls())),
+            casting::keptMembersAtHome);
+    LongSupplier uptime = () -> (System.nanoTime() - startedAt) / 1_000_000;
+    LightSource light = new LightSource(self, server, network, config.clock(), uptime);
+    light.addTo(routes);
+    repeat(LightSource.TICK, light::tick);
   }
 
   private void repeat(Duration every, Runnable task) {

@@ -12,8 +12,10 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.NewDoor;
 import org.quorate.base.Require;
 import org.quorate.client.addresses.Directory;
+import org.quorate.client.lights.LightFeed;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -92,6 +94,10 @@ public final class DeskService implements AutoCloseable {
           opened.push(network::close);
           HelpDesk desk = HelpDesk.of(folder.election, folder.secret, network, PATIENCE, warn);
           open(desk, given.smtp(), messages, given.site());
+          if (NewDoor.isOn()) {
+            opened.push(
+                LightFeed.into(folder.site, desk.board().manifest(), folder.election)::close);
+          }
           return desk;
         };
     OrganiserSteps preparation = new OrganiserSteps(folder, given, opener);

@@ -1,6 +1,9 @@
 package org.quorate.protocol.journal;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +22,21 @@ import org.quorate.tlog.Hash;
  *   <li>A term is granted once, and only if it is above every term granted before.
  *   <li>An append is taken only in the granted term or a later one, and only where it continues the
  *       chain. It replaces a tail that differs, and never one that agrees.
- *   <li>A store that began empty takes an append only in a term that it has granted. It is no
- *       witness until it holds a transaction of that term, and so all that was stored before.
+ *   <li>A store that began empty, or is a copy, takes an append only in a term that it has granted
+ *       since. It is no witness until it holds a transaction of that term, and so all that was
+ *       stored before, or has caught up with the others.
  *   <li>Every change is synced before it is answered.
  * </ol>
  *
  * <p>It has no clock, thread or file, and is not thread-safe.
  */
 public final class JournalKeeper {
+  /** The record that says that those before it may be an old copy. */
+  private static final byte[] COPIED = "copied".getBytes(US_ASCII);
+
+  /** The record that says that it has caught up with the other authorities. */
+  private static final byte[] CAUGHT_UP = "caught up".getBytes(US_ASCII);
+
   private static final long LEAST_ROOM = 64L << 20;
   private static final long ROOM_PER_ROLL_ENTRY = 1024;
 
@@ -45,6 +55,7 @@ public final class JournalKeeper {
   private @Nullable TermClaim granted;
   private @Nullable TransactionHeader last;
   private boolean isWitness;
+  private boolean awaitsClaim;
   private boolean amends;
   private long used;
 
@@ -69,7 +80,13 @@ public final class JournalKeeper {
   /** Takes back a record that it wrote, or throws IllegalArgumentException. */
   public void replay(byte[] record, long place) {
     used += record.length;
+    if (Arrays.equals(record, COPIED) || Arrays.equals(record, CAUGHT_UP)) {
+      awaitsClaim = Arrays.equals(record, COPIED);
+      isWitness = !awaitsClaim;
+      return;
+    }
     if (Format.JOURNAL_TERM.begins(record)) {
+      awaitsClaim = false;
       granted = TermClaim.decode(record);
       return;
     }
@@ -79,8 +96,40 @@ public final class JournalKeeper {
     chain.subList((int) header.number() - 1, chain.size()).clear();
     chain.add(new Held(header.hash(), place));
     last = header;
-    isWitness |= header.term() == term();
+    isWitness |= !awaitsClaim && header.term() == term();
     amends |= !transaction.entries().isEmpty();
+  }
+
+  /** Notes that its records are from a copy, and so may lack what it has confirmed. */
+  public void wasCopied(Records records) {
+    replay(COPIED, records.append(List.of(COPIED))[0]);
+  }
+
+  /** How many other witnesses it must hear to catch up. One of them was in any quorum with it. */
+  public static int toCatchUp(Definition definition) {
+    return definition.authorities().size() - quorum(definition) + 1;
+  }
+
+  /**
+   * Becomes a witness, unless it is one.
+   *
+   * @param latest the highest term that {@link #toCatchUp} other witnesses have granted
+   * @param newest the newest of their chains, whole
+   */
+  public void catchUp(TermClaim latest, List<Transaction> newest, Records records) {
+    if (isWitness) {
+      return;
+    }
+    List<byte[]> fresh = new ArrayList<>();
+    if (last == null
+        || TransactionHeader.NEWEST_LAST.compare(newest.getLast().header(), last) > 0) {
+      fresh.addAll(lacked(newest));
+    }
+    if (latest.term() > term()) {
+      fresh.add(latest.encode());
+    }
+    fresh.add(CAUGHT_UP);
+    write(fresh, records);
   }
 
   /** Whether it has ever been given an amendment, which a board may then have logged. */
@@ -118,7 +167,7 @@ public final class JournalKeeper {
     if (term < term()) {
       return Result.SUPERSEDED;
     }
-    if (term > term() && !isWitness) {
+    if (awaitsClaim || (term > term() && !isWitness)) {
       return Result.UNCLAIMED;
     }
     if (!continuesChain(append.transactions().getFirst().header())) {
@@ -128,13 +177,18 @@ public final class JournalKeeper {
     if (term > term()) {
       fresh.add(append.claim().encode());
     }
-    append.transactions().stream()
-        .dropWhile(one -> holds(one.header().number(), one.header().hash()))
-        .forEachOrdered(one -> fresh.add(one.encode()));
+    fresh.addAll(lacked(append.transactions()));
     if (!fresh.isEmpty()) {
       write(fresh, records);
     }
     return Result.DONE;
+  }
+
+  private List<byte[]> lacked(List<Transaction> linked) {
+    return linked.stream()
+        .dropWhile(one -> holds(one.header().number(), one.header().hash()))
+        .map(Transaction::encode)
+        .toList();
   }
 
   private boolean continuesChain(TransactionHeader header) {

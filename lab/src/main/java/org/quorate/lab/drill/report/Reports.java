@@ -75,7 +75,7 @@ public final class Reports {
         voters.stream()
             .filter(a -> a.hasReceipt() && a.endedMs() >= workload.warmedS() * 1000)
             .count();
-    List<Usage> servers = usage.stream().filter(u -> !u.role().equals(Usage.VOTERS)).toList();
+    List<Usage> servers = usage.stream().filter(Usage::ofAServer).toList();
     return new Report(
         Report.VERSION,
         workload.name(),
@@ -213,7 +213,8 @@ public final class Reports {
         ? null
         : new Report.Connections(
             round((double) counters.getOrDefault(Counters.CONNECTIONS, 0L) / visits),
-            counters.getOrDefault(Counters.MAX_CONNECTIONS, 0L));
+            counters.getOrDefault(Counters.MAX_CONNECTIONS, 0L),
+            round((double) counters.getOrDefault(Counters.HANDSHAKES, 0L) / visits));
   }
 
   private static Map<String, RoleUsage> roles(List<Usage> usage, long ballots, long warmed) {
