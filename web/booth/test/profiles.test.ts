@@ -133,6 +133,8 @@ for (const [member, [name, options]] of Object.entries(BROWSERS).entries()) {
     await see(second, "These answers were sealed");
     await first.bringToFront();
     await tap(first, "button::-p-text(Continue)");
+    await see(first, "still waiting for this square");
+    await tap(first, "button::-p-text(Continue)");
     await tap(first, "button::-p-text(Review and cast)");
     await tap(first, "button::-p-text(Cast my ballot)");
     await see(first, "Your ballot is cast");
