@@ -3,7 +3,7 @@
 
 readonly TIMES=scripts/test-times.txt
 # Quick tests share a job until it has this many seconds, since each new JVM must warm up.
-readonly JOB_SECONDS=40
+readonly JOB_SECONDS=90
 # What a test that is not in $TIMES yet is taken to need.
 readonly UNKNOWN_SECONDS=30
 
@@ -13,12 +13,13 @@ is_module() {
   [[ " $modules " == *" $1 "* ]]
 }
 
-# Arguments: a module, and grep's -l for its simulators or -L for its other classes.
+# Arguments: a module, and a tag or else "untagged".
 test_classes() {
-  local strays
+  local strays match=(-l -e "^@Tag(\"$2\")")
+  [[ $2 != untagged ]] || match=(-L -e '^@Tag("simulator")' -e '^@Tag("prompt")')
   strays=$(find "$1/src/test/java" -name '*Test.java' ! -path "*/org/quorate/$1/*")
   [[ -z $strays ]] || die "these tests are outside org.quorate.$1: $strays"
-  { grep -r "$2" --include='*Test.java' '^@Tag("simulator")' "$1/src/test/java" || true; } |
+  { grep -r "${match[@]}" --include='*Test.java' "$1/src/test/java" || true; } |
     sed "s|^$1/src/test/java/||; s|\.java\$||; s|/|.|g"
 }
 
@@ -33,24 +34,29 @@ pack_jobs() {
       END { flush() }'
 }
 
-# The jobs that run real nodes or browsers against the clock.
+# These get the cores before all others: one whose subject is a short time, or the longest of the suite.
+prompt_jobs() {
+  if is_module "$1"; then test_classes "$1" prompt | pack_jobs "$1"; fi
+}
+
+# Most of these run real nodes or browsers against the clock.
 ordinary_jobs() {
   case $1 in
-    lint | model) ;;
-    release) echo all | pack_jobs "$1" ;;
+    model) ;;
+    lint | release) echo all | pack_jobs "$1" ;;
     web/*)
       echo check | pack_jobs "$1"
       (cd "$1" && printf '%s\n' test/*.test.ts) | pack_jobs "$1"
       ;;
-    *) test_classes "$1" -L | pack_jobs "$1" ;;
+    *) test_classes "$1" untagged | pack_jobs "$1" ;;
   esac
 }
 
 # These have no real clock, so crowded cores cannot fail them.
 clockless_jobs() {
   case $1 in
-    lint | model) echo all | pack_jobs "$1" ;;
-    *) if is_module "$1"; then test_classes "$1" -l | pack_jobs "$1"; fi ;;
+    model) echo all | pack_jobs "$1" ;;
+    *) if is_module "$1"; then test_classes "$1" simulator | pack_jobs "$1"; fi ;;
   esac
 }
 
