@@ -81,6 +81,19 @@ class DeskStepsTest {
     assertTrue(deletesTheCodes());
   }
 
+  /** B2055. */
+  @Test
+  void askerAndApproverAreBothToldThatAnAddressIsAnothers() throws Exception {
+    at.organiser.get("/member?id=M1");
+    assertHolds("Member 2", at.organiser.post("/correct", "email", "m2@example.org"));
+    assertHolds("Member 2", at.organiser.post("/correct"));
+    assertEquals(List.of(), at.live.proposals());
+    at.organiser.post("/correct", "another", "on");
+    assertHolds(": M2</p>", at.olive.get("/approvals"));
+    at.olive.post("/approve");
+    assertEquals("m2@example.org", at.live.find("M1").orElseThrow().email());
+  }
+
   /** B2041. */
   @Test
   void onlyMembersWithACodeAreReminded() throws Exception {
