@@ -56,15 +56,17 @@ Chromium 156 and Firefox 153 both kept a hello that was held for 20 s, and gave 
 
 ## From the prototype to the product
 
-These choices were argued, and tested on a simulated machine in `WaitingLineTest`. The rejected ones were not built.
+`WaitingLineTest` plays these rules on a simulated machine. An option that has no figure here was argued, and not built.
 
 ### How many seats
 
 The prototype had 300 for a core. 200 left the core 77 to 92% busy, and no constant suits both a cold process and a warm one.
-By Little's law, seats divided by the rate is the time that a member spends in them. So a server has as many seats as it served members in its best recent second.
+By Little's law, seats divided by the rate is the time that a member spends in them. So a server has as many seats as it served members in a second, at its best recent rate.
 While a member takes under a second, each second serves more than there were seats, and they grow. At capacity they stop.
 
-- The best of ten seconds, not the mean, so that a freeze of a few seconds does not leave the server with few seats just as the backlog arrives.
+- The best two of ten seconds, not the mean, so that a freeze of a few seconds does not leave the server with few seats just as the backlog arrives.
+- **A fixed floor of 64 for a core failed.** In the drill below, each server managed 16 members a second, so the floor alone was 4 s of work. Steps took 2 to 5 s, and members opened again elsewhere: 1.97 connections a visit.
+  Spare seats now follow the idle time of the arithmetic threads, and handshakes take a third of the seats at most. With both, and the line's pace taken over up to 8 s and not 2, it was 1.55. The three were not measured apart.
 - Only members count, not handshakes. Otherwise a flood would grow the seats until handshakes took all the CPU.
 - An open gives its seat back when it has enough masks, and a commit when its arithmetic is done. The wait for a late authority's mask, or for the peers' word against snapshots, costs no CPU. If it held a seat, a failing site would cut the rate.
 - Rounds still take only 12 opens each. That keeps the second of waiting in front of the open, and not in front of commits or of other servers' masks.
@@ -82,9 +84,61 @@ Replicas hold no seats for posts. A post that waits costs a replica no CPU, and 
 Taking turns among addresses stops a flood. But in an honest overload, it gives an employer's one address one seat for each pass of the line, which is one member in several seconds. A cap on places for each address does the same.
 What differs is what comes of the seats: an employer's bring authentic opens. So a source pays for seats with credit that its members earn, and all sources with credit share one order.
 
-Posts earn nothing, since anybody can copy a ballot from the log. One code earns once in 30 s, so a few stolen codes cannot pay for a flood.
+Posts earn nothing, since anybody can copy a ballot from the log. A code buys fewer seats than the opens that its holder may send anyway.
+
+**The first rule, four credits for a code in 30 s, could collapse by itself.** In one run on a starved host, members on 250 shared addresses dialled 9.6 times each, and receipts stayed near 10 a second for 40 s. Servers reported no wait meanwhile.
+The likely cause is a loop: their tries used up their sources' credit, a source with none does not count in the reported wait, and a member who is told of no wait tries again. A test shows the server's half of that.
+A member now earns 32, and the reported wait includes an open's wait for a round. The load generator was short of CPU and files in that run too, and the run was not repeated on so starved a host.
+
+Reading a flood's hellos, only to drop them, was costly too. Closing most of its sockets unread took members from 83 to 114 receipts a second.
+A flood that hangs up before its turn in a long line spends no credit, so all of its hellos are read. That is not cured.
 
 ### The deadline
 
 A server cannot read a ticket before the handshake, so a ticket no longer orders the line. Nor can it know when a member at home began to wait.
 So any wait at all in the last minute, counted as the caller joins, makes the server admit everyone in the grace period. An open that carries no ticket gets one with its masks, for the member who changes her answers after the deadline.
+
+## Measurements of the product
+
+All are on four cores, with AVX-512, of a busy virtual machine whose host took up to a fifth of them. Each row is one run, and one build's rate differed by up to a half between runs. So trust the connections and the order, and not small gaps in rates.
+
+### Four servers on one core
+
+`scripts/measure-door` runs four of seven authorities in one process on one core, with a stand-in board and round trips of 60 ms. Members read for 3 s and review for 1.5 s, on 250 addresses. The stock of prepared sessions is on.
+After a warm-up of 40 s, the core serves about 200 a second, and is still compiling. The rate is the mean of the backlog's whole 5 s windows. The waits are of those who pressed Cast in one window, 10 s into the run.
+
+| load | door | receipts a second | connections a member | p10, p50 and p99, s |
+|---|---|---|---|---|
+| 750 a second for 12 s | old | 132 | 7.84 | 10, 37, 65 |
+| | new | 175 | 1.01 | 9, 17, 30 |
+| The same for 15 s | new, two earlier builds | 205; 197 | 1.01; 1.08 | 7, 11, 17; 10, 17, 46 |
+| 2,500 a second for 3 s | old | 147 | 7.54 | 13, 34, 60 |
+| | new | 175 | 1.13 | 31, 36, 39 |
+| | new, just after another backlog | 144 | **3.01** | 18, 41, 53 |
+| 150 a second, and 3,000 hellos a second from 100 addresses | old | 98 | 4.96 | 1, 5, 47 |
+| | new | 106; 114 | 1.48; 1.30 | 4, 7, 14; 5, 7, 11 |
+
+With the old door, 34 and 18 members had no receipt 70 s after the bursts. With the new one all had. The flood got 21,431 handshakes from the old door, and under 2,700 from the new. Its rates are for the 25 s after its first 5.
+
+**What is still missed.**
+
+- No run kept 90% of its best rate in every 5 s. The core was never idle in a backlog, so the windows differ in what a ballot cost, and not in what was admitted. What the compiler and the host took was not separated.
+- A burst of ten times capacity is inside before the lights can show it. That first wave is 30 s or more of work, which is past the longest wait in the line, so its last members dial again. In the run with 3.01, the generator also ran out of files.
+- In a flood's first 10 s, members got 46 to 85 receipts a second of 150.
+
+When all four servers were killed at 200 a second and started again cold, the first receipts of their new run came after 25 s. The rate then rose from 40 to about 100 a second, and all 6,026 members were served, with 3.8 connections each.
+With no lights, each of them said hello first. That was an earlier build, and the old door was not run.
+
+### A whole drill on two cores
+
+This was `rig-3x` with four replicas, `server_cores` 2, and 600 a second for 20 s. Eleven JVMs then spend 20 ms on a ballot, so it tests cold and starved servers. A fifth of the members reload after each 20 s. Every promise held in each run, with 13,185 ballots.
+
+| | 0.6.0 | a fixed floor of seats | spare seats by idle time |
+|---|---|---|---|
+| Receipts a second in the backlog: mean; best 20 s | 68; 92 | 115; 138 | 111; 138 |
+| Connections a visit | 12.4 | 1.97 | 1.55 |
+| Answered within twice strict order and 5 s | 60% | 90% | 88% |
+| p99 | 174 s | 96 s | 96 s |
+| Requests straight to replicas | 17,401 | 530 | 477 |
+
+The load generators were short of CPU in 0.6.0's run. The drill was not run again after the changes to credit.
