@@ -39,11 +39,11 @@ The index has `O'Dale` as `odale`, `o` and `dale`. It has `O´Dale` as `o` and `
 |---|---|
 | Add `´` to the marks that join a word | It mends one mark, and every register's index must be built again. |
 | Index every closed-up run of words | The quickest search. But the index must be built again, which takes minutes at 4.2 million members, in every copy. It is the better design when the index next changes. |
-| **Ask the index for each spelling** | Chosen. `Spellings` gives the query with each kind of apostrophe, with neighbouring words closed up, with a word cut in two, and with a mark put in. Each candidate is checked. |
+| **Ask the index for each spelling** | Chosen, and [since changed](#a-choice-for-each-word). `Spellings` gave the query with each kind of apostrophe, with neighbouring words closed up, with a word cut in two, and with a mark put in. Each candidate is checked. |
 
 The cost, for 300 searches of each kind on one thread of a busy machine. The register had 500,000 members from the generator of `scripts/measure-desk`, and no passphrase. The times are CPU times of `MemberSearch` alone, in ms, from one run.
 
-| search | 0.6.0, p50 | p99 | now, p50 | p99 |
+| search | 0.6.0, p50 | p99 | then, p50 | p99 |
 |---|---|---|---|---|
 | A whole name | 0.2 | 0.7 | 8.2 | 95 |
 | A surname | 0.2 | 1.3 | 0.5 | 70 |
@@ -51,4 +51,30 @@ The cost, for 300 searches of each kind on one thread of a busy machine. The reg
 
 Most of a whole name's median is the readings with a mark put in: without them it was 1.8 ms. A clerk does not notice this, but `roll add --list` pays about 7 ms for each newcomer's name and street. The tail was not measured at 4.2 million.
 
-It still misses a name in which two marks that are not plain apostrophes are both left out, and other letters, as in `Müller` and `Mueller`. Her e-mail or postal address then raises the doubt, unless that has changed too.
+## A choice for each word
+
+Those readings had one change in all. They missed `Mueller` for `Müller`, two marks left out, and `Vanderberg` for `van der Berg` ([B2052](bugs/B2052.md)).
+
+| option | why not, or why |
+|---|---|
+| More readings | Their number is the product of the words' spellings. Not built. |
+| Read the whole register for each newcomer | It misses no spelling, but the desk would wait for millions of rows. Not built. |
+| Try other spellings only if nobody matches as typed | A name that is found would cost what it did in 0.6.0. But one `ODale` would hide an `O´Dale` from the clerk, which is a wrong answer to save 6 ms. Not built. |
+| **One question: for each word, any of its spellings** | Chosen. `OtherSpellings` first drops those that nobody has. A search allows one change in each word, and two if that finds nobody. The guard on newcomers always allows two. |
+
+We expected the one question to be far quicker. At first it was slower: 11.2 ms for a whole name, against 5.9. A cut leaves pieces of one or two letters, and the index walks the whole list of each. Leaving those pieces to the check of each candidate brought it to 4.0 ms in the next run.
+In a profile of that run, about a third of the time asked for words with a mark in them, which nobody had. That cannot be skipped while the index does not say whether it has any.
+
+The method is as above, after 100 searches to warm up. The first three rows give the range of three alternate runs, with queries that were not tuned to. The others are from one run. Other work shared the cores.
+
+| search | before, p50 | p99 | now, p50 | p99 |
+|---|---|---|---|---|
+| A whole name | 7.8 to 8.7 | 76 to 84 | 6.1 to 6.5 | 26 to 30 |
+| A surname | 0.5 to 0.6 | 58 to 70 | 0.4 to 0.6 | 58 to 61 |
+| A street and a town | 2.6 to 4.0 | 5 to 6 | 5.8 to 6.8 | 10 to 12 |
+| A name that nobody has | 6.7 | 64 | 13 | 79 |
+| The guard, for a name | 8.3 | 73 | 32 | 1,123 |
+| The guard, for a street | 2.5 | 16 | 20 | 59 |
+
+So 0.6.0's speed was not won back, and the guard now costs about 50 ms for each newcomer. We did not profile its tail, nor measure 4.2 million members or a register with a passphrase.
+A term in the index for each name's `Spellings.key` would make the guard one look-up, and end most of [B2053](bugs/B2053.md). It is the change to make when the index is next built again.
