@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** The note says what merging does not hide. `FewBallots` marks each table in which some weight has too few ballots, from the ballots of each band. The summary warns of such questions before the set-up, and a refusal names them all.
 - **Test:** `FewBallotsTest`, `ResultPageTest.theReportClaimsNoSecrecyAndMarksEachTableWithFewBallots`, `SectionTablesTest.eachQuestionThatFewCanAnswerIsNamedBeforeTheSetUp`, and `every-view.test.ts`, which counts the marks of random elections for itself.
 - **Not done:** leaving such figures out. The record opens them to anyone, so the report would only seem secret.
-- **Limit:** The authorities publish a group's weight cast, and not its ballots of each weight. So the site's page marks a table only if even the lightest weight gives too few ballots. It always says in general what a sum can show.
+- **Limit:** The authorities publish a group's weight cast, and not its ballots of each weight. What the site's page says then is in [B2100](B2100.md).

@@ -668,4 +668,8 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2097](B2097.md) | Leave and a change of language lose her place | fixed |
 | [B2098](B2098.md) | Five of the page's messages mislead | fixed |
 | [B2099](B2099.md) | The page's test of the line fails on a busy machine | fixed |
+| [B2100](B2100.md) | The site's page is silent on figures that the report marks | fixed |
+| [B2101](B2101.md) | Another link drops answers that are not yet cast | fixed |
+| [B2102](B2102.md) | The report calls the whole a part, and a part the whole | fixed |
+| [B2103](B2103.md) | A failed test says twice that the device is offline | fixed |
 | [B2120](B2120.md) | Sites that freeze in turn hold up every other site's members | fixed |

@@ -457,7 +457,12 @@ test("one slip beside Test casts nothing, and shows her answers without the squa
   assert.equal(await square(first, "mark"), mark);
   await first.context().setOffline(true);
   await press(first, "Test");
-  await first.getByText(/This device is offline.*could not be finished/).waitFor();
+  const offline = first.getByText("This device is offline");
+  await first.getByText("could not be finished").waitFor();
+  await offline.and(first.getByRole("status")).waitFor();
+  assert.equal(await offline.count(), 1);
+  await first.context().setOffline(false);
+  await offline.waitFor({ state: "detached" });
 });
 
 test("at 200% zoom a question's error is in view, beside the list that is wrong", async () => {

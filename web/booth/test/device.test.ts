@@ -166,6 +166,7 @@ test("another member's link in the same tab starts that member's ballot", async 
   await review(page, nextCode());
   const his = nextCode();
   await page.goto(`${cluster.site}#${his}`);
+  await press(page, "Leave, and lose the answers");
   await page.getByText(`ends in ${his.slice(-5)}`).waitFor();
   assert.equal(await chosen(page), 0);
 });

@@ -406,6 +406,9 @@ for (const election of elections) {
     await page.route("https://**", (route) => route.abort());
     await page.goto(`${host.address}${seed}/result/result.html`);
     await page.getByText(turnout).first().waitFor();
+    // The report does not repeat the totals for a group that has every ballot.
+    const repeated = opened.find((group) => group.voters.length === voters.length)?.figures ?? [];
+    const reported = all.filter((own) => !repeated.some((other) => other === own));
     assert.deepEqual(
       await onPage(
         page,
@@ -413,10 +416,12 @@ for (const election of elections) {
         ".votes :is(th, .figure > :first-child, strong)",
         /([\d,]+)$/gm,
       ),
-      all.map(printed),
+      reported.map(printed),
     );
-    const few = all.map((own) => own.few);
-    assert.deepEqual(await warningsOn(page, ".question"), few);
+    assert.deepEqual(
+      await warningsOn(page, ".question"),
+      reported.map(({ few }) => few),
+    );
     if (process.env.SCREENSHOTS) {
       await page.pdf({ path: join(process.env.SCREENSHOTS, `result-${seed}.pdf`), format: "A4" });
     }
@@ -428,15 +433,15 @@ for (const election of elections) {
       await onPage(page, "ol.rows > li", ".pair > span", /: ([\d,]+)/g),
       all.map(printed),
     );
-    // The page has no number of ballots for each weight. It gives no false warning, and misses
-    // none where the whole weight cast is too little.
+    // B2100. The page gives the report's mark, or says that it cannot tell.
     const warned = await warningsOn(page, "ol.rows > li");
-    for (const [i, { cast }] of all.entries()) {
-      assert.ok(!warned[i] || few[i], `table ${i} has a false warning`);
-      assert.ok(
-        warned[i] || cast === 0 || cast >= Math.max(2, election.layout.minimum),
-        `table ${i} has no warning`,
-      );
+    const texts = await page.locator("ol.rows > li").allTextContents();
+    for (const [i, { q, few }] of all.entries()) {
+      if (!at(texts, i).includes("cannot tell")) assert.equal(warned[i], few, `table ${i}`);
+      else {
+        const weights = members.filter(({ answers }) => answers[q]).map(({ weight }) => weight);
+        assert.ok(new Set(weights).size > 1, `table ${i} has one weight, and so no doubt`);
+      }
     }
     await page.getByText("A sum can still show how a member voted").waitFor();
   });

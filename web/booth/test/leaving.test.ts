@@ -27,7 +27,7 @@ const nextCode = () => at(cluster.codes, lastMember++);
 const shows = (page: Page, code: string) => page.getByText(`ends in ${code.slice(-5)}`).waitFor();
 
 before(async () => {
-  const plan = { title: "Leaving", questions: ["Agreed?"], members: 20, authorities: 2 };
+  const plan = { title: "Leaving", questions: ["Agreed?"], members: 30, authorities: 2 };
   await cluster.setUp({ ...plan, replicas: 1 });
   await cluster.start(...cluster.addresses.keys());
   browser = await launch(cluster.certificateHash);
@@ -93,6 +93,39 @@ test("her own link asks nothing, and another's drops her ballot once that is pre
   await page.context().setOffline(false);
   await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
   assert.equal(ballots.size, 0);
+});
+
+for (const [view, fill] of [
+  ["Your ballot", (page: Page) => page.getByRole("radio", { name: "Yes" }).check()],
+  ["Review your answers", (page: Page) => answer(page, () => true)],
+] as const) {
+  test(`another link at "${view}" asks Leave's question before it drops her answers`, async () => {
+    const [hers, his] = [nextCode(), nextCode()];
+    const page = await arrive(hers);
+    await fill(page);
+    await openLink(page, his);
+    await page.getByText("Leave, and lose your answers?").waitFor();
+    await press(page, "Go back to this ballot");
+    await heading(page, view);
+    await shows(page, hers);
+    if (view === "Your ballot")
+      assert.ok(await page.getByRole("radio", { name: "Yes" }).isChecked());
+    await openLink(page, his);
+    await press(page, "Leave, and lose the answers");
+    await shows(page, his);
+    assert.equal(await page.getByRole("radio", { checked: true }).count(), 0);
+  });
+}
+
+test("a link asks nothing if she has no answers, or has been away for long", async () => {
+  const [page, second, third] = [await arrive(nextCode()), nextCode(), nextCode()];
+  await openLink(page, second);
+  await shows(page, second);
+  await answer(page, () => true);
+  // No timer runs between the two, as on a device that has slept.
+  await page.evaluate(`{ const now = Date.now; Date.now = () => now() + 16 * 60_000; }
+    location.hash = "${third}"`);
+  await shows(page, third);
 });
 
 test("Leave asks its own question where the browser shows none, and staying keeps her answers", async () => {

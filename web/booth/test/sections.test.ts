@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Board } from "../src/client/board.ts";
+import { fewBallots } from "../src/client/figures.ts";
 import { MAX_REPLY_BYTES, MIRROR, NO_REPLY } from "../src/client/network.ts";
 import { fetchEnding } from "../src/client/result.ts";
 import { at, concat, times, u8, u16, u32, utf8 } from "../src/protocol/bytes.ts";
@@ -24,6 +25,21 @@ test("an index gives its band's questions, and their lanes keep the election's n
   ]);
   // The weights add up to 71, spares included.
   assert.equal(countBits, 7);
+});
+
+test("a rare weight is found among many ballots, and is never passed over in silence", () => {
+  const { manifest } = smallElection(honestly, SECTIONS);
+  // The North has the second question. The South has the third, and weights of 1 and 30.
+  const found = (north: number, light: number, heavy: number) => {
+    const south = light + 30 * heavy;
+    const weights = { total: north + south, cast: [north + south, north, south] };
+    const group = { sections: [], ballots: north + light + heavy, yes: [], weights };
+    return times(3, (q) => fewBallots(manifest, group, q, 0));
+  };
+  assert.deepEqual(found(4, 6, 1), ["few", "enough", "unknown"]);
+  assert.deepEqual(found(1, 6, 2), ["enough", "few", "unknown"]);
+  assert.deepEqual(found(0, 1, 2), ["few", "enough", "few"]);
+  assert.deepEqual(found(0, 6, 0), ["enough", "enough", "enough"]);
 });
 
 test("a majority is exact at the largest weights", () => {

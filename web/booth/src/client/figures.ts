@@ -21,24 +21,33 @@ export function questionCounts(
 }
 
 /**
- * Whether so few ballots hold a question that its figures can show how they voted. A count has no
- * number of ballots for each weight, so with weights this can miss a case that an audit names.
+ * Whether some weight has so few ballots on a question that its figures can show how they voted.
+ * The audit's `FewBallots` counts them. A published count has only sums, so this gives the audit's
+ * answer where the sums prove it, and otherwise "unknown".
  */
-export function hasFewBallots(
+export function fewBallots(
   manifest: Manifest,
   group: Group,
   q: number,
   spoilt: number,
-): boolean {
+): "few" | "enough" | "unknown" {
   const { sections, paperVoting } = manifest;
+  const enough = Math.max(2, sections.minimum, paperVoting?.minimum ?? 0);
   const paper = sections.papers.findIndex((questions) => questions.includes(q));
   const own = new Set(group.sections);
-  const lightest = sections.bands
+  const asked = sections.bands
     .filter(({ section }) => own.size === 0 || own.has(section))
-    .filter(({ section }) => at(sections.sections, section).papers.includes(paper))
-    .reduce((least, { weight }) => Math.min(least, weight), Number.POSITIVE_INFINITY);
-  const most = Math.min(group.ballots, (at(group.weights.cast, q) + spoilt) / lightest);
-  return most > 0 && most < Math.max(2, sections.minimum, paperVoting?.minimum ?? 0);
+    .filter(({ section }) => at(sections.sections, section).papers.includes(paper));
+  const weights = [...new Set(asked.map(({ weight }) => weight))].sort((a, b) => a - b);
+  const [light, heavy] = weights;
+  const cast = at(group.weights.cast, q) + spoilt;
+  if (light === undefined || cast === 0) return "enough";
+  if (Math.min(group.ballots, cast / light) < enough) return "few";
+  if (heavy === undefined) return "enough";
+  if (weights.length > 2 || cast !== group.weights.total) return "unknown";
+  // Every ballot holds the question, so their number and their weight give two equations.
+  const heavier = (cast - group.ballots * light) / (heavy - light);
+  return [heavier, group.ballots - heavier].some((n) => 0 < n && n < enough) ? "few" : "enough";
 }
 
 /** Several counts as one, which names no section. */

@@ -9,8 +9,13 @@ export interface Leaving {
 }
 
 /** The question before that. It is the page's own, since an app's browser may show no `confirm`. */
-export function leaveView({ by, go }: Leaving, whose: string, stay: () => void): View {
-  const why = notice("warn", t(by === "link" ? "leave.link" : "leave.sure"));
+export function leaveView(
+  { by, go }: Leaving,
+  isCasting: boolean,
+  whose: string,
+  stay: () => void,
+): View {
+  const why = notice("warn", t(by === "link" && isCasting ? "leave.link" : "leave.sure"));
   const buttons = actions(button(t("leave.stay"), stay), button(t("leave.drop"), go, true));
   return { title: "leave.title", body: [h("p", {}, whose), why, buttons] };
 }

@@ -5,7 +5,7 @@ import { disclosureLink, markLink } from "../protocol/check-link.ts";
 import { drawDisclosureKey, encryptDisclosure } from "../protocol/disclosure-key.ts";
 import { actions, button, type Child, h, hint, notice } from "./dom.ts";
 import type { View } from "./screen.ts";
-import { t, withConnection } from "./texts.ts";
+import { t } from "./texts.ts";
 
 export interface MarkSource {
   readonly member: number;
@@ -90,10 +90,7 @@ export class MarkViews {
           return view(notice("warn", t(why)), actions(test, drop(true)));
         }
         const again = button(t("again"), () => this.test(stage.bytes));
-        return view(
-          notice("bad", withConnection(t("device.failed"))),
-          actions(again, next(true), change),
-        );
+        return view(notice("bad", t("device.failed")), actions(again, next(true), change));
       }
       case "disclosure":
         if (isDropping) return view(notice("warn", t("device.finish")), actions(drop(), back));

@@ -1,6 +1,6 @@
 // Turnout, and each question's result.
 
-import { added, hasFewBallots, questionCounts } from "../client/figures.ts";
+import { added, fewBallots, questionCounts } from "../client/figures.ts";
 import type { Paper, PaperGroup } from "../client/paper.ts";
 import type { Group, Result } from "../client/result.ts";
 import { at } from "../protocol/bytes.ts";
@@ -91,9 +91,11 @@ type Weighable = { [K in Key]: `${K}.weighted` extends Key ? K : never }[Key];
 const byWeight = ({ sections }: Manifest, key: Weighable): Key =>
   isWeighted(sections) ? `${key}.weighted` : key;
 
-const fewNote = (manifest: Manifest, part: Part, q: number) =>
-  hasFewBallots(manifest, part, q, part.spoilt?.[q] ?? 0) &&
-  notice("warn", t(byWeight(manifest, "result.few")));
+function fewNote(manifest: Manifest, part: Part, q: number): Child {
+  const found = fewBallots(manifest, part, q, part.spoilt?.[q] ?? 0);
+  if (found === "enough") return false;
+  return notice("warn", t(found === "few" ? byWeight(manifest, "result.few") : "result.unsure"));
+}
 
 type Part = Group & Partial<PaperGroup>;
 

@@ -87,6 +87,11 @@ export class VotePage {
     return "view" in this.state ? this.state.view : undefined;
   }
 
+  /** No way out of her ballot drops them without asking. */
+  private get hasAnswers(): boolean {
+    return this.state.name === "ballot" && this.tab.visit.answered === true;
+  }
+
   start(): void {
     this.listen();
     if (this.isAbsent("left")) this.tab.stepAway();
@@ -128,8 +133,7 @@ export class VotePage {
       else if ("view" in state) state.view.draw(true);
       else this.redraw();
     };
-    const hasAnswers = () => this.state.name === "ballot" && this.tab.visit.answered === true;
-    askBeforeLeaving(() => hasAnswers() || this.posting !== undefined);
+    askBeforeLeaving(() => this.hasAnswers || this.posting !== undefined);
     window.addEventListener("pagehide", ({ persisted }) => persisted && this.blank());
     this.otherTabs.listen((news) => this.hearOtherTab(news));
     // A tab that the browser had put to sleep may have missed the news.
@@ -183,9 +187,11 @@ export class VotePage {
   private followLink(): void {
     const code = takeLink(entryFor({ page: "vote" }));
     const { state } = this;
-    if (state.name === "ballot" && state.form.isCasting && !this.spells(code, state.secret)) {
-      this.askToLeave({ by: "link", go: () => this.enterLink(code) });
-    } else this.enterLink(code);
+    const go = () => this.enterLink(code);
+    const isAnothers = state.name === "ballot" && !this.spells(code, state.secret);
+    // Whoever comes after she has gone must not be offered her ballot.
+    if (isAnothers && !this.hideIfAbsent() && this.hasAnswers) this.askToLeave({ by: "link", go });
+    else go();
   }
 
   private spells(link: string, secret: string | undefined): boolean {
@@ -402,12 +408,13 @@ export class VotePage {
     this.awaitsBallot = isWait && !this.tab.visit.answered;
     const whose = t("leave.whose", { ending: isolated(this.ending.toUpperCase()) });
     if (this.leaving) {
-      this.screen.show(leaveView(this.leaving, whose, () => this.askToLeave(undefined)));
+      const stay = () => this.askToLeave(undefined);
+      this.screen.show(leaveView(this.leaving, form.isCasting, whose, stay));
       return;
     }
     // This button lies just below Review, and after Cast it may lie where Cast was.
     const go = () => this.leave();
-    const press = () => (this.tab.visit.answered ? this.askToLeave({ by: "button", go }) : go());
+    const press = () => (this.hasAnswers ? this.askToLeave({ by: "button", go }) : go());
     const leave = h(
       "div",
       { class: "leave hint" },

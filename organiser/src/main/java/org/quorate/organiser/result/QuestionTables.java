@@ -58,6 +58,8 @@ final class QuestionTables {
 
   record Cell(String column, String figure) {}
 
+  private static final int NAMES_IN_A_HEAD = 3;
+
   private final ElectionResult result;
   private final String language;
   private final ResultWords words;
@@ -75,7 +77,11 @@ final class QuestionTables {
   Table total(QuestionResult q) {
     QuestionCount count = q.count();
     List<String> warnings = new ArrayList<>(warnings(q, result.few().total()));
-    String whose = words.text("report.total");
+    List<String> asked = q.sections();
+    String whose =
+        asked == null
+            ? words.text("report.total")
+            : words.text("report.asked", Map.of("whose", inHead(asked)));
     PaperResult paper = result.paper();
     if (paper != null && paper.withheld().contains(q.number())) {
       whose = words.text("report.onlineOnly");
@@ -86,10 +92,16 @@ final class QuestionTables {
     if (count.rule().method() == CountingMethod.SCHULZE) {
       notes.add(words.text("result.paths"));
     }
-    if (q.sections() != null) {
+    if (asked != null) {
       notes.add(words.text(byWeight("result.some"), Map.of("cast", count.cast())));
     }
     return table(q, count, whose, warnings, notes);
+  }
+
+  /** The first few of these sections' names, which is all that a table's head has room for. */
+  static String inHead(List<String> sections) {
+    return String.join(" + ", sections.stream().limit(NAMES_IN_A_HEAD).toList())
+        + (sections.size() > NAMES_IN_A_HEAD ? " + …" : "");
   }
 
   /** Some of the ballots' figures, on the questions that those ballots hold. */

@@ -24,9 +24,6 @@ import org.quorate.protocol.entries.Amendment;
 final class ResultPage {
   private static final Template PAGE = HtmlFile.template(ResultPage.class, "result");
 
-  /** A table's head names so many sections of its group. The group's heading has them all. */
-  private static final int NAMES_IN_A_HEAD = 3;
-
   private static final int TITLE_CHARS_IN_THE_MARGIN = 80;
 
   /** Some of the ballots, whose figures decide nothing. */
@@ -220,14 +217,15 @@ final class ResultPage {
                   ? " " + words.text("result.merged", Map.of("minimum", all.minimumGroup()))
                   : "");
       String channel = group.channel() == null ? "" : " – " + channel(group.channel());
-      String whose =
-          names.stream().limit(NAMES_IN_A_HEAD).collect(joining(" + "))
-              + (names.size() > NAMES_IN_A_HEAD ? " + …" : "");
+      String whose = QuestionTables.inHead(names) + channel;
+      // The figures of a group that has every ballot are the totals.
+      List<Breakdown.Figures> figures =
+          group.ballots() == result.ballots() ? List.of() : group.questions();
       parts.add(
           new Part(
               String.join(" + ", names) + channel,
               about,
-              tables.part(whose + channel, group.questions(), result.few().inGroup(parts.size()))));
+              tables.part(whose, figures, result.few().inGroup(parts.size()))));
     }
     return parts;
   }

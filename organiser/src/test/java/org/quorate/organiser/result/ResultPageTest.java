@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -62,7 +63,10 @@ class ResultPageTest {
 
     assertEquals(
         result.questions().size(), totals.stream().filter(head -> head.contains("<h3>")).count());
-    totals.forEach(head -> assertMatches(".*>(Whole election|Online ballots only)<.*", head));
+    totals.forEach(
+        head ->
+            assertMatches(
+                ".*>(Whole election|Online ballots only|All who were asked: [^<]+)<.*", head));
     assertFalse(parts.isEmpty());
     parts.forEach(
         head -> assertMatches(".*>Only a part: .*(Online|On paper, not verified)<.*", head));
@@ -105,6 +109,62 @@ class ResultPageTest {
       assertFalse(text.contains("secret"), text);
       assertTrue(text.contains("can show how those members voted"), text);
     }
+  }
+
+  /** B2102. */
+  @Test
+  void aSectionsOwnQuestionIsHeadedWithItsName() throws IOException {
+    ElectionResult result = withOneGroup();
+    QuestionTables tables = new QuestionTables(result, "en", new ResultWords("en", ZoneOffset.UTC));
+    assertTrue(result.questions().stream().anyMatch(q -> q.sections() != null));
+    for (QuestionResult q : result.questions()) {
+      List<String> asked = q.sections();
+      assertEquals(
+          asked == null ? "Whole election" : "All who were asked: " + String.join(" + ", asked),
+          tables.total(q).whose());
+    }
+  }
+
+  /** B2102. */
+  @Test
+  void aGroupOfAllBallotsDoesNotRepeatTheTotalsAsAPart() throws IOException {
+    String page = new ResultPage(withOneGroup(), "en").text("", null);
+    assertTrue(page.contains("Here + There"), page);
+    assertFalse(page.contains("Only a part: Here"), "the totals are repeated");
+  }
+
+  /** As if the election withheld no paper counts, and had all its ballots in one group. */
+  private static ElectionResult withOneGroup() throws IOException {
+    AuditReport report;
+    try (PublicRecord record = PublicRecord.folder(FROZEN)) {
+      report = PaperAudit.addTo(new Audit(record).run(), record);
+    }
+    Breakdown all = report.breakdown().orElseThrow();
+    PaperResult paper = Objects.requireNonNull(report.paperResult());
+    long ballots = all.groups().stream().mapToLong(Breakdown.Opened::ballots).sum();
+    var figures = all.groups().getFirst().questions();
+    var merged =
+        new Breakdown.Opened(
+            List.of("Here", "There"), ballots, ballots, all.weight(), figures, null);
+    return ElectionResult.of(
+        Objects.requireNonNull(report.manifest()),
+        report.outcome(),
+        new Breakdown(2, true, all.weight(), all.weight(), 0, all.sections(), List.of(merged)),
+        new PaperResult(
+            paper.verified(),
+            paper.signedAt(),
+            List.of(),
+            paper.ballots(),
+            paper.weight(),
+            paper.minimumGroup(),
+            List.of(),
+            paper.online(),
+            paper.paper(),
+            paper.groups(),
+            paper.totals(),
+            paper.byBand()),
+        FewBallots.NONE,
+        List.of());
   }
 
   /** B930. */
