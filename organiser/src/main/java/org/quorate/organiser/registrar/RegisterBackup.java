@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -132,8 +133,19 @@ public final class RegisterBackup {
         old.identity.equals(own.identity),
         target
             + " belongs to another election or registrar, so it was not replaced. Give another --out.");
+    if (old.lines == 0) {
+      return;
+    }
+    Optional<byte[]> lastChange = TransactionRows.completing(target, old.lines);
     Require.that(
-        old.lines <= own.lines,
+        lastChange.isPresent(),
+        target
+            + " has changes from an earlier release, which cannot be compared, so it was not replaced. Give another --out.");
+    // Each transaction holds the hash of the one before, so this compares every line.
+    Require.that(
+        TransactionRows.completing(snapshot, old.lines)
+            .filter(same -> Arrays.equals(same, lastChange.get()))
+            .isPresent(),
         "%s has changes that %s lacks, so it was not replaced. Use the newer file, or give another --out."
             .formatted(target, path));
   }

@@ -1,8 +1,11 @@
 package org.quorate.organiser.registrar;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.quorate.organiser.Database;
 
 /**
  * The journal's transactions in a register's file. Each row has the bytes that the authorities
@@ -23,6 +26,25 @@ record TransactionRows(RegisterTables tables) {
    */
   record Totals(long transactions, long lines, long fetched, long size) {
     static final Totals NONE = new Totals(0, 0, 0, 0);
+  }
+
+  /**
+   * The transaction with which a file's journal came to exactly so many lines. It needs no
+   * passphrase, and is the same in every copy that has those lines.
+   */
+  static Optional<byte[]> completing(Path register, long lines) throws IOException {
+    try (Database file = new Database(register)) {
+      if (file.number("PRAGMA user_version") <= RegisterTables.UNSTORED_VERSION) {
+        return Optional.empty();
+      }
+      return file
+          .list(
+              "SELECT bytes FROM transactions WHERE lines = ? ORDER BY number LIMIT 1",
+              row -> row.getBytes(1),
+              lines)
+          .stream()
+          .findFirst();
+    }
   }
 
   Totals totals() throws IOException {

@@ -117,13 +117,46 @@ class RegisterBackupTest {
     assertKept("earlier", roll.secret(1), earlier);
   }
 
-  @Test
-  void aNewerBackupIsKept() throws IOException {
+  /** B1017 and B2010: her file and the journal are lost, and an older copy goes on. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewerBackupIsKeptEvenOnceTheOldCopyHasGrownLonger(boolean hasNewPassphrase)
+      throws IOException {
     byte[] old = Files.readAllBytes(roll.secret(1));
     roll.correct(Holder.named("M1", "Only In The Backup", ""));
     make(roll.secret(1), backup);
     Files.write(roll.secret(1), old);
     assertKept("has changes", roll.secret(1), backup);
+    roll.emptyAuthorities();
+    roll.repost(1);
+    for (String name : List.of("Al", "Bo", "Cy")) {
+      roll.correct(Holder.named("M2", name, ""));
+      Path source = roll.secret(1);
+      if (hasNewPassphrase) {
+        source = roll.copyOf(1, name);
+        RegisterFiles.relock(source, () -> "a new passphrase", _ -> {});
+      }
+      assertKept("has changes", source, backup);
+    }
+  }
+
+  /** B2010. */
+  @Test
+  void soIsOneWhoseChangesAnEarlierReleaseMade() throws IOException {
+    assertKept(
+        "an earlier release",
+        frozen("register-of-format-5", "live"),
+        frozen("register-of-format-5", "earlier"));
+  }
+
+  @Test
+  void anOlderBackupIsReplacedThoughTheFileHasANewPassphrase() throws IOException {
+    roll.correct(Holder.named("M1", "Al", ""));
+    make(roll.secret(1), backup);
+    roll.correct(Holder.named("M2", "Bo", ""));
+    RegisterFiles.relock(roll.secret(1), () -> "a new passphrase", _ -> {});
+    make(roll.secret(1), backup);
+    assertEquals(-1, Files.mismatch(roll.secret(1), backup));
   }
 
   @Test
