@@ -19,6 +19,9 @@ import org.quorate.protocol.entries.Amendment;
  * They go in groups, one at a time, and each group's entries are stored before they are posted.
  */
 final class ChangePoster {
+  /** The most new codes in a group near the deadline, since the end of voting may overtake it. */
+  private static final int LATE_GROUP = 32;
+
   private final HelpDesk desk;
   private final Register register;
   private final ChangePlan plan;
@@ -73,10 +76,11 @@ final class ChangePoster {
 
   /** Returns a sentence for each member whose change was not made, or came too late. */
   List<String> post(List<Change> changes) throws IOException {
-    for (int from = 0; from < changes.size(); from += AmendmentGroup.MOST) {
-      List<Change> group =
-          changes.subList(from, Math.min(changes.size(), from + AmendmentGroup.MOST));
-      postGroup(register.stillPending(group));
+    for (int from = 0; from < changes.size(); ) {
+      boolean isLate = givesCode(changes.get(from)) && plan.time.isNearDeadline();
+      int to = Math.min(changes.size(), from + (isLate ? LATE_GROUP : AmendmentGroup.MOST));
+      postGroup(register.stillPending(changes.subList(from, to)));
+      from = to;
     }
     if (!keptOut.isEmpty() || !cutShort.isEmpty()) {
       explain();
@@ -84,12 +88,15 @@ final class ChangePoster {
     return refusals;
   }
 
+  private static boolean givesCode(Change change) {
+    return change.activate() != Amendment.NONE;
+  }
+
   private void postGroup(List<Change> group) throws IOException {
     if (group.isEmpty()) {
       return;
     }
-    boolean givesCodes = group.getFirst().activate() != Amendment.NONE;
-    Duration patience = givesCodes ? plan.time.left() : desk.patience();
+    Duration patience = givesCode(group.getFirst()) ? plan.time.left() : desk.patience();
     if (!patience.isPositive()) {
       giveUp(group);
       return;

@@ -35,8 +35,16 @@ final class TimeToVote {
   }
 
   boolean isPastDeadline() throws IOException {
-    Instant now = desk.clock().instant();
-    return !now.isBefore(definition.closes()) && !now.isBefore(deadline());
+    return isPastDeadlineAt(desk.clock().instant());
+  }
+
+  /** Whether the board's answer to a post may come after the deadline. */
+  boolean isNearDeadline() throws IOException {
+    return isPastDeadlineAt(desk.clock().instant().plus(desk.patience()));
+  }
+
+  private boolean isPastDeadlineAt(Instant time) throws IOException {
+    return !time.isBefore(definition.closes()) && !time.isBefore(deadline());
   }
 
   private Instant end() throws IOException {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.quorate.client.orders.AmendmentGroup;
 
 /** B1542: a change of code races with the deadline. */
 class LateCodesTest {
@@ -85,6 +84,18 @@ class LateCodesTest {
   }
 
   @Test
+  void aListThatPassesTheDeadlineLeavesNobodyWithoutACode() throws IOException {
+    issue(100);
+    roll.board.afterPost = () -> roll.now = deadline;
+    Holder[] all = IntStream.rangeClosed(1, 100).mapToObj(i -> id("M" + i)).toArray(Holder[]::new);
+
+    assertEquals(List.of(), roll.amend(Amender.Action.REPLACE, all).refusals());
+
+    assertEquals(100, roll.handed.size());
+    roll.handed.forEach(code -> assertTrue(roll.board.canVote(code.holder().index())));
+  }
+
+  @Test
   void aListStopsWhenVotingEndsAndTheRestKeepTheirCodes() throws IOException {
     issue(600);
     roll.board.afterPost = () -> roll.now = end;
@@ -93,7 +104,7 @@ class LateCodesTest {
     Amender.Report report = roll.amend(Amender.Action.REPLACE, all);
 
     int posted = roll.board.amendments();
-    assertEquals(AmendmentGroup.MOST, posted);
+    assertTrue(posted > 0 && posted <= 32, posted + " were posted");
     assertEquals(
         Map.of(true, (long) posted, false, 600L - posted),
         report.refusals().stream()
