@@ -638,6 +638,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
 | [B2000](B2000.md) | The copy of the secret that the manual asked for gives every member's code | fixed |
 | [B2010](B2010.md) | `roll backup` replaces a backup that has other changes | fixed |
+| [B2011](B2011.md) | A code that only the board knows of cannot be revoked | open |
 | [B2040](B2040.md) | The desk deletes the only copy of codes that were never sent | fixed |
 | [B2041](B2041.md) | Reminders go to members with no code, and a second one goes to nobody | fixed |
 | [B2042](B2042.md) | The desk's log is untrue | fixed |

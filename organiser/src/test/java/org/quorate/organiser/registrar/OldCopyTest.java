@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.organiser.Database;
 import org.quorate.organiser.registrar.Amender.Action;
 import org.quorate.protocol.roll.Credential;
@@ -192,5 +193,19 @@ class OldCopyTest {
       assertTrue(desk.isOldCopy());
       assertEquals(Optional.of(CodeState.UNKNOWN), desk.stateOf(roll.member("M1")));
     }
+  }
+
+  @Test
+  @KnownBug(id = "B2011", failsWith = "her new code can still vote")
+  void aCodeThatOnlyTheBoardKnowsOfCanBeRevoked() throws IOException {
+    roll.amend(Action.REPLACE, M1);
+    loseHerDisk();
+    roll.emptyAuthorities();
+    roll.repost(1);
+
+    roll.amend(Action.REVOKE, M1);
+
+    assertFalse(
+        roll.board.canVote(roll.handed.getFirst().holder().index()), "her new code can still vote");
   }
 }
