@@ -336,6 +336,33 @@ class SessionTest extends ClusterFixture {
   }
 
   @Test
+  void noMaskIsHandedOutTwice() {
+    Attempt voter = attempt(3);
+    voter.takeOpen(open(voter));
+    byte[] request = voter.fetchRequest(1, List.of(2));
+    MaskReply first = mask(voter.takeFetched(voter.ask("/mask", request)), 2);
+    MaskReply second = mask(voter.takeFetched(voter.ask("/mask", request)), 2);
+    assertFalse(Arrays.equals(first.serial(), second.serial()));
+    assertTrue(Collections.disjoint(first.mask(), second.mask()));
+  }
+
+  @Test
+  void aHotCredentialsFetchesAreHeldToItsRateWhileOthersVote() {
+    Attempt hot = attempt(9);
+    hot.takeOpen(open(hot));
+    byte[] request = hot.fetchRequest(2, List.of(2));
+    var flood = IntStream.range(0, 1000).mapToObj(_ -> send(2, "/mask", request)).toList();
+    Attempt honest = attempt(3);
+    honest.finishFrom(open(honest));
+
+    Map<Integer, Long> statuses = statuses(flood);
+    assertEquals(Set.of(200, 429), statuses.keySet());
+    assertEquals(REQUEST_BURST, statuses.get(200));
+    cluster.pass(Duration.ofSeconds(1));
+    assertEquals(200, post(2, "/mask", request).status());
+  }
+
+  @Test
   void aFloodOfForgeriesTakesTheSlowLaneAndCostsItsVictimNothing() {
     // The others' probes would count as a large round.
     cluster.close();
