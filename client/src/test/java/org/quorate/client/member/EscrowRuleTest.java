@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
@@ -60,6 +62,37 @@ final class EscrowRuleTest {
     assertEquals(2, assertInstanceOf(Ask.Open.class, latest()).session());
     deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3), other(4));
     assertEquals(Set.of(other(1)), openAtNextSealer().without());
+  }
+
+  @Test
+  void whenEveryHelperHasFailedSheGoesToASealerWhoseMaskSheHad() {
+    deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3));
+    world.pass(60_000, maker);
+    List<Ask> later = world.asks.subList(2, world.asks.size());
+    List<Ask> fetches = later.stream().takeWhile(ask -> ask.question instanceof Ask.Fetch).toList();
+    assertEquals(
+        IntStream.rangeClosed(1, 6).map(this::other).sorted().boxed().toList(),
+        fetches.stream().map(ask -> ask.to.number()).sorted().toList());
+    Ask next = later.get(fetches.size());
+    assertInstanceOf(Ask.Hello.class, next.question);
+    assertTrue(Set.of(sealer, other(1), other(2), other(3)).contains(next.to.number()));
+  }
+
+  @Test
+  void runningOutOfHelpersCostsHerNoTry() {
+    deliver(Set.of(), Set.of(), sealer, other(1), other(2), other(3));
+    long longest = 0;
+    long askedAt = 0;
+    for (int asked = world.asks.size(); !(latest() instanceof Ask.Hello); world.pass(100, maker)) {
+      assertTrue(world.now() < 600_000, () -> "she is still at " + latest());
+      if (world.asks.size() > asked) {
+        asked = world.asks.size();
+        askedAt = world.now();
+      }
+      longest = Math.max(longest, world.now() - askedAt);
+    }
+    assertTrue(world.asks.stream().anyMatch(ask -> ask.question instanceof Ask.Fetch));
+    assertTrue(longest <= CastingLimits.LONGEST_CONNECTION_GAP, longest + " ms with no try");
   }
 
   private Ask.Open openAtNextSealer() {
