@@ -38,12 +38,13 @@ final class LingerRuleTest extends RelayFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, " + SHORT, "true, " + LONG})
-  void notesThatNameTheLastOnesDoNotShortenHerLinger(boolean hadLine, int linger) {
+  @CsvSource({"false, false, " + SHORT, "true, false, " + SHORT, "true, true, " + LONG})
+  void notesThatNameTheLastOnesDoNotShortenHerLinger(
+      boolean hadLine, boolean theyAnswerProbes, int linger) {
     relay.tick(hadLine, now);
     order();
     for (long end = now + linger; now < end; pass(50, j -> j <= 4)) {
-      answerProbes(hadLine);
+      answerProbes(theyAnswerProbes);
     }
     assertEquals(List.of(), notes());
     pass(LAG, j -> j <= 4);

@@ -206,4 +206,15 @@ class DeskStepsTest {
     assertFalse(at.organiser.page.contains("Press its button again"));
     assertFalse(at.organiser.get(CODES).contains("their codes: Failed"));
   }
+
+  @Test
+  void aStepThatARestartCutShortAsksForItsButtonAgain() throws Exception {
+    try (DeskBook book = new DeskBook(at.office.resolve("roll.secret"), () -> at.roll.now)) {
+      book.begin("organiser", DeskBook.Act.PREPARE, "send_codes", DeskBook.Allowance.UNLIMITED);
+    }
+    at.restart();
+    assertHolds("had not finished when the desk was restarted", at.organiser.get(CODES));
+    assertHolds("their codes: Done", at.press("send_codes"));
+    assertFalse(at.organiser.page.contains("Press its button again"));
+  }
 }

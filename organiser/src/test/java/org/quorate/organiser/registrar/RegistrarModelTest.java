@@ -87,9 +87,10 @@ class RegistrarModelTest {
   private int registrars;
   private int unique = 100;
 
-  /** With more than 12 acts, a story also loses disks. */
+  /** With more than 12 acts, a story also loses disks. Seed 19 once found a bug. */
   static Stream<Arguments> seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 8))
+    return IntStream.concat(IntStream.range(0, Integer.getInteger("seeds", 8)), IntStream.of(19))
+        .distinct()
         .boxed()
         .flatMap(seed -> Stream.of(12, 20).map(acts -> Arguments.of(seed, 1 + seed % 2, acts)));
   }
