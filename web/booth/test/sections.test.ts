@@ -107,9 +107,12 @@ test("each member sees and answers only her section's questions, and weights dec
   await page.locator("summary", { hasText: "South" }).click();
   const south = page.locator("details[open] li");
   await south.first().waitFor();
+  // Its two ballots differ in weight, so the figures show both.
+  const few =
+    "So few ballots hold this question, in all or of one weight, that these figures can show how those members voted.";
   assert.deepEqual(plain(await south.allInnerTexts()), [
-    "1. For all? Yes: 1 (16.7%) No: 5 (83.3%)",
-    "4. A southern port? Yes: 5 (83.3%) No: 1 (16.7%)",
+    `1. For all? Yes: 1 (16.7%) No: 5 (83.3%) ${few}`,
+    `4. A southern port? Yes: 5 (83.3%) No: 1 (16.7%) ${few}`,
   ]);
   await scan(page, "section-result");
 });
