@@ -201,7 +201,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [simulator](simulator.md) | What seeded faults found in consensus, the sequencer and whole replicas |
 | [drills](drills.md) | How drills check, lie and scale, and what they found |
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
-| [test-schedule](test-schedule.md) | Running the suite's parts side by side |
+| [test-schedule](test-schedule.md) | One queue for all tests, what its CPU goes on, and a network for each job |
 | [reproducible-release](reproducible-release.md) | The same archive from the same commit, and the committed class list |
 | [answers-name-their-election](answers-name-their-election.md) | Why the election id is in every answer, and not in every path |
 | [second-verifier](second-verifier.md) | What a verifier written from the specification found missing in it |

@@ -1,22 +1,73 @@
-# Running the suite's parts side by side
+# One queue for all tests
 
-The suite had grown past 15 minutes on 32 cores, with most of them idle. Maven's parallel build makes a module wait for
-the *tests* of the modules that it uses, so `client` (1.5 min), `replica` (4.3), `cli` (3.8) and `lab` ran in a row, and
-then the web parts and the release. The Java part alone took 646 s to fail in `cli`, without reaching `lab`.
+The suite first ran module after module, in over 15 minutes. Running the modules side by side, each in its own Maven, gave 393 s. As it grew that became 46 minutes,
+since each module ran its classes one at a time in one JVM, and most of 32 cores idled.
 
 | option | verdict |
 |---|---|
-| More forks or threads in each module | Not built for the suite. Three forks ran `lab` in 102 s against about 220, but the chain of modules remains, and so does the walk-through, a single test of about 3 minutes. |
 | One module that holds every test | Tests would lose their packages' own modules, for a matter of scheduling. |
-| Compile everything once, then run each module's tests in its own Maven, in one queue with the web parts and the release | **Chosen**: 393 s in all, in one run on a machine that others kept at a load of 45 to 70. |
+| Surefire's `forkCount` in each module | Not built. Each module would need its own number, and the modules and the page would still compete blindly. |
+| A JVM for each class | Not built. A test JVM spends a quarter to a third of its CPU on compiling, and there are over 450 classes. |
+| One queue of jobs from all parts, the longest first | **Chosen.** A job is one long class or file, or many quick ones. `scripts/test-times.txt` has the times, and `--save-times` renews it. |
 
-The queue starts the slowest parts first, and runs one part for every 6 cores and 8 GiB. Most parts run a cluster with
-real time limits, so we kept the numbers generous and did not tune them. Below 12 cores the parts run in turn, as before.
-What remains is the strict compile (66 s) and then the slowest part, `cli` (279 s).
+## The bottleneck is now CPU
 
-Two things in Maven shaped `scripts/test`. It finds a sibling module's classes only if the compile phase ran in the same
-session, so each part runs that phase with the compiler skipped. That also pulls in the siblings' tests, so each part
-selects its own by package, and fails if a test lies outside it.
+We expected idle cores to be the whole problem. With them filled, the suite used 479 minutes of CPU, which is 15 minutes of 32 cores. These runs were on a virtual machine with 32 cores of a 2.8 GHz Xeon.
+
+| run | beside it | clock | CPU |
+|---|---|---|---|
+| One queue, with no times to order it by | eight other builds, and up to 19% stolen by the host | 27.6 min | 479 min |
+| With the changes below, no casting of versions 1 and 2, and about 240 more tests | other work on up to 13 cores | 17.6 min | 421 min |
+| With the three priorities below, and quick tests in jobs of 90 s where they had 40 | other work on up to 7 cores, for the first 4 minutes | 15.5 min | 395 min |
+
+In that last run about a seventh of the cores idled once the simulators had ended, so the ordinary queue now gets three more places then.
+
+Each change was timed by itself, once, on five cores:
+
+| change | before | after | kept |
+|---|---|---|---|
+| The page tests' nodes and commands run without the optimising compiler (`truthful.test.ts`) | 281 s of CPU | 144 s | Yes, and in the walk-through |
+| The same for a test's own JVM: two classes of `cli`; two of `replica`; two of `authority` | 134; 96; 83 s | 118; 74; **230 s** | No. Curve arithmetic needs that compiler |
+| The same for Maven's build | 58 s of CPU, in 18 s | 35 s, in 26 s | No. Everything waits for the build |
+| The strict compile runs in a copy, beside the tests | Every Java test waited for it, 289 s on a busy machine | They wait for a quick compile, 77 s | Yes |
+| A simulator's cases run four at a time (`WholeBoardTest`) | 916 s, starved in the full run | 123 s alone; 342 s in the full run | Yes |
+
+The largest users of CPU that are left are the release's check (1,400 s, most of it a drill), `spoiled.test.ts` (1,300 s) and the lint (660 s).
+
+## Priorities
+
+The cores are nearly always full, so each queue has a priority.
+
+| queue | holds | why |
+|---|---|---|
+| prompt | classes tagged `prompt` | `WalkThroughTest` is the longest test, and took 796 s among equals. `EchoTest` needs a board that orders within 200 ms |
+| ordinary | all others, at `nice` 8 | One job for every two cores. Most wait on real nodes for much of their time |
+| clockless | classes tagged `simulator`, and the models, at `nice` 18 | Crowding cannot fail them. The lint was here too, and starved for 974 s |
+
+## Failures on the way
+
+| test | cause |
+|---|---|
+| `line.test.ts` | It assumed a gate that admits 96, which slow steps halve: [B2099](bugs/B2099.md). |
+| `profiles.test.ts`, `sections.test.ts`, a link in the journal | Real: two changes to the page, and a renamed heading. |
+| `EchoTest` sent 705 entries, where 600 is the limit | Its rounds took about 250 ms. The guard holds a copy for 200 ms, or six times a certificate's time, so the second replica sent each ballot too. That is our reading, and not proven: it passed four runs beside 14 busy loops on four cores, where certificates slow down as well. It now gets the cores first. Timing the hold by the whole wait for the log would be the better cure. |
+
+## Ports
+
+A test chooses its nodes' ports before they bind them, and they stay free while a node is down.
+
+| option | verdict |
+|---|---|
+| Hold each port with a socket that is bound and does not listen | A node can bind beside it only with `SO_REUSEADDR`, and so can any other server. |
+| `SO_REUSEPORT` | The product would have to set it, and two nodes on one port would go unnoticed. |
+| A loopback address for each test | A program that listens on every address still takes the port. |
+| A network namespace for each job | **Chosen**: `scripts/own-network`. No other program is in it. Where Linux allows none, the run says so and relies on `PortBlock`. |
+
+A job therefore has no network, so everything is fetched first. Its namespace has a pair of links that lead nowhere, since a browser with loopback alone says that it is offline.
+
+## Maven
+
+It finds a sibling module's classes only if the compile phase ran in the same session, so each job runs that phase with the compiler skipped, and names its classes in full.
 
 ## Limits
 
@@ -27,6 +78,6 @@ Two tests that hung ([B990](bugs/B990.md)) each failed a whole run and said noth
 | A wait: `Eventually`, or the page's `eventually` | 2 and 4 minutes | It fails with what it last saw. |
 | A Java test or hook | Its own, or 15 minutes | JUnit prints every thread, and interrupts it. |
 | A JVM or a Node process that starts no new test | 16 and 15 minutes; 3 after Node's last test | A watchdog prints the threads, or what is still open, and ends the process. |
-| A part of `scripts/test` | 60 minutes | Its process group is killed, as it is when the part ends. |
+| A job of `scripts/test` | 40 minutes | Its process group is killed, as it is when the job ends. |
 
 Node's `--test-force-exit` was not chosen, since it hides what was left running. Nor was running each Java test on a thread of its own, which leaves the stuck thread beside the next test.
