@@ -40,7 +40,7 @@ The cores are nearly always full, so each queue has a priority.
 
 | queue | holds | why |
 |---|---|---|
-| prompt | classes tagged `prompt` | `WalkThroughTest` is the longest test, and took 796 s among equals. `EchoTest` needs a board that orders within 200 ms |
+| prompt | classes tagged `prompt` | `WalkThroughTest` is the longest test, and took 796 s among equals. It takes 530 s here |
 | ordinary | all others, at `nice` 8 | One job for every two cores. Most wait on real nodes for much of their time |
 | clockless | classes tagged `simulator`, and the models, at `nice` 18 | Crowding cannot fail them. The lint was here too, and starved for 974 s |
 
@@ -50,7 +50,7 @@ The cores are nearly always full, so each queue has a priority.
 |---|---|
 | `line.test.ts` | It assumed a gate that admits 96, which slow steps halve: [B2099](bugs/B2099.md). |
 | `profiles.test.ts`, `sections.test.ts`, a link in the journal | Real: two changes to the page, and a renamed heading. |
-| `EchoTest` sent 705 entries, where 600 is the limit | Its rounds took about 250 ms. The guard holds a copy for 200 ms, or six times a certificate's time, so the second replica sent each ballot too. That is our reading, and not proven: it passed four runs beside 14 busy loops on four cores, where certificates slow down as well. It now gets the cores first. Timing the hold by the whole wait for the log would be the better cure. |
+| `EchoTest`, twice | Real: [B2140](bugs/B2140.md). We first blamed crowded cores, and gave it priority, which did not help. |
 
 ## Ports
 

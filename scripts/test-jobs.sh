@@ -34,7 +34,7 @@ pack_jobs() {
       END { flush() }'
 }
 
-# These get the cores before all others: one whose subject is a short time, or the longest of the suite.
+# These get the cores before all others, since the whole run would wait for them.
 prompt_jobs() {
   if is_module "$1"; then test_classes "$1" prompt | pack_jobs "$1"; fi
 }
@@ -85,7 +85,7 @@ run_classes() {
     "$option.mode.classes.default=same_thread" "$option.config.strategy=fixed" "$option.config.fixed.parallelism=4")
   MAVEN_OPTS="${MAVEN_OPTS:-} -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -Xmx512m" \
     maven -o -ntp -pl "$1" -am compile surefire:test -Dmaven.main.skip -Dmaven.resources.skip \
-    -DtempDir="surefire-$2" -Dtest="${*:2}" ${side_by_side[@]+"${side_by_side[@]}"}
+    -DtempDir="surefire-$$" -Dtest="${*:2}" ${side_by_side[@]+"${side_by_side[@]}"}
 }
 
 # Each file has a process of its own in any case. It prints each one's time as Surefire does.

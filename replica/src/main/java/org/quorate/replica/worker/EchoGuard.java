@@ -42,7 +42,7 @@ final class EchoGuard {
   private final int self;
   private final int replicas;
   private final int faults;
-  private final Echoes strangers = new Echoes();
+  private final Echoes strangers = Echoes.ofStrangers();
   private final AtomicIntegerArray brought = new AtomicIntegerArray(REMEMBERED);
 
   EchoGuard(int self, int replicas, int faults, List<Pin> authorities, LongSupplier nanos) {

@@ -6,16 +6,33 @@ package org.quorate.replica.worker;
  * each of those ballots would be verified, sent and stored n times.
  */
 final class Echoes {
-  /** The score is the echoes less the other ballots, kept between 0 and this. */
+  /** The score is the weighted echoes less the other ballots, kept between 0 and this. */
   private static final int MOST = 64;
 
   private static final int SUSPECT = 32;
 
+  private final int echoWeight;
   private int score;
   private int counted;
 
+  Echoes() {
+    this(1);
+  }
+
+  private Echoes(int echoWeight) {
+    this.echoWeight = echoWeight;
+  }
+
+  /**
+   * The record that new connections share. An echo counts twice in it: a replica that races one
+   * other wins half of the ballots, so equal weights would never show that race.
+   */
+  static Echoes ofStrangers() {
+    return new Echoes(2);
+  }
+
   synchronized void count(boolean echo) {
-    score = Math.clamp(score + (echo ? 1L : -1L), 0, MOST);
+    score = Math.clamp(score + (echo ? (long) echoWeight : -1L), 0, MOST);
     counted = Math.min(MOST, counted + 1);
   }
 

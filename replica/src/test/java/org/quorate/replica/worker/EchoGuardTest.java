@@ -1,6 +1,8 @@
 package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,6 +26,26 @@ class EchoGuardTest {
     return IntStream.range(0, 5000)
         .filter(_ -> guard.hold(BALLOT, source, caller, 70).isZero())
         .count();
+  }
+
+  /** Of two replicas that race for each ballot, each brings half of them into the log. */
+  @Test
+  void newConnectionsAreHeldThoughThisReplicaWinsHalfOfItsRaces() {
+    Echoes strangers = Echoes.ofStrangers();
+    for (int connection = 0; connection < 8; connection++) {
+      boolean lost = connection % 2 == 1;
+      IntStream.range(0, 8).forEach(_ -> strangers.count(lost));
+    }
+    assertTrue(strangers.isSuspect());
+  }
+
+  @Test
+  void strangersWhoSeldomPostTwiceAreNotHeld() {
+    Echoes strangers = Echoes.ofStrangers();
+    for (int ballot = 0; ballot < 1000; ballot++) {
+      strangers.count(ballot % 4 == 0);
+      assertFalse(strangers.isSuspect());
+    }
   }
 
   @Test

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,11 +15,7 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 
-/**
- * Somebody posts each ballot to every replica at once. The guard counts on a board that orders
- * within its hold.
- */
-@Tag("prompt")
+/** Somebody posts each ballot to every replica at once. */
 class EchoTest {
   @ParameterizedTest(name = "on new connections: {0}")
   @ValueSource(booleans = {false, true})
