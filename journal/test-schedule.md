@@ -50,6 +50,7 @@ The cores are nearly always full, so each queue has a priority.
 |---|---|
 | `line.test.ts` | It assumed a gate that admits 96, which slow steps halve: [B2099](bugs/B2099.md). |
 | `profiles.test.ts`, `sections.test.ts`, a link in the journal | Real: two changes to the page, and a renamed heading. |
+| `hedging.test.ts`, once: a third post where a hello was expected | Not proven. By reading the test, a slow answer on crowded cores makes her ask other servers sooner than it assumes. It now has the tag `prompt`. |
 | `EchoTest`, twice | Real: [B2140](bugs/B2140.md). We first blamed crowded cores, and gave it priority, which did not help. |
 
 ## Ports

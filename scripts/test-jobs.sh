@@ -34,9 +34,12 @@ pack_jobs() {
       END { flush() }'
 }
 
-# These get the cores before all others, since the whole run would wait for them.
+# These get the cores before all others: the longest test, and those that need quick answers.
 prompt_jobs() {
-  if is_module "$1"; then test_classes "$1" prompt | pack_jobs "$1"; fi
+  case $1 in
+    web/*) (cd "$1" && grep -l '^// Tag: prompt' test/*.test.ts || true) | pack_jobs "$1" ;;
+    *) if is_module "$1"; then test_classes "$1" prompt | pack_jobs "$1"; fi ;;
+  esac
 }
 
 # Most of these run real nodes or browsers against the clock.
@@ -46,7 +49,7 @@ ordinary_jobs() {
     lint | release) echo all | pack_jobs "$1" ;;
     web/*)
       echo check | pack_jobs "$1"
-      (cd "$1" && printf '%s\n' test/*.test.ts) | pack_jobs "$1"
+      (cd "$1" && grep -L '^// Tag: prompt' test/*.test.ts || true) | pack_jobs "$1"
       ;;
     *) test_classes "$1" untagged | pack_jobs "$1" ;;
   esac

@@ -1,4 +1,5 @@
 // Chromium turns to other servers as Java's member does, in HedgingTest and BoardReturnsTest.
+// Tag: prompt, since a slow answer makes her turn to other servers too.
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
