@@ -20,7 +20,7 @@ We expected idle cores to be the whole problem. With them filled, the suite used
 | With the changes below, no casting of versions 1 and 2, and about 240 more tests | other work on up to 13 cores | 17.6 min | 421 min |
 | With the three priorities below, and quick tests in jobs of 90 s where they had 40 | other work on up to 7 cores, for the first 4 minutes | 15.5 min | 395 min |
 
-In that last run about a seventh of the cores idled once the simulators had ended, so the ordinary queue now gets three more places then.
+In that last run about a seventh of the cores idled once the simulators had ended, so the ordinary queue now gets three more places then. With that, and nothing beside it, a run took 13.9 min and 370 min of CPU.
 
 Each change was timed by itself, once, on five cores:
 
@@ -51,6 +51,7 @@ The cores are nearly always full, so each queue has a priority.
 | `line.test.ts` | It assumed a gate that admits 96, which slow steps halve: [B2099](bugs/B2099.md). |
 | `profiles.test.ts`, `sections.test.ts`, a link in the journal | Real: two changes to the page, and a renamed heading. |
 | `hedging.test.ts`, once: a third post where a hello was expected | Not proven. By reading the test, a slow answer on crowded cores makes her ask other servers sooner than it assumes. It now has the tag `prompt`. |
+| `net`'s leak trap, once: a client's TLS engine | Not reproduced. Our guess is a connection that came up while its loop was ending, and `Dialer` now starts no handshake then. |
 | `EchoTest`, twice | Real: [B2140](bugs/B2140.md). We first blamed crowded cores, and gave it priority, which did not help. |
 
 ## Ports
