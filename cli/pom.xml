@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
-      <artifactId>quorate-organiser</artifactId>
+      <artifactId>quorate-desk</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -114,7 +114,7 @@ count, copy a record with one field changed, or open a tree or a client in anoth
 
 No two classes share a name, which `ModuleRulesTest` also checks. A name says what the class does: `ReplyJudge`,
 `EnvelopeBuilder` and `VoterArithmetic` were `Testimony`, `Mailbag` and `Curve`. A booth is a place where many voters share
-connections. The `quorate_booth_*` metrics and the folder `web/booth` keep the older, wider sense, since operators' files name them.
+connections. The `quorate_booth_*` metrics and the folder `web/page` keep the older, wider sense, since operators' files name them.
 
 ## A wrong guess
 

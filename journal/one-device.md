@@ -2,7 +2,7 @@
 
 Release 0.2.0's page was tested as one careful member uses it. Tried as people use it, it cast on a double
 tap, called a cast ballot "Not cast yet", showed success for answers that were thrown away, and handed the
-last member's ballot to the next person at the keyboard. `web/booth/test/device.test.ts` has fourteen such
+last member's ballot to the next person at the keyboard. `web/page/test/device.test.ts` has fourteen such
 cases, and all fourteen fail on 0.2.0's page and nodes (a few only for want of the new wording).
 
 ## The double tap

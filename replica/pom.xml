@@ -11,8 +11,14 @@
   <dependencies>
     <dependency>
       <groupId>org.quorate</groupId>
-      <artifactId>quorate-client</artifactId>
+      <artifactId>quorate-boardclient</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-voter</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
@@ -42,7 +48,13 @@
     </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
-      <artifactId>quorate-organiser</artifactId>
+      <artifactId>quorate-audit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
+      <artifactId>quorate-operations</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -30,17 +30,17 @@ affected_parts() {
     top=${path%%/*}
     [[ $path != *.java && $path != *pom.xml ]] || echo lint
     case $path in
-      web/booth/static/*) echo "$(users_of client) web/booth release" ;;
-      web/booth/test/support/watchdog.ts | web/verifier/*) echo web/booth web/verifier release ;;
-      web/booth/*) echo web/booth ;;
+      web/page/static/*) echo "$(users_of voter) web/page release" ;;
+      web/page/test/support/watchdog.ts | web/verifier/*) echo web/page web/verifier release ;;
+      web/page/*) echo web/page ;;
       model/*) echo model ;;
-      base/src/testing/*) echo "$modules" ;;
+      */src/testing/*) echo "$modules" ;;
       */src/test/*) echo "$top lab" ;; # The lab's tests check the rules for all sources.
       docs/* | journal/* | README.md | CHANGELOG.md)
         echo release
         grep -rlE 'docs/|"docs"|README|CHANGELOG|journal/' ./*/src/test web/*/test | sed -E 's#^\./##; s#/(src/)?test/.*##'
         ;;
-      *) if is_module "$top"; then echo "$(users_of "$top") web/booth web/verifier release"; else echo "$all"; fi ;;
+      *) if is_module "$top"; then echo "$(users_of "$top") web/page web/verifier release"; else echo "$all"; fi ;;
     esac
   done | xargs -r -n 1 | sort -u
 }

@@ -60,9 +60,9 @@ fetch_portal() {
 ensure_tools() {
   case $1 in
     cli) fetch_portal && ensure_deployment_tools && ensure_faketime ;;
-    organiser) ((EUID != 0)) || ensure_postfix ;;
+    mail) ((EUID != 0)) || ensure_postfix ;;
     model) ensure_program SPIN spin && ensure_program CC gcc ;;
-    web/booth)
+    web/page)
       ensure_program CHROMIUM chromium chromium-browser google-chrome
       ensure_program FIREFOX firefox-esr firefox
       ;;&

@@ -24,7 +24,7 @@ import java.util.function.BiConsumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.InflaterInputStream;
 import org.brotli.dec.BrotliInputStream;
-import org.quorate.client.reading.RetryAfter;
+import org.quorate.boardclient.reading.RetryAfter;
 
 /** Fetches a file of a site with a browser's headers, and decodes it as a browser would. */
 final class BrowserFetch implements AutoCloseable {

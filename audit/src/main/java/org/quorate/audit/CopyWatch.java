@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.PageWatch.Verdict;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.election.SafeText;
 import org.quorate.tlog.SignedHead;
 

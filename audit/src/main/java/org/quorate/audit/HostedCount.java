@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.audit.BrowserFetch.Fetched;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.WebPage;
+import org.quorate.boardclient.reading.PublicRecord;
+import org.quorate.boardclient.reading.WebPage;
 import org.quorate.protocol.definition.Manifest;
 
 /** Compares a site's copies of the result and the positions with an audit of its record. */

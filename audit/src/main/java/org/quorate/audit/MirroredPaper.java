@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.RecordSource;
+import org.quorate.boardclient.reading.RecordSource;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.paper.PaperCounts;
 

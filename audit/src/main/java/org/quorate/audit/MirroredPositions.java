@@ -1,6 +1,6 @@
 package org.quorate.audit;
 
-import static org.quorate.client.reading.MirroredBallots.MEMBERS_IN_A_FILE;
+import static org.quorate.boardclient.reading.MirroredBallots.MEMBERS_IN_A_FILE;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.PendingFile;
-import org.quorate.client.reading.Entries;
-import org.quorate.client.reading.MirroredBallots;
+import org.quorate.boardclient.reading.Entries;
+import org.quorate.boardclient.reading.MirroredBallots;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
 

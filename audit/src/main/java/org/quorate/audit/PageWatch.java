@@ -25,7 +25,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quorate.audit.BrowserFetch.Fetched;
 import org.quorate.base.PendingFile;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.election.SafeText;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;

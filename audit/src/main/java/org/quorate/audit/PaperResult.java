@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import org.quorate.client.reading.Outcome;
+import org.quorate.boardclient.reading.Outcome;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.QuestionCount;
 import org.quorate.protocol.definition.QuestionRule;

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Malformed;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Sha256;
 

@@ -17,9 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.audit.PageWatch.Verdict;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.RecordSource;
-import org.quorate.client.site.Site;
+import org.quorate.boardclient.reading.PublicRecord;
+import org.quorate.boardclient.reading.RecordSource;
+import org.quorate.voter.site.Site;
 
 /** B933 and B934. A monitor compares every head that it meets, and loses none. */
 class EveryHeadTest {

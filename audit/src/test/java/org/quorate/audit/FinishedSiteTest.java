@@ -34,10 +34,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.audit.PageWatch.Verdict;
 import org.quorate.base.Json;
-import org.quorate.client.reading.Outcome;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.site.Site;
+import org.quorate.boardclient.reading.Outcome;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.election.Progress;
+import org.quorate.voter.site.Site;
 
 /** The pages of an election that has ended, with the mirror's copy beside them. */
 class FinishedSiteTest {

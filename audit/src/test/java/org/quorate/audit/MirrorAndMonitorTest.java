@@ -26,8 +26,8 @@ import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.RecordSource;
+import org.quorate.boardclient.reading.PublicRecord;
+import org.quorate.boardclient.reading.RecordSource;
 import org.quorate.election.Progress;
 import org.quorate.tlog.Merkle;
 

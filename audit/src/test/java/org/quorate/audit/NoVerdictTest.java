@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.RecordSource;
+import org.quorate.boardclient.reading.PublicRecord;
+import org.quorate.boardclient.reading.RecordSource;
 
 /** A valid record that cannot be read gets no report. It is never called invalid. */
 class NoVerdictTest {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Json;
 import org.quorate.base.testing.KnownBug;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.group.Point;
 import org.quorate.group.SigningKey;
 import org.quorate.protocol.definition.AnswerText;

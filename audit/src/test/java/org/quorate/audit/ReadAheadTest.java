@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.LeastHeap;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.memory.LocalCaster;
 import org.quorate.protocol.definition.Majority;

@@ -18,11 +18,10 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.quorate.authority.counting.Arrears;
 import org.quorate.authority.counting.Counter;
 import org.quorate.authority.counting.CounterFiles;
+import org.quorate.authority.counting.CountingBacklog;
 import org.quorate.authority.counting.Dispatcher;
-import org.quorate.authority.counting.JournalRoutes;
 import org.quorate.authority.counting.LocalCounting;
 import org.quorate.authority.counting.Shard;
 import org.quorate.authority.counting.ShardWatch;
@@ -34,22 +33,23 @@ import org.quorate.authority.issuing.MovingServers;
 import org.quorate.authority.issuing.OwnPortCheck;
 import org.quorate.authority.issuing.SessionTable;
 import org.quorate.authority.issuing.VotingHours;
+import org.quorate.authority.journal.JournalRoutes;
 import org.quorate.authority.lights.LightSource;
 import org.quorate.base.CpuUse;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
 import org.quorate.base.NewDoor;
 import org.quorate.base.RepeatedTask;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.health.DiskSpace;
-import org.quorate.client.health.HealthChecks;
-import org.quorate.client.health.KeyFileWatch;
-import org.quorate.client.health.ProbeWatch;
-import org.quorate.client.posting.BallotPoster;
-import org.quorate.client.reading.BoardQuery;
-import org.quorate.client.reading.ElectionRepair;
-import org.quorate.client.reading.HeadTracker;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.health.DiskSpace;
+import org.quorate.boardclient.health.HealthChecks;
+import org.quorate.boardclient.health.KeyFileWatch;
+import org.quorate.boardclient.health.ProbeWatch;
+import org.quorate.boardclient.posting.BallotPoster;
+import org.quorate.boardclient.reading.BoardQuery;
+import org.quorate.boardclient.reading.ElectionRepair;
+import org.quorate.boardclient.reading.HeadTracker;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.SigningRecord;
@@ -518,13 +518,13 @@ public final class AuthorityNode implements AutoCloseable {
     return casting.hasLine() ? 1 : (int) (1 + backlog / BACKLOG_PER_CORE);
   }
 
-  private Arrears.Demand demand(@Nullable CastingServer casting, CpuUse cpu) {
+  private CountingBacklog.Demand demand(@Nullable CastingServer casting, CpuUse cpu) {
     if (casting == null || hours.phase() != VotingHours.Phase.OPEN) {
-      return Arrears.Demand.NONE;
+      return CountingBacklog.Demand.NONE;
     }
     return cpu.share() > CROWDED_CPU || casting.hasLine()
-        ? Arrears.Demand.ALL
-        : Arrears.Demand.SOME;
+        ? CountingBacklog.Demand.ALL
+        : CountingBacklog.Demand.SOME;
   }
 
   private Counter newCounter(
@@ -550,8 +550,8 @@ public final class AuthorityNode implements AutoCloseable {
             shards(),
             this::idleServers,
             backlog -> allowance(casting, backlog)),
-        new Arrears(
-            Arrears.limit(self.parameters(), config.threads()),
+        new CountingBacklog(
+            CountingBacklog.limit(self.parameters(), config.threads()),
             () -> demand(casting, cpu),
             System::nanoTime),
         counterFiles,

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.quorate.base.DataFolder;
-import org.quorate.client.orders.RestoredRound;
+import org.quorate.boardclient.orders.RestoredRound;
 import org.quorate.election.SmallFile;
 import org.quorate.net.Handler;
 import org.quorate.net.Pin;

@@ -10,7 +10,7 @@ import org.quorate.authority.issuing.VotingHours;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
-import org.quorate.client.reading.BoardQuery;
+import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.election.SmallFile;
 import org.quorate.net.Response;
 import org.slf4j.LoggerFactory;

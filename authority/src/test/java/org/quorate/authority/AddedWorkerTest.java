@@ -5,7 +5,7 @@ import static org.quorate.authority.Fixture.eventually;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.quorate.client.addresses.Directory;
+import org.quorate.boardclient.addresses.Directory;
 import org.quorate.net.Handler;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

@@ -11,7 +11,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.quorate.client.orders.SignatureList;
+import org.quorate.boardclient.closing.SignatureList;
 import org.quorate.election.OperatorHold;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

@@ -12,15 +12,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.quorate.authority.counting.Arrears;
 import org.quorate.authority.counting.Counter;
 import org.quorate.authority.counting.CounterFiles;
+import org.quorate.authority.counting.CountingBacklog;
 import org.quorate.authority.counting.Dispatcher;
 import org.quorate.authority.counting.LocalCounting;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.DataFolder;
-import org.quorate.client.reading.HeadTracker;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.reading.HeadTracker;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.Merkle;
@@ -36,14 +36,14 @@ class CounterInArrearsTest extends CounterHarness {
         LocalCounting local = new LocalCounting(self, 1, network, false);
         var record = PublicRecord.replicas(self.definition(), network)) {
       data.claim("authority", self.manifest().idHex(), 1);
-      Arrears arrears =
-          new Arrears(
+      CountingBacklog arrears =
+          new CountingBacklog(
               1000,
               () -> {
                 // The board now gives no head, so the counter never sees the log stand still.
                 withholdHeads();
                 putOff.incrementAndGet();
-                return Arrears.Demand.ALL;
+                return CountingBacklog.Demand.ALL;
               },
               () -> 0);
       try (Counter counter =

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.quorate.client.reading.Outcome;
+import org.quorate.boardclient.reading.Outcome;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 

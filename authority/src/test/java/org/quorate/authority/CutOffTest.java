@@ -12,7 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.quorate.base.DiskWatch;
-import org.quorate.client.health.BoardProbe;
+import org.quorate.boardclient.health.BoardProbe;
 import org.quorate.net.Handler;
 import org.quorate.net.Health;
 import org.quorate.net.Request;

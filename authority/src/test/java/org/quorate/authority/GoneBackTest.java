@@ -18,7 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.health.ReplicaStatus;
+import org.quorate.boardclient.health.ReplicaStatus;
 import org.quorate.net.Health;
 import org.quorate.net.Response;
 import org.quorate.tlog.ForkEvidence;

@@ -11,7 +11,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.Syncs;
-import org.quorate.client.reading.HeadFile;
+import org.quorate.boardclient.reading.HeadFile;
 import org.quorate.tlog.SignedHead;
 
 class HeadFileTest {

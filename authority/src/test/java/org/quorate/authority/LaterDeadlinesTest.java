@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Json;
-import org.quorate.client.health.CountedDeadline;
+import org.quorate.boardclient.health.CountedDeadline;
 import org.quorate.election.ExtensionFiles;
 import org.quorate.election.OperatorHold;
 import org.quorate.net.Handler;

@@ -7,7 +7,7 @@ import java.util.Deque;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.addresses.AddressBook;
+import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.Handler;
 import org.quorate.net.HttpNetwork;

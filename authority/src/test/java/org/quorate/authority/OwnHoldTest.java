@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.PendingFile;
-import org.quorate.client.orders.SignatureList;
+import org.quorate.boardclient.closing.SignatureList;
 import org.quorate.election.HoldFile;
 import org.quorate.election.OperatorHold;
 import org.quorate.net.Health;

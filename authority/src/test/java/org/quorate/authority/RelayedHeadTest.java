@@ -11,7 +11,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.quorate.client.addresses.AddressBook;
+import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 

@@ -22,13 +22,13 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.counting.Shard;
 import org.quorate.base.Json;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.reading.Outcome;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.boardclient.reading.Outcome;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Network;
@@ -171,7 +171,7 @@ class SocketsTest extends OnSockets {
     Endpoint server = new AddressBook(fixture.definition).server(1, 0);
     eventually("its health", () -> send(server, Request.get("/health")).status() == 200);
 
-    Hold hold = new Hold();
+    Heartbeats hold = new Heartbeats();
     var _ =
         client.send(
             server, Request.post("/open", attempt(3, 1).openRequest()).withHold(hold), TIMEOUT);

@@ -2,11 +2,11 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.util.concurrent.Callable;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.terminal.Dialogue;
-import org.quorate.client.terminal.TerminalChecker;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.terminal.Dialogue;
+import org.quorate.voter.terminal.TerminalChecker;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

@@ -6,7 +6,7 @@ import java.util.concurrent.Callable;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.SafeText;
 import org.quorate.net.Network;
-import org.quorate.organiser.operators.OwnCounter;
+import org.quorate.operations.closing.OwnCounter;
 import org.quorate.protocol.definition.Definition;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -9,18 +9,18 @@ import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
-import org.quorate.client.addresses.Directory;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.desk.BookJournal;
+import org.quorate.desk.DeskService;
+import org.quorate.desk.Staff;
+import org.quorate.desk.StaffStore;
 import org.quorate.election.ElectionFolder;
+import org.quorate.mail.MailServer;
+import org.quorate.mail.Messages;
 import org.quorate.net.Network;
-import org.quorate.organiser.desk.BookJournal;
-import org.quorate.organiser.desk.DeskBook;
-import org.quorate.organiser.desk.DeskService;
-import org.quorate.organiser.desk.Staff;
-import org.quorate.organiser.mail.MailServer;
-import org.quorate.organiser.mail.Messages;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.RegisterFiles;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.store.RegisterFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -55,13 +55,13 @@ final class DeskCommand {
     private @Nullable Path election;
 
     interface Use {
-      void of(DeskBook book) throws IOException;
+      void of(StaffStore book) throws IOException;
     }
 
     /** Returns why the authorities lack the latest staff, or nothing. */
     String use(Use use) throws IOException {
       // `desk prepare` has staff before it has a secret.
-      boolean isEarly = !Files.exists(secret) && Files.exists(DeskBook.beside(secret));
+      boolean isEarly = !Files.exists(secret) && Files.exists(StaffStore.beside(secret));
       Path real = isEarly ? secret : secret.toRealPath();
       if (election != null) {
         requireBallots(ElectionFolder.readManifest(election).definition());
@@ -79,7 +79,8 @@ final class DeskCommand {
         return BookJournal.hasRegister(real) ? "give the election's folder with --election." : "";
       }
       try (Network network = Directory.open(ElectionFolder.readManifest(folder), folder)) {
-        HelpDesk desk = HelpDesk.of(folder, real, network, Duration.ofSeconds(30), note);
+        RegisterSession desk =
+            RegisterSession.of(folder, real, network, Duration.ofSeconds(30), note);
         try (var _ = desk.turns()) {
           journal.use(desk);
           String trouble = journal.tryToLevel();
@@ -90,7 +91,7 @@ final class DeskCommand {
     }
 
     private static void useBook(Path secret, Use use) throws IOException {
-      try (DeskBook book = new DeskBook(secret, InstantSource.system())) {
+      try (StaffStore book = new StaffStore(secret, InstantSource.system())) {
         use.of(book);
       }
     }
@@ -140,10 +141,11 @@ final class DeskCommand {
     options.useAndNote(book -> addTo(book, name, role, limit));
   }
 
-  static void addTo(DeskBook book, String name, Staff.@Nullable Role role, @Nullable Integer limit)
+  static void addTo(
+      StaffStore book, String name, Staff.@Nullable Role role, @Nullable Integer limit)
       throws IOException {
     String password = Staff.newPassword();
-    Staff staff = book.add(DeskBook.COMMAND, name, password, role, limit);
+    Staff staff = book.add(StaffStore.COMMAND, name, password, role, limit);
     System.out.printf(
         "Name      %s%nRole      %s%nPassword  %s%n",
         staff.name(), staff.role().name().toLowerCase(Locale.ROOT), password);
@@ -159,7 +161,7 @@ final class DeskCommand {
       @Parameters(paramLabel = "NAME", description = "Her name.") String name,
       @Mixin BookOptions options)
       throws IOException {
-    String trouble = options.use(book -> book.remove(DeskBook.COMMAND, name));
+    String trouble = options.use(book -> book.remove(StaffStore.COMMAND, name));
     if (!trouble.isEmpty()) {
       throw new IOException(BookJournal.unstoredRemoval(trouble));
     }
@@ -201,14 +203,14 @@ final class DeskCommand {
     private @Nullable Path log;
 
     @Override
-    int run(HelpDesk desk) throws IOException {
+    int run(RegisterSession desk) throws IOException {
       requireBallots(desk.board().manifest().definition());
       DeskService.Settings settings =
           options.settings(log == null ? secret.resolveSibling("mail.sent") : log);
       MailServer smtp = options.server.smtp();
       Messages messages = words.messages(desk.board().manifest().definition(), Messages.Kind.CODE);
       try (DeskOptions.Shutdown shutdown = new DeskOptions.Shutdown();
-          DeskBook book = new DeskBook(secret.toRealPath(), desk.clock());
+          StaffStore book = new StaffStore(secret.toRealPath(), desk.clock());
           DeskService service = new DeskService(book, settings, desk.clock())) {
         service.open(desk, smtp, messages, options.site);
         if (book.staff().isEmpty()) {

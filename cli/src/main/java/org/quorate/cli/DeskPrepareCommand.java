@@ -5,11 +5,11 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.quorate.organiser.desk.DeskBook;
-import org.quorate.organiser.desk.DeskService;
-import org.quorate.organiser.desk.Staff;
-import org.quorate.organiser.prepare.OfficeFolder;
-import org.quorate.organiser.prepare.OrganiserSteps;
+import org.quorate.desk.DeskService;
+import org.quorate.desk.Staff;
+import org.quorate.desk.StaffStore;
+import org.quorate.desk.prepare.OfficeFolder;
+import org.quorate.desk.prepare.OrganiserSteps;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,7 +57,7 @@ final class DeskPrepareCommand implements Callable<Integer> {
     try (DeskOptions.Shutdown shutdown = new DeskOptions.Shutdown();
         OfficeFolder folder =
             new OfficeFolder(dir, siteFolder == null ? dir.resolve("site") : siteFolder);
-        DeskBook book = new DeskBook(folder.secret, InstantSource.system());
+        StaffStore book = new StaffStore(folder.secret, InstantSource.system());
         DeskService service =
             DeskService.takingUploads(
                 book, options.settings(folder.sentLog), InstantSource.system())) {

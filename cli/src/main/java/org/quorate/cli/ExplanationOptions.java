@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.site.Explanations;
-import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.setup.electionfile.ElectionFile;
+import org.quorate.voter.site.Explanations;
 import picocli.CommandLine.Option;
 
 /** Where the ballot's descriptions, links and contact come from. */

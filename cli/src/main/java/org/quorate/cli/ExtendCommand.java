@@ -7,7 +7,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.net.Network;
-import org.quorate.organiser.operators.LaterClose;
+import org.quorate.operations.closing.LaterClose;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -9,17 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.addresses.Directory;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.desk.CommandLog;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Network;
-import org.quorate.organiser.desk.CommandLog;
-import org.quorate.organiser.registrar.Amender;
-import org.quorate.organiser.registrar.Amender.Action;
-import org.quorate.organiser.registrar.Amender.Permit;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.Holder;
-import org.quorate.organiser.registrar.Links;
-import org.quorate.organiser.registrar.NewCodesFile;
+import org.quorate.registrar.MemberRow;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.changes.Amender;
+import org.quorate.registrar.changes.Amender.Action;
+import org.quorate.registrar.changes.Amender.Permit;
+import org.quorate.registrar.changes.NewCodesFile;
+import org.quorate.registrar.issue.Links;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -51,14 +51,14 @@ final class HelpDeskCommands {
         description = "How long to wait for the board, or for another command. Default: 30.")
     private int seconds;
 
-    abstract int run(HelpDesk desk) throws IOException;
+    abstract int run(RegisterSession desk) throws IOException;
 
     @Override
     public Integer call() throws IOException {
       try (Network network = Directory.open(ElectionFolder.readManifest(folder.dir), folder.dir)) {
         Duration patience = Duration.ofSeconds(seconds);
-        HelpDesk desk =
-            HelpDesk.of(
+        RegisterSession desk =
+            RegisterSession.of(
                 folder.dir, secret, network, patience, text -> System.err.println("note: " + text));
         try (var _ = desk.turns()) {
           return run(desk);
@@ -93,8 +93,8 @@ final class HelpDeskCommands {
         description = "Her cell in another of the list's columns, such as Street or Language.")
     private Map<String, String> cells = new LinkedHashMap<>();
 
-    Holder of(String id) {
-      return Holder.named(id, name, email).with(cells);
+    MemberRow of(String id) {
+      return MemberRow.named(id, name, email).with(cells);
     }
 
     void requireNone() {
@@ -123,7 +123,7 @@ final class HelpDeskCommands {
         description = "With two registrars: the file that the first writes, and the second signs.")
     private @Nullable Path request;
 
-    Amender amender(HelpDesk desk, Action action, Permit permit) {
+    Amender amender(RegisterSession desk, Action action, Permit permit) {
       return new Amender(desk, action, permit, request);
     }
 
@@ -136,7 +136,7 @@ final class HelpDeskCommands {
     }
 
     Amender.Report amend(
-        HelpDesk desk, Amender amender, Particulars given, Amender.Delivery delivery)
+        RegisterSession desk, Amender amender, Particulars given, Amender.Delivery delivery)
         throws IOException {
       try (CommandLog log = CommandLog.amending(desk, amender.action(), id == null ? "" : id)) {
         Amender.Report report = log.around(() -> amend(amender, given, delivery));
@@ -198,7 +198,7 @@ final class HelpDeskCommands {
 
     @Mixin private Particulars given;
 
-    Amender.Report give(HelpDesk desk, Amender amender) throws IOException {
+    Amender.Report give(RegisterSession desk, Amender amender) throws IOException {
       Links links = new Links(site, desk.board().manifest().definition().wordings());
       if (out != null) {
         ElectionFolder.requireOutside(folder.dir, out);
@@ -250,7 +250,7 @@ final class HelpDeskCommands {
     private boolean cancel;
 
     @Override
-    Amender.Report give(HelpDesk desk, Amender amender) throws IOException {
+    Amender.Report give(RegisterSession desk, Amender amender) throws IOException {
       Amender.Report report = super.give(desk, amender);
       if (!report.done().isEmpty()
           && !cancel
@@ -270,7 +270,7 @@ final class HelpDeskCommands {
     }
 
     @Override
-    int run(HelpDesk desk) throws IOException {
+    int run(RegisterSession desk) throws IOException {
       Permit permit = (move ? Permit.MOVE : Permit.NONE).cancellingIf(cancel);
       return report("Codes replaced", give(desk, amender(desk, Action.REPLACE, permit)));
     }
@@ -293,7 +293,7 @@ final class HelpDeskCommands {
     private boolean anotherPerson;
 
     @Override
-    int run(HelpDesk desk) throws IOException {
+    int run(RegisterSession desk) throws IOException {
       Permit permit = anotherPerson ? Permit.ANOTHER_PERSON : Permit.NONE;
       return report("Members added", give(desk, amender(desk, Action.ADD, permit)));
     }
@@ -309,7 +309,7 @@ final class HelpDeskCommands {
       })
   static final class Revoke extends Amend {
     @Override
-    int run(HelpDesk desk) throws IOException {
+    int run(RegisterSession desk) throws IOException {
       Amender amender = amender(desk, Action.REVOKE, Permit.NONE);
       return report("Codes revoked", amend(desk, amender, new Particulars(), _ -> {}));
     }
@@ -330,7 +330,7 @@ final class HelpDeskCommands {
     private @Nullable Path out;
 
     @Override
-    int run(HelpDesk desk) throws IOException {
+    int run(RegisterSession desk) throws IOException {
       int count = out == null ? desk.printWaiting(System.out) : desk.saveWaiting(out);
       if (System.out.checkError()) {
         throw new IOException("the list could not be written whole.");
@@ -357,7 +357,7 @@ final class HelpDeskCommands {
     private List<String> words;
 
     @Override
-    int run(HelpDesk desk) throws IOException {
+    int run(RegisterSession desk) throws IOException {
       desk.lookUp(String.join(" ", words)).forEach(System.out::println);
       return 0;
     }

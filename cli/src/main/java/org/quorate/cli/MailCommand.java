@@ -11,28 +11,28 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.reading.BoardQuery;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.Progress;
+import org.quorate.mail.CodeDeliveries;
+import org.quorate.mail.Letters;
+import org.quorate.mail.MailMerge;
+import org.quorate.mail.MailReport;
+import org.quorate.mail.MailServer;
+import org.quorate.mail.Mailing;
+import org.quorate.mail.Mailing.Resend;
+import org.quorate.mail.Messages;
+import org.quorate.mail.Messages.Kind;
+import org.quorate.mail.SentCodes;
+import org.quorate.mail.SentLog;
+import org.quorate.mail.VotingWatch;
+import org.quorate.memberlist.MemberList;
 import org.quorate.net.Network;
-import org.quorate.organiser.mail.CodeDeliveries;
-import org.quorate.organiser.mail.Letters;
-import org.quorate.organiser.mail.MailMerge;
-import org.quorate.organiser.mail.MailReport;
-import org.quorate.organiser.mail.MailServer;
-import org.quorate.organiser.mail.Mailing;
-import org.quorate.organiser.mail.Mailing.Resend;
-import org.quorate.organiser.mail.Messages;
-import org.quorate.organiser.mail.Messages.Kind;
-import org.quorate.organiser.mail.SentCodes;
-import org.quorate.organiser.mail.SentLog;
-import org.quorate.organiser.mail.VotingWatch;
-import org.quorate.organiser.members.MemberList;
-import org.quorate.organiser.registrar.CorrectedAddresses;
-import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.registrar.CorrectedAddresses;
+import org.quorate.registrar.RegisterSession;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -187,7 +187,8 @@ final class MailCommand {
             && !ignoreCorrections) {
           merge.follow(
               new CorrectedAddresses(
-                  HelpDesk.of(folder.dir, register(), network, Duration.ZERO, MailCommand::warn)));
+                  RegisterSession.of(
+                      folder.dir, register(), network, Duration.ZERO, MailCommand::warn)));
         }
         return work.on(merge);
       }

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import org.quorate.election.Keyring;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.organiser.operators.NoticeDesk;
+import org.quorate.operations.AddressAnnouncer;
 import org.quorate.protocol.entries.Notice;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,7 +34,7 @@ final class NoticeCommand {
       try (FinalStep sending = new FinalStep();
           Network network = HttpNetwork.client(1)) {
         System.out.println(
-            new NoticeDesk(folder.dir, network).publish(Keyring.read(keys), change, sending));
+            new AddressAnnouncer(folder.dir, network).publish(Keyring.read(keys), change, sending));
       }
     }
   }

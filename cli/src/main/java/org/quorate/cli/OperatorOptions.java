@@ -2,7 +2,7 @@ package org.quorate.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import org.quorate.client.addresses.Directory;
+import org.quorate.boardclient.addresses.Directory;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;

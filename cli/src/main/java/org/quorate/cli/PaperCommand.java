@@ -10,19 +10,19 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.audit.Audit;
 import org.quorate.audit.PaperFiles;
 import org.quorate.base.PendingFile;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.Card;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.election.Progress;
 import org.quorate.group.VerifyingKey;
-import org.quorate.organiser.paper.EnvelopeSort;
-import org.quorate.organiser.paper.SignedPaper;
-import org.quorate.organiser.registrar.CancelledLetters;
-import org.quorate.organiser.registrar.HelpDesk;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.paper.Appointment;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.migration.CancelledLetters;
+import org.quorate.results.paper.EnvelopeSort;
+import org.quorate.results.paper.SignedPaper;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -195,7 +195,7 @@ final class PaperCommand {
       })
   static final class Cancelled extends HelpDeskCommands.MakesList {
     @Override
-    int run(HelpDesk desk) throws IOException {
+    int run(RegisterSession desk) throws IOException {
       CancelledLetters.write(desk, out);
       System.out.println("Wrote " + out + ", for the paper officer. It holds no name or code.");
       return 0;

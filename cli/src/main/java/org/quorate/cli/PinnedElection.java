@@ -1,10 +1,10 @@
 package org.quorate.cli;
 
 import java.io.IOException;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.terminal.PinnedManifest;
+import org.quorate.boardclient.addresses.Directory;
 import org.quorate.net.HttpNetwork;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.voter.terminal.PinnedManifest;
 import picocli.CommandLine.Option;
 
 /** The options by which a member names her election. */

@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.desk.CommandLog;
 import org.quorate.election.Passphrase;
-import org.quorate.organiser.desk.CommandLog;
-import org.quorate.organiser.registrar.Corrector;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.Holder;
-import org.quorate.organiser.registrar.ListConverter;
-import org.quorate.organiser.registrar.RegisterBackup;
-import org.quorate.organiser.registrar.RegisterFiles;
+import org.quorate.registrar.MemberRow;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.changes.Corrector;
+import org.quorate.registrar.changes.ListConverter;
+import org.quorate.registrar.store.RegisterBackup;
+import org.quorate.registrar.store.RegisterFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,8 +54,8 @@ final class RegisterCommands {
     @Mixin private HelpDeskCommands.Particulars given;
 
     @Override
-    int run(HelpDesk desk) throws IOException {
-      List<Holder> done;
+    int run(RegisterSession desk) throws IOException {
+      List<MemberRow> done;
       try (CommandLog log = CommandLog.correcting(desk, id == null ? "" : id)) {
         done = log.around(() -> correct(new Corrector(desk, codes)));
         log.done(done);
@@ -68,7 +68,7 @@ final class RegisterCommands {
       return 0;
     }
 
-    private List<Holder> correct(Corrector corrector) throws IOException {
+    private List<MemberRow> correct(Corrector corrector) throws IOException {
       if (id == null && list == null && codes != null) {
         given.requireNone();
         return corrector.run();
@@ -107,7 +107,7 @@ final class RegisterCommands {
     private Map<String, String> columns = new LinkedHashMap<>();
 
     @Override
-    int run(HelpDesk desk) throws IOException {
+    int run(RegisterSession desk) throws IOException {
       int known =
           new ListConverter(members.list(), name, columns).write(desk, out, System.out::println);
       System.out.printf("On the roll: %d. If these are the people you mean, use %s.%n", known, out);

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.base.Require;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.RollRecovery;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.changes.RollRecovery;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -38,7 +38,7 @@ final class RepostCommand extends HelpDeskCommands.Desk {
   private List<String> without = new ArrayList<>();
 
   @Override
-  int run(HelpDesk desk) throws IOException {
+  int run(RegisterSession desk) throws IOException {
     int authorities = desk.board().manifest().definition().authorities().size();
     List<String> names =
         IntStream.rangeClosed(1, authorities).mapToObj(j -> AUTHORITY + j).toList();

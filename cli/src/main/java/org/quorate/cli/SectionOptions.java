@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
-import org.quorate.organiser.electionfile.ElectionFile;
-import org.quorate.organiser.members.Banding;
-import org.quorate.organiser.members.Census;
-import org.quorate.organiser.members.MemberList;
+import org.quorate.memberlist.Banding;
+import org.quorate.memberlist.Census;
+import org.quorate.memberlist.MemberList;
 import org.quorate.protocol.definition.ListColumns;
+import org.quorate.setup.electionfile.ElectionFile;
 import picocli.CommandLine.Option;
 
 /** What {@code roll check} does about sections and weights. */

@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.quorate.client.site.Site;
-import org.quorate.client.site.Translation;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
+import org.quorate.voter.site.Site;
+import org.quorate.voter.site.Translation;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.quorate.organiser.mail.Messages.Kind;
+import org.quorate.mail.Messages.Kind;
 import picocli.CommandLine.Option;
 
 /** The organiser's own words for each kind of message. */

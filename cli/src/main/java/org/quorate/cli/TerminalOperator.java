@@ -1,7 +1,7 @@
 package org.quorate.cli;
 
 import org.quorate.election.Progress;
-import org.quorate.organiser.setup.Operator;
+import org.quorate.setup.Operator;
 
 /** The person at this terminal. Her --yes answers one question, and not what comes after it. */
 final class TerminalOperator implements Operator {

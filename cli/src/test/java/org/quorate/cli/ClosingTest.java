@@ -21,15 +21,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.health.ClosingState;
+import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.boardclient.health.ClosingState;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
-import org.quorate.organiser.operators.ClusterStatus;
-import org.quorate.organiser.operators.StatusProbe;
-import org.quorate.organiser.operators.WaitForMembers;
+import org.quorate.operations.ClusterStatus;
+import org.quorate.operations.StatusProbe;
+import org.quorate.operations.WaitForMembers;
 import org.quorate.protocol.definition.Manifest;
 
 /** What keeps an election from starting, closing or opening, and how operators get past it. */

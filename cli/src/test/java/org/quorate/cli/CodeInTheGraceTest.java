@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.Futures;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.boardclient.addresses.Endpoints;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;

@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.organiser.registrar.Corrector;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.Holder;
+import org.quorate.registrar.MemberRow;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.changes.Corrector;
 import org.subethamail.smtp.server.SMTPServer;
 
 /** Only the register holds addresses, so the help desk never goes back to an old one. */
@@ -241,8 +241,8 @@ class CorrectedAddressTest extends DeskFixture {
     try (Network network = HttpNetwork.client(1)) {
       var desk =
           new Corrector(
-              HelpDesk.of(small.election, secret(1), network, Duration.ZERO, _ -> {}), null);
-      onMail = () -> assertDoesNotThrow(() -> desk.run(Holder.named("4", "", "d@y.org")));
+              RegisterSession.of(small.election, secret(1), network, Duration.ZERO, _ -> {}), null);
+      onMail = () -> assertDoesNotThrow(() -> desk.run(MemberRow.named("4", "", "d@y.org")));
       post(1, "send", dir.resolve("codes-1"), "--connections=1");
     }
     assertEquals(List.of("a@x.org", "e@x.org"), recipients);

@@ -28,12 +28,12 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.addresses.Endpoints;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.Endpoint;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Request;
@@ -73,7 +73,7 @@ class DeploymentTest {
   @Test
   void eachProxyPassesEveryBeatAtOnceAndTheMembersLeavingToo() throws Exception {
     TlsIdentity identity = TlsIdentity.generate();
-    BlockingQueue<Hold> held = new LinkedBlockingQueue<>();
+    BlockingQueue<Heartbeats> held = new LinkedBlockingQueue<>();
     String back = ports.nextAddress();
     try (HttpNetwork node = HttpNetwork.node(identity, 1)) {
       node.listen(
@@ -88,9 +88,9 @@ class DeploymentTest {
         CompletableFuture<Boolean> left = new CompletableFuture<>();
         try (HttpNetwork member = HttpNetwork.client(1)) {
           BlockingQueue<byte[]> heard = new LinkedBlockingQueue<>();
-          Request open = Request.post("/open", new byte[1]).withHold(new Hold(heard::add));
+          Request open = Request.post("/open", new byte[1]).withHold(new Heartbeats(heard::add));
           var _ = member.send(new Endpoint(front, identity.pin()), open, PATIENCE);
-          Hold hold = held.take();
+          Heartbeats hold = held.take();
           hold.onLeave(() -> left.complete(true));
           // Nothing follows a beat until she has it, so a proxy that kept one would stop the test.
           for (byte beat = 0; beat < 5; beat++) {

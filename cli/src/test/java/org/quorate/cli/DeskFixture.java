@@ -15,7 +15,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.organiser.Database;
+import org.quorate.registrar.store.Database;
 
 /** A running election whose codes are out. Registrar N has {@code secret-N} and {@code codes-N}. */
 abstract class DeskFixture {

@@ -42,7 +42,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.quorate.client.reading.CredentialStates;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;

@@ -23,10 +23,10 @@ import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.organiser.setup.Invitation;
-import org.quorate.organiser.setup.Operator;
-import org.quorate.organiser.setup.Participant;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.setup.Invitation;
+import org.quorate.setup.Operator;
+import org.quorate.setup.Participant;
 
 /** {@code quorate desk prepare}: a whole election through its pages. */
 @Timeout(300)

@@ -8,8 +8,8 @@ import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
+import org.quorate.desk.StaffStore;
 import org.quorate.lab.fixture.Cli;
-import org.quorate.organiser.desk.DeskBook;
 
 /**
  * The desk's machine is lost, and another has only a copy of the register from before any change.
@@ -39,7 +39,7 @@ class DeskTakeoverTest extends ServedDeskFixture {
     kill();
 
     Files.write(secret(1), issued);
-    Files.delete(DeskBook.beside(secret(1)));
+    Files.delete(StaffStore.beside(secret(1)));
     start();
 
     assertEquals(403, as("dave").status);

@@ -21,13 +21,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Json;
 import org.quorate.base.testing.Eventually;
 import org.quorate.base.testing.KnownBug;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.health.ClosingState;
+import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.boardclient.health.ClosingState;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.organiser.operators.LaterClose;
+import org.quorate.operations.closing.LaterClose;
 
 /**
  * Four honest authorities extend and withdraw around a deadline, while nodes go down and return.

@@ -22,11 +22,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.organiser.registrar.Amender;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.Holder;
-import org.quorate.organiser.registrar.Links;
-import org.quorate.organiser.registrar.NewCodesFile;
+import org.quorate.registrar.MemberRow;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.changes.Amender;
+import org.quorate.registrar.changes.NewCodesFile;
+import org.quorate.registrar.issue.Links;
 
 /** The registrar's commands on a list with postal addresses, against running nodes. */
 @Timeout(240)
@@ -150,7 +150,8 @@ class HelpDeskTest {
   /** Leaves what a kill leaves once the file is written, and returns the code in it. */
   private String replaceAndDie(String id, Path out) throws IOException {
     try (Network network = HttpNetwork.client(1)) {
-      HelpDesk desk = HelpDesk.of(small.election, secret, network, Duration.ofMinutes(1), _ -> {});
+      RegisterSession desk =
+          RegisterSession.of(small.election, secret, network, Duration.ofMinutes(1), _ -> {});
       Links links =
           new Links(
               URI.create("https://vote.example.org/"),
@@ -161,7 +162,8 @@ class HelpDeskTest {
             throw new IOException("killed");
           };
       Amender amender = new Amender(desk, Amender.Action.REPLACE, Amender.Permit.NONE, null);
-      assertThrows(IOException.class, () -> amender.run(List.of(Holder.named(id, "", "")), dying));
+      assertThrows(
+          IOException.class, () -> amender.run(List.of(MemberRow.named(id, "", "")), dying));
     }
     return codesIn(Files.readString(out)).getFirst();
   }

@@ -12,7 +12,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.reading.CredentialStates;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.election.CounterFileNames;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;

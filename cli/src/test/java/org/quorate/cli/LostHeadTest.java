@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.reading.CredentialStates;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.lab.fixture.Cli;
 
 /** B1703: the authorities have the head of a lost log, and have not read its last entries. */

@@ -14,11 +14,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.reading.BoardQuery;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.election.ElectionFolder;
+import org.quorate.mail.VotingWatch;
 import org.quorate.net.Network;
-import org.quorate.organiser.mail.VotingWatch;
 import org.quorate.protocol.definition.Manifest;
 
 @Timeout(240)

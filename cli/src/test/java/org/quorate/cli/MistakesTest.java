@@ -12,10 +12,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.site.Site;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.LocalElection;
+import org.quorate.voter.site.Site;
 
 /** Ordinary slips are put right, or are named before they do harm. */
 @Timeout(60)

@@ -11,7 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.quorate.client.reading.CredentialStates;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.lab.fixture.Cli;
 
 /** {@code roll replace --new-id}. */

@@ -22,14 +22,14 @@ import org.quorate.base.testing.Eventually;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.organiser.electionfile.ElectionFile;
-import org.quorate.organiser.members.MemberList;
-import org.quorate.organiser.setup.Coordinator;
-import org.quorate.organiser.setup.Invitation;
-import org.quorate.organiser.setup.Operator;
-import org.quorate.organiser.setup.Participant;
+import org.quorate.memberlist.MemberList;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.setup.Coordinator;
+import org.quorate.setup.Invitation;
+import org.quorate.setup.Operator;
+import org.quorate.setup.Participant;
+import org.quorate.setup.electionfile.ElectionFile;
 
 /** {@code quorate node} past the walk-through's first start, and {@code election new}. */
 @Timeout(180)

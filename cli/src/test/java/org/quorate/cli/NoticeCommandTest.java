@@ -33,11 +33,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Verdict;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.addresses.Directory;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.fixture.Cli;
@@ -59,6 +56,9 @@ import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Verdict;
 
 /** Capacity is added and moved under a running election, with no other process restarted. */
 @Timeout(180)

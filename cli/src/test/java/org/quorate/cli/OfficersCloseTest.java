@@ -14,13 +14,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Verdict;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Verdict;
 
 /** B681, B965: the officer's command does not close over a member who has pressed Cast. */
 @Timeout(240)

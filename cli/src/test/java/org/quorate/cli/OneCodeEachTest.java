@@ -28,36 +28,36 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.election.DisplayText;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.organiser.DisplayText;
-import org.quorate.organiser.registrar.Amender;
-import org.quorate.organiser.registrar.Amender.Action;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.Holder;
-import org.quorate.organiser.registrar.Links;
-import org.quorate.organiser.registrar.NewCodesFile;
+import org.quorate.registrar.MemberRow;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.changes.Amender;
+import org.quorate.registrar.changes.Amender.Action;
+import org.quorate.registrar.changes.NewCodesFile;
+import org.quorate.registrar.issue.Links;
 
 /** One person has one live code, one code has one person, and it goes to her latest address. */
 @Timeout(240)
 class OneCodeEachTest extends DeskFixture {
-  private static final Holder UNA = Holder.named("101", "Una", "una@example.org");
-  private static final Holder VIC = Holder.named("201", "Vic", "vic@example.org");
+  private static final MemberRow UNA = MemberRow.named("101", "Una", "una@example.org");
+  private static final MemberRow VIC = MemberRow.named("201", "Vic", "vic@example.org");
 
   private InstantSource clock = InstantSource.system();
 
-  private Amender.Report amend(Action action, Amender.Delivery delivery, Holder... members)
+  private Amender.Report amend(Action action, Amender.Delivery delivery, MemberRow... members)
       throws IOException {
     return amend(action, null, delivery, members);
   }
 
   private Amender.Report amend(
-      Action action, @Nullable Path request, Amender.Delivery delivery, Holder... members)
+      Action action, @Nullable Path request, Amender.Delivery delivery, MemberRow... members)
       throws IOException {
     try (Network network = HttpNetwork.client(1)) {
-      HelpDesk desk =
-          HelpDesk.of(small.election, secret(1), network, Duration.ofMinutes(1), _ -> {})
+      RegisterSession desk =
+          RegisterSession.of(small.election, secret(1), network, Duration.ofMinutes(1), _ -> {})
               .withClock(clock);
       return new Amender(desk, action, Amender.Permit.NONE, request)
           .run(List.of(members), delivery);
@@ -189,7 +189,7 @@ class OneCodeEachTest extends DeskFixture {
     Path request = dir.resolve("request");
     roll(3, 1, "replace", "02", SITE, "--request", request);
     clock = InstantSource.offset(clock, Duration.ofMinutes(66));
-    Holder bo = Holder.named("02", "", "");
+    MemberRow bo = MemberRow.named("02", "", "");
     assertHolds(
         "has passed",
         assertThrows(IllegalStateException.class, () -> amend(Action.REPLACE, request, _ -> {}, bo))
@@ -200,7 +200,7 @@ class OneCodeEachTest extends DeskFixture {
   void noCodeIsMadeOnceTheDeadlineInForceHasPassed() throws Exception {
     open(1, 10, "");
     clock = InstantSource.offset(clock, Duration.ofMinutes(61));
-    Holder ada = Holder.named("01", "", "");
+    MemberRow ada = MemberRow.named("01", "", "");
     List<Amender.NewCode> handed = new ArrayList<>();
     for (Executable late :
         List.<Executable>of(
@@ -208,7 +208,7 @@ class OneCodeEachTest extends DeskFixture {
             () -> amend(Action.REPLACE, handed::addAll, ada))) {
       assertHolds("has passed", assertThrows(IllegalStateException.class, late).getMessage());
     }
-    assertEquals(1, amend(Action.REVOKE, _ -> {}, Holder.named("02", "", "")).done().size());
+    assertEquals(1, amend(Action.REVOKE, _ -> {}, MemberRow.named("02", "", "")).done().size());
 
     String closes = SmallElection.inMinutes(120);
     String later = "--closes=" + closes;
@@ -292,7 +292,8 @@ class OneCodeEachTest extends DeskFixture {
     Path out = dir.resolve("new.csv");
     Path obstacle = Files.createDirectories(dir.resolve("new.csv.partial/in the way"));
     assertThrows(
-        IOException.class, () -> amend(Action.REPLACE, codesFile(out), Holder.named("01", "", "")));
+        IOException.class,
+        () -> amend(Action.REPLACE, codesFile(out), MemberRow.named("01", "", "")));
     Files.delete(obstacle);
     roll(0, 1, "replace", "01", SITE, "--out", out);
     small.vote(0, codesIn(Files.readString(out)).getFirst());

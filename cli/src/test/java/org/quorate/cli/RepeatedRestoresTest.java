@@ -17,7 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.quorate.client.reading.CredentialStates;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;

@@ -10,7 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.reading.LastEntries;
+import org.quorate.boardclient.reading.LastEntries;
 import org.quorate.election.CounterFileNames;
 import org.quorate.election.ElectionFolder;
 import org.quorate.protocol.definition.Manifest;

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quorate.base.Futures;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.boardclient.addresses.Endpoints;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.net.Endpoint;

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
 import org.quorate.lab.fixture.FalseClock;
 import org.quorate.lab.fixture.PortBlock;
-import org.quorate.organiser.result.ElectionResult;
+import org.quorate.results.ElectionResult;
 
 /**
  * Runs the shell blocks of the docs on setting up and of the walk-through on a release, changing

@@ -26,11 +26,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
-import org.quorate.organiser.Database;
-import org.quorate.organiser.registrar.Amender;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.Holder;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.registrar.MemberRow;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.changes.Amender;
+import org.quorate.registrar.store.Database;
 
 /** The registrar's, the authorities' and the officer's commands, against running nodes. */
 @Timeout(240)
@@ -129,13 +129,14 @@ class WhileVotingTest {
     Path backup = Files.copy(secret, dir.resolve("backup"));
     String[] undelivered = new String[1];
     try (Network network = HttpNetwork.client(1)) {
-      HelpDesk desk = HelpDesk.of(small.election, secret, network, Duration.ofMinutes(1), _ -> {});
+      RegisterSession desk =
+          RegisterSession.of(small.election, secret, network, Duration.ofMinutes(1), _ -> {});
       assertThrows(
           IOException.class,
           () ->
               new Amender(desk, Amender.Action.ADD, Amender.Permit.NONE, null)
                   .run(
-                      List.of(Holder.named("09", "", "")),
+                      List.of(MemberRow.named("09", "", "")),
                       fresh -> {
                         undelivered[0] = fresh.getFirst().code();
                         throw new IOException("the printer is out of paper");

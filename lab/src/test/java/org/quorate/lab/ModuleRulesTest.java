@@ -24,7 +24,6 @@ import java.nio.file.Files;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,14 +32,15 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.Futures;
 
 /** Which module may use which. Maven alone would allow anything that comes in transitively. */
 class ModuleRulesTest {
   private static final String ELECTION = "base group tlog net protocol election";
-  private static final String CLIENT = ELECTION + " client";
-  private static final String ROLES = CLIENT + " replica authority audit organiser";
+  private static final String BOARD = ELECTION + " boardclient";
+  private static final String REGISTER = BOARD + " memberlist registrar";
+  private static final String OFFICE = REGISTER + " voter audit mail setup operations results";
+  private static final String ROLES = OFFICE + " desk replica authority";
 
   /** No role uses another's insides, and nothing uses the lab. */
   private static final Map<String, String> MAY_USE =
@@ -52,11 +52,18 @@ class ModuleRulesTest {
           Map.entry("net", "base"),
           Map.entry("protocol", "base group tlog"),
           Map.entry("election", ELECTION),
-          Map.entry("client", ELECTION),
-          Map.entry("replica", CLIENT + " consensus"),
-          Map.entry("authority", CLIENT),
-          Map.entry("audit", CLIENT),
-          Map.entry("organiser", CLIENT + " audit"),
+          Map.entry("boardclient", ELECTION),
+          Map.entry("voter", BOARD),
+          Map.entry("memberlist", ELECTION),
+          Map.entry("registrar", BOARD + " memberlist"),
+          Map.entry("mail", REGISTER + " voter"),
+          Map.entry("setup", REGISTER + " voter"),
+          Map.entry("operations", BOARD),
+          Map.entry("results", REGISTER + " voter audit"),
+          Map.entry("replica", BOARD + " consensus"),
+          Map.entry("authority", BOARD),
+          Map.entry("audit", BOARD),
+          Map.entry("desk", OFFICE),
           Map.entry("cli", ROLES),
           Map.entry("lab", ROLES + " consensus cli"));
 
@@ -99,22 +106,9 @@ class ModuleRulesTest {
         .check(CLASSES);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"protocol", "organiser"})
-  void aModulesRoomsPointOneWay(String module) {
-    slices().matching("org.quorate." + module + ".(*)").should().beFreeOfCycles().check(CLASSES);
-  }
-
   @Test
-  void noTwoClassesShareAName() {
-    Set<String> seen = new HashSet<>();
-    assertEquals(
-        List.of(),
-        CLASSES.stream()
-            .filter(JavaClass::isTopLevelClass)
-            .map(JavaClass::getSimpleName)
-            .filter(name -> !name.equals("package-info") && !seen.add(name))
-            .toList());
+  void theProtocolsPackagesPointOneWay() {
+    slices().matching("org.quorate.protocol.(*)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -11,8 +11,8 @@ public interface Network extends AutoCloseable {
 
   /**
    * Completes with a response of any status, or fails with {@link Unreachable} no later than the
-   * time-out, which only the beats that its sender listens to can restart: see {@link Hold}. It
-   * also fails if the answer is longer than the request allows. Cancelling the future ends the
+   * time-out, which only the beats that its sender listens to can restart: see {@link Heartbeats}.
+   * It also fails if the answer is longer than the request allows. Cancelling the future ends the
    * request. After a failure the request may or may not have been handled. It is resent only if the
    * server, closing an idle connection, says that it did not take it.
    */

@@ -21,7 +21,7 @@ public record Request(
     Caller caller,
     @Nullable Progress progress,
     int longestAnswer,
-    Hold hold,
+    Heartbeats hold,
     Entrance entrance) {
   /** With the value 1, it tells a server to keep the connection, which serves many members. */
   public static final String SHARED = "shared";
@@ -50,7 +50,7 @@ public record Request(
 
   public Request(
       String method, String path, byte[] body, Map<String, String> headers, Caller caller) {
-    this(method, path, body, headers, caller, null, USUAL_ANSWER, new Hold(), Entrance.SIDE);
+    this(method, path, body, headers, caller, null, USUAL_ANSWER, new Heartbeats(), Entrance.SIDE);
   }
 
   public static Request get(String path) {
@@ -93,7 +93,7 @@ public record Request(
   }
 
   /** The same request, with a hold that the client keeps. A hold serves one sending. */
-  public Request withHold(Hold own) {
+  public Request withHold(Heartbeats own) {
     return new Request(method, path, body, headers, caller, progress, longestAnswer, own, entrance);
   }
 

@@ -45,7 +45,8 @@ class PeerUploadTest {
   }
 
   private CompletableFuture<Response> upload(Endpoint to, String path) {
-    return peer.send(to, Request.post(path, new byte[1 << 19]).withHold(new Hold(_ -> {})), SHORT);
+    return peer.send(
+        to, Request.post(path, new byte[1 << 19]).withHold(new Heartbeats(_ -> {})), SHORT);
   }
 
   private static void assertTimesOut(CompletableFuture<Response> call) {

@@ -60,7 +60,7 @@ class SilentPeerTest {
       Request quick = Request.post("/quick", new byte[1]);
       peer.send(to, quick, PATIENT).get();
       var jam = peer.send(to, Request.get("/jam"), Duration.ofSeconds(6));
-      var upload = peer.send(to, quick.withHold(new Hold(_ -> {})), SHORT);
+      var upload = peer.send(to, quick.withHold(new Heartbeats(_ -> {})), SHORT);
       var fetch = peer.send(to, quick.untilStalled(SHORT), PATIENT);
       assertThrows(ExecutionException.class, jam::get);
       reads.complete(OK);

@@ -48,7 +48,7 @@ final class TransportBench {
   }
 
   private static void serve() {
-    List<Hold> holds = new ArrayList<>();
+    List<Heartbeats> holds = new ArrayList<>();
     Routes routes =
         new Routes()
             .get(
@@ -104,7 +104,7 @@ final class TransportBench {
         "a held request on it",
         members,
         member -> {
-          Hold hold = new Hold(_ -> beats.release());
+          Heartbeats hold = new Heartbeats(_ -> beats.release());
           var _ = member.send(to, Request.get("/hold").withHold(hold), Duration.ofMinutes(5));
           beats.acquireUninterruptibly();
           return CompletableFuture.completedFuture(null);

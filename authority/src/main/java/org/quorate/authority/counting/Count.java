@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
-import org.quorate.client.reading.CertifiedLog;
-import org.quorate.client.reading.Outcome;
+import org.quorate.boardclient.reading.CertifiedLog;
+import org.quorate.boardclient.reading.Outcome;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
@@ -45,7 +45,7 @@ import org.quorate.tlog.TreeHead;
  * Counts of neighbouring ranges join, and only those, so nothing is added twice or skipped. It
  * holds secret sums. One thread at a time.
  */
-final class Count {
+public final class Count {
   // The first byte of each stored piece.
   private static final int PUBLIC_SUMS = 1;
   private static final int PRIVATE_SUMS = 2;
@@ -234,7 +234,7 @@ final class Count {
     return publicSums.ballots();
   }
 
-  Optional<Closing> closing() {
+  public Optional<Closing> closing() {
     return Optional.ofNullable(closing);
   }
 

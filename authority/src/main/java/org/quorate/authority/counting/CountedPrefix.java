@@ -3,14 +3,14 @@ package org.quorate.authority.counting;
 import java.util.BitSet;
 import java.util.Map;
 import org.quorate.authority.identity.Authority;
-import org.quorate.client.reading.Outcome;
-import org.quorate.client.reading.Proceedings;
+import org.quorate.boardclient.reading.Outcome;
+import org.quorate.boardclient.reading.Proceedings;
 import org.quorate.protocol.entries.LogEvent;
 import org.quorate.protocol.entries.LogRule;
 import org.quorate.protocol.tally.CountFinder;
 
 /** The count of a prefix of the log, and the state of the log's rule after it. */
-record CountedPrefix(Count count, LogRule rule) {
+public record CountedPrefix(Count count, LogRule rule) {
   static CountedPrefix empty(Authority self) {
     return new CountedPrefix(
         Count.empty(self, 0), new LogRule(LogRule.Limits.of(self.definition())));
@@ -23,7 +23,7 @@ record CountedPrefix(Count count, LogRule rule) {
   }
 
   /** How many entries have been counted. */
-  long size() {
+  public long size() {
     return count.to();
   }
 

@@ -15,19 +15,21 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.authority.closing.DeadlineSigner;
+import org.quorate.authority.closing.LaterDeadlines;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.DiskWatch;
 import org.quorate.base.Futures;
-import org.quorate.client.health.AuthorityStatus;
-import org.quorate.client.health.ClosingState;
-import org.quorate.client.health.CountedDeadline;
-import org.quorate.client.reading.BoardQuery;
-import org.quorate.client.reading.CertifiedLog;
-import org.quorate.client.reading.CountRoom;
-import org.quorate.client.reading.HeadTracker;
-import org.quorate.client.reading.LastEntries;
-import org.quorate.client.reading.Outcome;
-import org.quorate.client.reading.SavedRecord;
+import org.quorate.boardclient.health.AuthorityStatus;
+import org.quorate.boardclient.health.ClosingState;
+import org.quorate.boardclient.health.CountedDeadline;
+import org.quorate.boardclient.reading.BoardQuery;
+import org.quorate.boardclient.reading.CertifiedLog;
+import org.quorate.boardclient.reading.CountRoom;
+import org.quorate.boardclient.reading.HeadTracker;
+import org.quorate.boardclient.reading.LastEntries;
+import org.quorate.boardclient.reading.Outcome;
+import org.quorate.boardclient.reading.SavedRecord;
 import org.quorate.net.Health;
 import org.quorate.net.Metrics;
 import org.quorate.net.Network;
@@ -73,7 +75,7 @@ public final class Counter implements AutoCloseable {
   private final Clock clock;
   private final HeadTracker heads;
   private final Dispatcher dispatcher;
-  private final Arrears arrears;
+  private final CountingBacklog arrears;
   private final CounterFiles counterFiles;
   private final HeadComparer headComparer;
   private final Opener opener;
@@ -143,7 +145,7 @@ public final class Counter implements AutoCloseable {
       Network network,
       HeadTracker heads,
       Dispatcher dispatcher,
-      Arrears arrears,
+      CountingBacklog arrears,
       CounterFiles counterFiles,
       Duration patience) {
     CountRoom.COUNTER.require(self.definition());

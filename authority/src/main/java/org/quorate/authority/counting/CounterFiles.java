@@ -18,13 +18,14 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.authority.closing.OwnHold;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.DataFolder;
 import org.quorate.base.DiskWatch;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
-import org.quorate.client.reading.LastEntries;
+import org.quorate.boardclient.reading.LastEntries;
 import org.quorate.election.CounterFileNames;
 import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.tlog.Hash;
@@ -48,7 +49,7 @@ public final class CounterFiles {
   /** A ledger, the log's root at its size, and a certified head that covers it. */
   record Checkpoint(CountedPrefix ledger, Hash root, SignedHead head) {}
 
-  interface Write {
+  public interface Write {
     void run() throws IOException;
   }
 
@@ -74,11 +75,11 @@ public final class CounterFiles {
         Optional.ofNullable(besideKeys).map(keys -> new RevocationsHead(self.manifest(), keys));
   }
 
-  Path folder() {
+  public Path folder() {
     return folder.path();
   }
 
-  NotYetNotes notYet() {
+  public NotYetNotes notYet() {
     return notYet;
   }
 
@@ -228,7 +229,7 @@ public final class CounterFiles {
         .findFirst();
   }
 
-  OwnHold openHold(Predicate<Instant> isWaived) {
+  public OwnHold openHold(Predicate<Instant> isWaived) {
     return new OwnHold(self, folder.path(), besideKeys, isWaived);
   }
 
@@ -302,7 +303,7 @@ public final class CounterFiles {
   }
 
   /** Runs a write to the data folder, and stops the node if it fails. */
-  void orHalt(Write write) {
+  public void orHalt(Write write) {
     try (var _ = disk.begin()) {
       write.run();
     } catch (IOException e) {

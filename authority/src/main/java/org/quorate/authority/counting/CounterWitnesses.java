@@ -11,13 +11,14 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quorate.authority.closing.LaterDeadlines;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.orders.SignatureList;
-import org.quorate.client.reading.SavedRecord;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.boardclient.closing.SignatureList;
+import org.quorate.boardclient.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * Asks the other counters and the workers what they remember, and has a step that cannot be undone
  * wait for their answers. For the counter's thread alone.
  */
-final class CounterWitnesses {
+public final class CounterWitnesses {
   private static final Logger LOG = LoggerFactory.getLogger(CounterWitnesses.class);
 
   /** The longest that a node which is not waited for delays an opening. */
@@ -109,7 +110,7 @@ final class CounterWitnesses {
   }
 
   /** For every other counter's answer to a question that is put from now on. */
-  Wait waitForCounters() {
+  public Wait waitForCounters() {
     Set<Endpoint> heard = ConcurrentHashMap.newKeySet();
     return new Wait(
         () -> counters.stream().filter(node -> !heard.contains(node)).toList(), heard::add);
@@ -124,7 +125,7 @@ final class CounterWitnesses {
    * Counts the time for which questions to silent witnesses have been open. Nothing begins it
    * again, so a board that comes and goes cannot put a step off.
    */
-  final class Wait {
+  public final class Wait {
     private final Supplier<List<Endpoint>> silent;
     private final Consumer<Endpoint> onAnswer;
     private @Nullable Long askedAt;
@@ -136,7 +137,7 @@ final class CounterWitnesses {
     }
 
     /** Whether each has been heard, or the time is up. Otherwise it asks again. It never blocks. */
-    boolean isOver() {
+    public boolean isOver() {
       List<Endpoint> left = silent.get();
       if (left.isEmpty()) {
         return true;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
 import org.quorate.base.RecentMedian;
-import org.quorate.client.reading.CertifiedLog;
+import org.quorate.boardclient.reading.CertifiedLog;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 

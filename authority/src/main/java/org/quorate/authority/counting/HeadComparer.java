@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.HeadTracker;
+import org.quorate.boardclient.reading.HeadTracker;
 import org.quorate.net.Endpoint;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Policy;

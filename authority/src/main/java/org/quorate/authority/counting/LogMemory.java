@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.InPlace;
-import org.quorate.client.reading.HeadFile;
+import org.quorate.boardclient.reading.HeadFile;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Frontier;
 import org.quorate.tlog.Hash;

@@ -13,7 +13,7 @@ import org.quorate.protocol.definition.Definition;
  * A counter's {@link NotYetNote}s: two beside the keys, from the signing of the manifest, and one
  * of no log in the data folder, if it ran before the opening. Thread-safe.
  */
-final class NotYetNotes {
+public final class NotYetNotes {
   private final NotYetNote inData;
   private final List<NotYetNote> ofLog;
   private final List<NotYetNote> ofAmendment;
@@ -47,18 +47,18 @@ final class NotYetNotes {
   }
 
   /** Call it before an amendment is confirmed as stored, since a board may then log it. */
-  synchronized void amendmentIsStored() throws IOException {
+  public synchronized void amendmentIsStored() throws IOException {
     logHasBegun();
     for (NotYetNote note : ofAmendment) {
       note.delete();
     }
   }
 
-  boolean showsNoAmendment() {
+  public boolean showsNoAmendment() {
     return ofAmendment.stream().anyMatch(NotYetNote::stands);
   }
 
-  Response showNoLog() {
+  public Response showNoLog() {
     if (hasBegun) {
       return Response.text(409, "the log has begun");
     }

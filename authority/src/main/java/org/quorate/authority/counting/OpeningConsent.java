@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.quorate.authority.closing.Withdrawals;
 import org.quorate.authority.identity.Authority;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

@@ -1,6 +1,6 @@
 package org.quorate.authority.counting;
 
-import org.quorate.client.reading.BundleRoom;
+import org.quorate.boardclient.reading.BundleRoom;
 import org.quorate.net.Request;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.escrow.sums.CountSize;

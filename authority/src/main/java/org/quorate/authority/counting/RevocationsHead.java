@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.quorate.base.PendingFile;
-import org.quorate.client.reading.HeadFile;
+import org.quorate.boardclient.reading.HeadFile;
 import org.quorate.election.CounterFileNames;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.SignedHead;

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.Futures;
-import org.quorate.client.reading.CertifiedLog;
+import org.quorate.boardclient.reading.CertifiedLog;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.slf4j.Logger;

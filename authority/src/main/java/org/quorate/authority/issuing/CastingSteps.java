@@ -64,7 +64,7 @@ final class CastingSteps implements AutoCloseable {
   private final Authority self;
   private final FrontDoor door;
   private final AuthorityLinks peers;
-  private final PostDesk posts;
+  private final BallotForwarder posts;
   private final Authenticator authenticator;
   private final MaskIssuer masks;
   private final Sealer sealer;
@@ -78,7 +78,7 @@ final class CastingSteps implements AutoCloseable {
       Authority self,
       FrontDoor door,
       AuthorityLinks peers,
-      PostDesk posts,
+      BallotForwarder posts,
       SessionStock stock,
       SessionTable sessions,
       RecentSeals seals,

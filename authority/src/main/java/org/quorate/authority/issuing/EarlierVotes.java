@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.identity.Authority;
-import org.quorate.client.reading.Proven;
+import org.quorate.boardclient.reading.Proven;
 import org.quorate.net.Response;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.entries.Amendment;

@@ -2,8 +2,8 @@ package org.quorate.authority.issuing;
 
 import java.util.List;
 import org.quorate.authority.line.Rounds.Lane;
-import org.quorate.client.health.LineStatus;
-import org.quorate.client.health.UnfinishedStatus;
+import org.quorate.boardclient.health.LineStatus;
+import org.quorate.boardclient.health.UnfinishedStatus;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

@@ -5,15 +5,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quorate.authority.line.LineProof;
 import org.quorate.base.Futures;
-import org.quorate.client.member.Held;
-import org.quorate.net.Hold;
+import org.quorate.boardclient.posting.HeartbeatSchedule;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Waiting;
 
 /** A member's request, from its arrival to its answer. Thread-safe. */
-final class HeldRequest implements Held.Waiter, LineProof.Doubter<Waiting> {
-  final Hold hold;
+final class HeldRequest implements HeartbeatSchedule.Waiter, LineProof.Doubter<Waiting> {
+  final Heartbeats hold;
 
   /** She has not pressed Cast, so its work may gather with others'. */
   final boolean ahead;
@@ -22,7 +22,7 @@ final class HeldRequest implements Held.Waiter, LineProof.Doubter<Waiting> {
 
   private volatile Supplier<Beat> news = () -> Beat.WORKING;
 
-  HeldRequest(Hold hold, boolean ahead) {
+  HeldRequest(Heartbeats hold, boolean ahead) {
     this.hold = hold;
     this.ahead = ahead;
   }

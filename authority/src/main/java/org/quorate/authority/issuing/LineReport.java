@@ -3,7 +3,7 @@ package org.quorate.authority.issuing;
 import io.micrometer.core.instrument.Gauge;
 import java.util.List;
 import java.util.function.LongSupplier;
-import org.quorate.client.health.LineStatus;
+import org.quorate.boardclient.health.LineStatus;
 import org.quorate.net.Metrics;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

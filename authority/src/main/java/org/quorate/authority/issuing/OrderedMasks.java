@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.RelayFrame;
 
@@ -26,7 +26,7 @@ final class OrderedMasks {
   /** The authority that sent it, which may be this one. */
   final int sender;
 
-  final Hold hold;
+  final Heartbeats hold;
   final CompletableFuture<RelayFrame.Reply> reply = new CompletableFuture<>();
 
   private final List<MaskJob> jobs;
@@ -37,7 +37,7 @@ final class OrderedMasks {
 
   /** {@code namedTo} gives the authorities that a note for a sealer's member would name now. */
   OrderedMasks(
-      int sender, List<MaskJob> jobs, Hold hold, Function<Integer, List<Integer>> namedTo) {
+      int sender, List<MaskJob> jobs, Heartbeats hold, Function<Integer, List<Integer>> namedTo) {
     this.sender = sender;
     this.jobs = jobs;
     this.hold = hold;

@@ -26,7 +26,7 @@ final class PeersOpen {
 
   PeersOpen(Parameters parameters, LongSupplier uptime) {
     this.uptime = uptime;
-    enough = Math.min(parameters.threshold(), parameters.authorities() - parameters.maxStandby());
+    enough = Math.min(parameters.threshold(), parameters.authorities() - parameters.maxAbsent());
   }
 
   void hear(int authority, Request frame) {

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.quorate.base.Futures;
-import org.quorate.client.health.UnfinishedStatus;
+import org.quorate.boardclient.health.UnfinishedStatus;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.Beat;
 
@@ -118,7 +118,7 @@ final class UnfinishedMembers {
     return switch (reply.status()) {
       case 200 -> afterSuccess;
       case Beat.COME_BACK -> Beat.decode(reply.body()).returnIn() + BETWEEN_STEPS;
-      case 421, 503 -> reply.equals(PostDesk.NOT_VALID) ? 0 : LONGEST_CONNECTION_GAP;
+      case 421, 503 -> reply.equals(BallotForwarder.NOT_VALID) ? 0 : LONGEST_CONNECTION_GAP;
       default -> 0;
     };
   }

@@ -11,8 +11,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.authority.MemoryNetwork;
-import org.quorate.client.reading.HeadTracker;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.authority.closing.LaterDeadlines;
+import org.quorate.boardclient.reading.HeadTracker;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.lab.fixture.LocalElection;
 
 /** Every witness is silent, and the test sets the time. */

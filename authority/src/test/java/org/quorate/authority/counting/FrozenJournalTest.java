@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quorate.authority.journal.JournalStore;
 import org.quorate.base.Json;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;

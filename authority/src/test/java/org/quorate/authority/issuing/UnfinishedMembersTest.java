@@ -4,8 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
-import org.quorate.client.health.UnfinishedStatus;
-import org.quorate.net.Hold;
+import org.quorate.boardclient.health.UnfinishedStatus;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.Beat;
 
@@ -91,7 +91,7 @@ final class UnfinishedMembersTest {
   }
 
   private static HeldRequest request() {
-    return new HeldRequest(new Hold(), false);
+    return new HeldRequest(new Heartbeats(), false);
   }
 
   private void pass(long time) {

@@ -24,10 +24,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.voters.Cluster.Call;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer.Delay;
-import org.quorate.client.member.Verdict;
 import org.quorate.group.Scalar;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -35,6 +31,10 @@ import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.MaskJob;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.member.Verdict;
 
 /** Voters in a booth against faulty authorities. */
 class BoothTest extends ClientFixture {

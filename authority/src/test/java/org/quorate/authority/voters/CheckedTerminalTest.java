@@ -15,11 +15,11 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.member.Verdict;
-import org.quorate.client.terminal.BoardNotice;
-import org.quorate.client.terminal.Dialogue;
-import org.quorate.client.terminal.TerminalVote;
 import org.quorate.protocol.definition.Term;
+import org.quorate.voter.member.Verdict;
+import org.quorate.voter.terminal.BoardNotice;
+import org.quorate.voter.terminal.Dialogue;
+import org.quorate.voter.terminal.TerminalVote;
 
 /** The terminal that is being checked. */
 class CheckedTerminalTest extends ClientFixture {

@@ -13,12 +13,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.quorate.authority.voters.Cluster.Call;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.Visit;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Standing;
-import org.quorate.client.member.Verdict;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Network;
@@ -26,6 +20,12 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.Delivery;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.Visit;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Standing;
+import org.quorate.voter.member.Verdict;
 
 /** The real client in front of the cluster, whose time passes by itself. */
 abstract class ClientFixture extends ClusterFixture {

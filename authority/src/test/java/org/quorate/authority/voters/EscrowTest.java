@@ -28,10 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.quorate.authority.Attempt;
 import org.quorate.authority.voters.Cluster.Call;
-import org.quorate.client.casting.Visit;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Verdict;
 import org.quorate.lab.fixture.memory.Altered;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -45,6 +41,10 @@ import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskRequest;
 import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.protocol.masking.WrapKey;
+import org.quorate.voter.casting.Visit;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Verdict;
 
 /** A member of an election of version 3, among authorities that are slow or lie. */
 class EscrowTest extends ClientFixture {

@@ -29,19 +29,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.voters.Cluster.Call;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.Visit;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Observer.Delay;
-import org.quorate.client.member.Verdict;
-import org.quorate.client.posting.LookUps;
+import org.quorate.boardclient.posting.LookUps;
 import org.quorate.group.Entropy;
 import org.quorate.group.Point;
 import org.quorate.lab.fixture.memory.EscrowCoalition;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -59,6 +53,12 @@ import org.quorate.protocol.masking.UnwrapKey;
 import org.quorate.protocol.masking.WrapKey;
 import org.quorate.protocol.roll.MemberMessage;
 import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.Visit;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.member.Verdict;
 
 /** A member at home: what she sends at which moment, and what she does when her sealer fails. */
 class HomeTest extends ClientFixture {
@@ -351,7 +351,7 @@ class HomeTest extends ClientFixture {
     }
   }
 
-  private static void beat(Network timers, Hold hold) {
+  private static void beat(Network timers, Heartbeats hold) {
     if (!hold.hasLeft()) {
       hold.beat(new Beat(Beat.Cause.CROWD, Beat.NOT_MOVING).encode());
       timers.after(Duration.ofMillis(CastingLimits.FIRST_BEAT), () -> beat(timers, hold));

@@ -22,10 +22,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.Attempt;
 import org.quorate.authority.issuing.CastingServer;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.reading.Proven;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.reading.Proven;
 import org.quorate.net.Endpoint;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.Beat;
@@ -47,7 +47,7 @@ class LineTest extends ClusterFixture {
   private static final Instant SHUT = Parties.CLOSES.plus(Parties.GRACE);
 
   /** A request that the server may hold. */
-  private record Sent(Hold hold, CompletableFuture<Response> reply, Deque<Beat> beats) {
+  private record Sent(Heartbeats hold, CompletableFuture<Response> reply, Deque<Beat> beats) {
     void awaitBeat(Beat.Cause cause) {
       eventually("a beat for " + cause, () -> !beats.isEmpty() && beats.getLast().cause() == cause);
     }
@@ -315,7 +315,7 @@ class LineTest extends ClusterFixture {
   void aRequestWhoseMemberHasLeftIsSkipped() {
     Attempt voter = attempt(3);
     byte[] commit = voter.commitRequest(open(voter));
-    Hold gone = new Hold();
+    Heartbeats gone = new Heartbeats();
     gone.leave();
     var skipped = cluster.handle(1, Request.post("/commit", commit).withHold(gone));
     voter.ask("/commit", commit);
@@ -442,8 +442,8 @@ class LineTest extends ClusterFixture {
 
   private Sent send(String path, byte[] body) {
     Deque<Beat> beats = new ConcurrentLinkedDeque<>();
-    Hold hold =
-        new Hold(
+    Heartbeats hold =
+        new Heartbeats(
             bytes -> {
               if (Waiting.inBeat(parameters, bytes).isEmpty()) {
                 beats.add(Beat.decode(bytes));

@@ -19,20 +19,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.voters.Cluster.Call;
 import org.quorate.base.NewDoor;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.SiteLights;
-import org.quorate.client.casting.Visit;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Observer.Delay;
-import org.quorate.client.member.Standing;
-import org.quorate.client.member.Verdict;
 import org.quorate.net.Response;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.lights.LightFile;
 import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.OpenRequest;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.SiteLights;
+import org.quorate.voter.casting.Visit;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.member.Standing;
+import org.quorate.voter.member.Verdict;
 
 /** The new member's driver, with real arithmetic, against real servers behind the new door. */
 class NewDoorMemberTest extends ClientFixture {

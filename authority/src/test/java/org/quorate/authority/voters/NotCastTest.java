@@ -9,11 +9,11 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.member.Verdict;
-import org.quorate.client.reading.NotCast;
+import org.quorate.boardclient.reading.NotCast;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.member.Verdict;
 
 /** A post that meets the close. There are seven replicas, so f is 2. */
 class NotCastTest extends ClientFixture {

@@ -21,8 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.quorate.client.member.Verdict;
-import org.quorate.client.posting.BallotPoster;
+import org.quorate.boardclient.posting.BallotPoster;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Network;
@@ -30,6 +29,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Receipt;
+import org.quorate.voter.member.Verdict;
 
 /** The member against faulty replicas. There are seven, so f is 2. */
 class PostingTest extends ClientFixture {

@@ -12,13 +12,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Verdict;
 import org.quorate.net.Response;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.masking.RelayFrame;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Verdict;
 
 /** What a sealer, as her relay, and other authorities' reports cannot make a member do. */
 class RelayLiesTest extends ClientFixture {

@@ -19,10 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.quorate.authority.Attempt;
 import org.quorate.base.Json;
 import org.quorate.base.NewDoor;
-import org.quorate.client.health.UnfinishedStatus;
-import org.quorate.client.reading.Proven;
+import org.quorate.boardclient.health.UnfinishedStatus;
+import org.quorate.boardclient.reading.Proven;
 import org.quorate.net.Caller;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.CastAck;
@@ -37,7 +37,7 @@ class SeatedDoorTest extends ClusterFixture {
 
   private static final Duration TICK = Duration.ofMillis(50);
 
-  private record Sent(Hold hold, CompletableFuture<Response> reply, List<CastAck> acks) {
+  private record Sent(Heartbeats hold, CompletableFuture<Response> reply, List<CastAck> acks) {
     int status() {
       return reply.join().status();
     }
@@ -61,7 +61,7 @@ class SeatedDoorTest extends ClusterFixture {
   /** Each member has a source and a connection of her own. */
   private Sent send(int member, String path, byte[] body, boolean hasWaited) {
     List<CastAck> acks = new CopyOnWriteArrayList<>();
-    Hold hold = new Hold(beat -> acks.add(CastAck.decode(beat)));
+    Heartbeats hold = new Heartbeats(beat -> acks.add(CastAck.decode(beat)));
     Request request =
         new Request("POST", path, body, Map.of(), new Caller(member, null, member, hasWaited));
     return new Sent(hold, cluster.handle(1, request.withHold(hold)), acks);

@@ -17,12 +17,12 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.member.Verdict;
-import org.quorate.client.terminal.CheckLink;
-import org.quorate.client.terminal.Dialogue;
-import org.quorate.client.terminal.TerminalChecker;
 import org.quorate.group.Point;
 import org.quorate.protocol.definition.Term;
+import org.quorate.voter.member.Verdict;
+import org.quorate.voter.terminal.CheckLink;
+import org.quorate.voter.terminal.Dialogue;
+import org.quorate.voter.terminal.TerminalChecker;
 
 /** The board has closed with no ballot, so a check that gets as far as the board ends with that. */
 class TerminalCheckerTest {

@@ -7,11 +7,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.quorate.client.casting.Visit;
-import org.quorate.client.member.Observer;
 import org.quorate.net.Response;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
+import org.quorate.voter.casting.Visit;
+import org.quorate.voter.member.Observer;
 
 /** Her ticket is all that shows, after the deadline, that she came in time. */
 class TicketTest extends ClientFixture {

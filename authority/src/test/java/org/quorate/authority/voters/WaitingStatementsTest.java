@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import org.junit.jupiter.api.Test;
 import org.quorate.group.Schnorr;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Request;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Waiting;
@@ -39,7 +39,7 @@ class WaitingStatementsTest extends ClusterFixture {
   private Deque<byte[]> openAt(int sealer) {
     Deque<byte[]> beats = new ConcurrentLinkedDeque<>();
     Request open = Request.post("/open", attempt(sealer, sealer).openRequest());
-    var _ = cluster.handle(sealer, open.withHold(new Hold(beats::add)));
+    var _ = cluster.handle(sealer, open.withHold(new Heartbeats(beats::add)));
     return beats;
   }
 

@@ -16,9 +16,9 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.CertifiedLog;
-import org.quorate.client.reading.HeadTracker;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.reading.CertifiedLog;
+import org.quorate.boardclient.reading.HeadTracker;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.group.Entropy;
@@ -150,7 +150,7 @@ final class SecrecyCommand implements Callable<Integer> {
     Set<Integer> absent =
         IntStream.rangeClosed(1, parameters.authorities())
             .filter(j -> !colluders.contains(j))
-            .limit(parameters.maxStandby())
+            .limit(parameters.maxAbsent())
             .boxed()
             .collect(Collectors.toCollection(TreeSet::new));
     boolean[] real = Answers.random(layout, Entropy.secure());

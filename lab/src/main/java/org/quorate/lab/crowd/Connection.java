@@ -1,7 +1,7 @@
 package org.quorate.lab.crowd;
 
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.member.Peer;
+import org.quorate.boardclient.addresses.Peer;
 
 /** A member's connection. Each end learns of the other's doings a link's delay later. */
 final class Connection {

@@ -11,8 +11,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.quorate.authority.line.DeliveryRule;
 import org.quorate.authority.line.escrow.LingerRule;
-import org.quorate.client.member.Peer;
-import org.quorate.client.member.World;
+import org.quorate.boardclient.addresses.Peer;
+import org.quorate.voter.member.World;
 
 /** One run: the servers, the board and the members, and the faults that can be done to them. */
 final class Crowd {

@@ -9,12 +9,12 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.member.Answer;
-import org.quorate.client.member.Ask;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Peer;
-import org.quorate.client.member.Verdict;
+import org.quorate.boardclient.addresses.Peer;
 import org.quorate.lab.crowd.Counts.Count;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Verdict;
 
 /** One member at home: her device and her connections. A subclass adds the product's rules. */
 abstract sealed class CrowdMember permits ErrandMember, TaskMember {

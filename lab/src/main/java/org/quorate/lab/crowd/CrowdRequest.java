@@ -2,10 +2,10 @@ package org.quorate.lab.crowd;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.member.Answer;
-import org.quorate.client.member.Ask;
-import org.quorate.client.member.Peer;
+import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.line.Beat;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
 
 /** One request of a simulated member. Each kind of member passes its news on to her rules. */
 abstract class CrowdRequest {

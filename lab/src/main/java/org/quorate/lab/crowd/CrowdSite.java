@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.member.Peer;
+import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.lights.LightFile;
 import org.quorate.protocol.lights.LightParts;

@@ -4,17 +4,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.member.Answer;
-import org.quorate.client.member.Ask;
-import org.quorate.client.member.BallotMaker;
-import org.quorate.client.member.Carriers;
-import org.quorate.client.member.Errand;
-import org.quorate.client.member.Peer;
-import org.quorate.client.member.Posting;
-import org.quorate.client.member.Standing;
-import org.quorate.client.member.World;
-import org.quorate.client.member.escrow.EscrowRule;
+import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.line.Beat;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
+import org.quorate.voter.member.BallotMaker;
+import org.quorate.voter.member.Carriers;
+import org.quorate.voter.member.Errand;
+import org.quorate.voter.member.Posting;
+import org.quorate.voter.member.Standing;
+import org.quorate.voter.member.World;
+import org.quorate.voter.member.escrow.EscrowRule;
 
 /** A member under the old front door, who runs the product's errands. */
 final class ErrandMember extends CrowdMember implements World {

@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.Set;
 import org.quorate.authority.line.Gate;
 import org.quorate.authority.line.LineProof;
-import org.quorate.client.member.Answer;
-import org.quorate.client.member.Ask;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.net.HandshakeLimit;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.line.Waiting;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
 
 /** The old front door: a gate after the handshake, beats, and proof of the line. */
 final class GateModel implements ServerDoor {

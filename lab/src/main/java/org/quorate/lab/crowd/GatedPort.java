@@ -2,7 +2,7 @@ package org.quorate.lab.crowd;
 
 import java.util.LinkedHashSet;
 import java.util.function.Consumer;
-import org.quorate.client.member.Held;
+import org.quorate.boardclient.posting.HeartbeatSchedule;
 import org.quorate.net.HandshakeLimit;
 
 /** A port behind the old front door: the newest hello goes first, within a share of the CPU. */
@@ -12,7 +12,7 @@ final class GatedPort extends Port {
   private static final int LONGEST_WAIT = 3_000;
   private static final int HELLOS_PER_LOOP = 16;
 
-  final Held held = new Held();
+  final HeartbeatSchedule held = new HeartbeatSchedule();
   private final HandshakeLimit handshakes;
 
   /** The oldest first. */

@@ -5,14 +5,14 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.line.LineProof;
-import org.quorate.client.member.Answer;
-import org.quorate.client.member.Ask;
-import org.quorate.client.member.Held;
+import org.quorate.boardclient.posting.HeartbeatSchedule;
 import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Waiting;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
 
 /** A member's request at a server, from its arrival to its answer. */
-final class HeldCall implements Held.Waiter, LineProof.Doubter<Integer> {
+final class HeldCall implements HeartbeatSchedule.Waiter, LineProof.Doubter<Integer> {
   static final Answer FAILED = new Answer.Failed();
 
   final Connection connection;

@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.member.Answer;
 import org.quorate.lab.crowd.Counts.Count;
+import org.quorate.voter.member.Answer;
 
 /** A model of a process's public port: its kernel's queue, its sockets and its requests. */
 abstract sealed class Port permits GatedPort, SeatedPort {

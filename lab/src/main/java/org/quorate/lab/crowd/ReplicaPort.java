@@ -2,10 +2,10 @@ package org.quorate.lab.crowd;
 
 import static org.quorate.protocol.line.CastingLimits.TICK;
 
-import org.quorate.client.member.Answer;
-import org.quorate.client.member.Ask;
 import org.quorate.net.HandshakeLimit;
 import org.quorate.protocol.line.Beat;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
 
 /** A replica's worker, as members see it when they come to it themselves. */
 final class ReplicaPort {

@@ -9,11 +9,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.authority.lights.Calling;
 import org.quorate.authority.line.AwaitedPosts;
-import org.quorate.client.member.Answer;
-import org.quorate.client.member.Ask;
-import org.quorate.client.member.Peer;
+import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.line.Ticket;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
 
 /** The new front door: seats, the line before the handshake, and the server's light. */
 final class SeatsModel implements ServerDoor {

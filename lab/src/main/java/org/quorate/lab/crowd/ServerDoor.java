@@ -1,7 +1,7 @@
 package org.quorate.lab.crowd;
 
 import java.util.List;
-import org.quorate.client.member.Ask;
+import org.quorate.voter.member.Ask;
 
 /** How a simulated server decides whom to serve: by the old front door or by the new. */
 sealed interface ServerDoor permits GateModel, SeatsModel {

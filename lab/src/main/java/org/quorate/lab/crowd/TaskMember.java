@@ -2,21 +2,21 @@ package org.quorate.lab.crowd;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.member.Answer;
-import org.quorate.client.member.Ask;
-import org.quorate.client.member.Peer;
-import org.quorate.client.member.World;
-import org.quorate.client.visit.Kept;
-import org.quorate.client.visit.MemberTimes;
-import org.quorate.client.visit.PostTask;
-import org.quorate.client.visit.SealTask;
-import org.quorate.client.visit.Surroundings;
-import org.quorate.client.visit.Task;
-import org.quorate.client.visit.Try;
+import org.quorate.boardclient.addresses.Peer;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.protocol.lights.LightFile;
 import org.quorate.protocol.lights.LightView;
 import org.quorate.protocol.line.Ticket;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
+import org.quorate.voter.member.World;
+import org.quorate.voter.visit.Kept;
+import org.quorate.voter.visit.MemberTimes;
+import org.quorate.voter.visit.PostTask;
+import org.quorate.voter.visit.SealTask;
+import org.quorate.voter.visit.Surroundings;
+import org.quorate.voter.visit.Task;
+import org.quorate.voter.visit.Try;
 
 /** A member under the new front door, who runs the product's tasks. */
 final class TaskMember extends CrowdMember implements Surroundings {

@@ -19,14 +19,14 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.NewDoor;
-import org.quorate.client.lights.LightFeed;
-import org.quorate.client.site.Site;
+import org.quorate.boardclient.lights.LightFeed;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.voter.site.Site;
 
 /**
  * Serves an election's pages on loopback, and relays their requests to the manifest's nodes, whose

@@ -13,10 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
-import org.quorate.client.member.Verdict;
 import org.quorate.lab.independent.Electorate.Holder;
 import org.quorate.lab.independent.Recording.Amended;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.voter.member.Verdict;
 
 /** The registrar replaces, revokes and adds codes while their holders post ballots. */
 final class AmendmentRaces {

@@ -21,7 +21,7 @@ import org.quorate.lab.independent.Recording.Outcome;
 import org.quorate.lab.independent.Recording.Vote;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Members who vote on the real page in Chromium, played by {@code web/booth/bench/members.ts}. */
+/** Members who vote on the real page in Chromium, played by {@code web/page/bench/members.ts}. */
 final class Browsers implements AutoCloseable {
   /**
    * What the page showed one of them in the end.
@@ -59,9 +59,9 @@ final class Browsers implements AutoCloseable {
   /** Nodes serve them from their next start. */
   Browsers(LiveElection e) throws Exception {
     this.e = e;
-    Path booth = Launcher.HOME.resolve("web/booth");
+    Path booth = Launcher.HOME.resolve("web/page");
     if (!Files.exists(booth.resolve("node_modules"))) {
-      throw new IOException("browsers need a checkout, and `npm ci` in its web/booth");
+      throw new IOException("browsers need a checkout, and `npm ci` in its web/page");
     }
     ProofCheck.require(start(e.dir, CERTIFY.split(" ", -1)).waitFor() == 0, "openssl failed");
     e.each(e.machines, Machine::serveBrowsers);

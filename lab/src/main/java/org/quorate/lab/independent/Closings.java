@@ -8,7 +8,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.quorate.client.member.Verdict;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.OfficerKeyring;
 import org.quorate.lab.fixture.memory.WrongOpenings;
@@ -19,6 +18,7 @@ import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
+import org.quorate.voter.member.Verdict;
 
 /** Scenarios about when voting ends, and who is there to count. */
 final class Closings {

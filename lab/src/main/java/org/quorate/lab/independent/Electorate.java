@@ -23,17 +23,17 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.casting.Visit;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Verdict;
 import org.quorate.lab.independent.Recording.Outcome;
 import org.quorate.lab.independent.Recording.Vote;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.Visit;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Verdict;
 
 /**
  * Members who arrive at a steady rate, half at home and half in booths, and use the real client.

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.audit.EvidenceFile;
 import org.quorate.audit.Monitor;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.AddressBook;
+import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.election.Progress;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.lab.drill.cluster.Layout;

@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.base.Require;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.cli.Main;
-import org.quorate.client.reading.CredentialStates;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
@@ -20,10 +20,10 @@ import org.quorate.lab.drill.distance.Distance;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Wire;
-import org.quorate.organiser.registrar.Amender;
-import org.quorate.organiser.registrar.HelpDesk;
-import org.quorate.organiser.registrar.Holder;
-import org.quorate.organiser.registrar.LiveDesk;
+import org.quorate.registrar.MemberRow;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.SharedRegister;
+import org.quorate.registrar.changes.Amender;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 
@@ -146,15 +146,16 @@ final class RegisterBenchmark {
     }
   }
 
-  private HelpDesk desk(Network network) throws IOException {
-    return HelpDesk.of(election, secret, network, Duration.ofMinutes(2), System.err::println);
+  private RegisterSession desk(Network network) throws IOException {
+    return RegisterSession.of(
+        election, secret, network, Duration.ofMinutes(2), System.err::println);
   }
 
   private void measure(int list) throws IOException {
     try (HttpNetwork client = HttpNetwork.client(1)) {
       Wire far = Distance.fromHome(roundTrip);
       try (Network network = client.withOwnConnections(far);
-          LiveDesk desk = new LiveDesk(desk(network))) {
+          SharedRegister desk = new SharedRegister(desk(network))) {
         time(
             "One code at the desk",
             () -> {
@@ -190,8 +191,8 @@ final class RegisterBenchmark {
 
   private Runnable command(HttpNetwork client, Wire far, int members) throws IOException {
     Network network = client.withOwnConnections(far);
-    List<Holder> list =
-        Stream.generate(() -> Holder.named("M" + next++, "", "")).limit(members).toList();
+    List<MemberRow> list =
+        Stream.generate(() -> MemberRow.named("M" + next++, "", "")).limit(members).toList();
     var _ =
         new Amender(desk(network), Amender.Action.REPLACE, Amender.Permit.NONE, null)
             .run(list, this::take);

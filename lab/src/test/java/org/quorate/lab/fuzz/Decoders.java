@@ -13,20 +13,18 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.base.Malformed;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.health.BoardProbe;
-import org.quorate.client.orders.SignatureList;
-import org.quorate.client.reading.CredentialStates;
-import org.quorate.client.site.Translation;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.closing.SignatureList;
+import org.quorate.boardclient.health.BoardProbe;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.election.Card;
 import org.quorate.election.OperatorHold;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.HeldAnswer;
-import org.quorate.net.Hold;
 import org.quorate.net.Response;
-import org.quorate.organiser.electionfile.ElectionFile;
 import org.quorate.protocol.ballot.BallotVerifier;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.BallotLayout;
@@ -55,9 +53,11 @@ import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.protocol.standby.sums.StandbyOpening;
 import org.quorate.protocol.standby.sums.StandbyPrivateSums;
 import org.quorate.protocol.standby.sums.StandbyPublicSums;
-import org.quorate.replica.worker.HeldSignatures;
+import org.quorate.replica.closing.HeldSignatures;
+import org.quorate.setup.electionfile.ElectionFile;
 import org.quorate.tlog.Merkle;
 import org.quorate.tlog.TreeHead;
+import org.quorate.voter.site.Translation;
 
 /** Every decoder of outside bytes, with a sample to start from. */
 final class Decoders extends Samples {
@@ -319,7 +319,7 @@ final class Decoders extends Samples {
         ByteBuffer.allocate(6 + head.length).put(HeldAnswer.beat(noise(5))).put(head).array(),
         input -> {
           HeldAnswer.Head whole = new HeldAnswer(_ -> {}).read(ByteBuffer.wrap(input));
-          HeldAnswer reader = new HeldAnswer(new Hold()::beat);
+          HeldAnswer reader = new HeldAnswer(new Heartbeats()::beat);
           HeldAnswer.Head pieced = null;
           for (int at = 0; at < input.length && pieced == null; at++) {
             pieced = reader.read(ByteBuffer.wrap(input, at, 1));

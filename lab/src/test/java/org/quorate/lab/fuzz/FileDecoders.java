@@ -14,24 +14,24 @@ import java.util.List;
 import java.util.UUID;
 import org.dhatim.fastexcel.Workbook;
 import org.dhatim.fastexcel.Worksheet;
-import org.quorate.client.terminal.CheckLink;
-import org.quorate.client.terminal.Pasted;
 import org.quorate.election.HexFields;
 import org.quorate.election.Progress;
 import org.quorate.group.Point;
 import org.quorate.lab.drill.fleet.HostList;
 import org.quorate.lab.drill.workload.WorkloadFile;
 import org.quorate.lab.fuzz.Decoders.Target;
+import org.quorate.mail.MailMerge;
+import org.quorate.mail.Messages;
+import org.quorate.mail.SentLog;
+import org.quorate.mail.VotingState;
+import org.quorate.memberlist.MemberList;
 import org.quorate.net.TlsIdentity;
-import org.quorate.organiser.electionfile.ElectionFile;
-import org.quorate.organiser.mail.MailMerge;
-import org.quorate.organiser.mail.Messages;
-import org.quorate.organiser.mail.SentLog;
-import org.quorate.organiser.mail.VotingState;
-import org.quorate.organiser.members.MemberList;
-import org.quorate.organiser.setup.Invitation;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.setup.Invitation;
+import org.quorate.setup.electionfile.ElectionFile;
+import org.quorate.voter.terminal.CheckLink;
+import org.quorate.voter.terminal.Pasted;
 
 /** The decoders of files that people write, save or paste. */
 final class FileDecoders {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Set;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Json;
-import org.quorate.client.reading.Outcome;
+import org.quorate.boardclient.reading.Outcome;
 import org.quorate.lab.fixture.memory.Federation;
 import org.quorate.lab.fixture.memory.Rehearsal;
 import org.quorate.protocol.ballot.VerifiedBallot;

@@ -50,8 +50,8 @@ public interface Slot {
               }
               return slot;
             });
-    if (slots.size() - countFresh(slots) > parameters.maxStandby()) {
-      throw in.malformed("more than " + parameters.maxStandby() + " slots are not fresh");
+    if (slots.size() - countFresh(slots) > parameters.maxAbsent()) {
+      throw in.malformed("more than " + parameters.maxAbsent() + " slots are not fresh");
     }
     return slots;
   }

@@ -220,7 +220,7 @@ public final class Parameters {
    * h: how many slots may be other than fresh. From version 2, t stay fresh, so that one honest
    * authority's serial is always in the ballot.
    */
-  public int maxStandby() {
+  public int maxAbsent() {
     return version == 1 ? threshold - 1 : Math.min(threshold - 1, authorities - threshold);
   }
 

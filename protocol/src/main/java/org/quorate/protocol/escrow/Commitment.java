@@ -38,7 +38,7 @@ record Commitment(
     SessionName name = session.peek(VoterSession.Gathering.class).name();
     BallotShape shape = parameters.shape(name.member());
     boolean[] bits = shape.layout().allBits(answers);
-    Map<Integer, VoterSession.Filled> fresh = session.takeSlots(parameters.maxStandby());
+    Map<Integer, VoterSession.Filled> fresh = session.takeSlots(parameters.maxAbsent());
     List<Slot> slots = new ArrayList<>();
     for (int j = 1; j <= parameters.authorities(); j++) {
       VoterSession.Filled filled = fresh.get(j);

@@ -127,7 +127,7 @@ public final class VoterSession {
       throw Refusal.WRONG_STEP.because("there is no slot yet for authorities " + missing());
     }
     long fresh = slots.values().stream().filter(Fresh.class::isInstance).count();
-    if (parameters.authorities() - fresh > parameters.maxStandby()) {
+    if (parameters.authorities() - fresh > parameters.maxAbsent()) {
       throw Refusal.WRONG_STEP.because("too few slots are fresh");
     }
     state = null;

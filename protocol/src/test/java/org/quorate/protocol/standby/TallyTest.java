@@ -168,7 +168,7 @@ class TallyTest {
     // A whole roll of "yes" fills a digit to its top, where a carry would show.
     answers.forEach(each -> Arrays.fill(each, 0, (questions + 1) / 2, true));
     Set<Integer> absent =
-        IntStream.rangeClosed(1, parameters.maxStandby()).boxed().collect(Collectors.toSet());
+        IntStream.rangeClosed(1, parameters.maxAbsent()).boxed().collect(Collectors.toSet());
     List<byte[]> ballots = new ArrayList<>(election.ballots(0, answers.subList(0, 4)));
     ballots.addAll(election.ballots(4, answers.subList(4, members), absent));
     assertEquals(parameters.maxBallotBytes(), ballots.getFirst().length);

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.quorate.net.Endpoint;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Request;
 import org.quorate.replica.sequencer.Envelope;
 import org.quorate.replica.sequencer.Outbox;
@@ -44,7 +44,7 @@ final class PeerOutbox implements Outbox {
 
   private CompletableFuture<?> deliver(Endpoint to, Envelope envelope) {
     return peers.ask(
-        to, Request.post(path, envelope.encode()).withHold(new Hold(_ -> {})), TIMEOUT);
+        to, Request.post(path, envelope.encode()).withHold(new Heartbeats(_ -> {})), TIMEOUT);
   }
 
   private static long millis() {

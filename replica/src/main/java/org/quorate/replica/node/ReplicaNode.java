@@ -21,13 +21,13 @@ import org.quorate.base.Fatal;
 import org.quorate.base.NewDoor;
 import org.quorate.base.PendingFile;
 import org.quorate.base.RepeatedTask;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.health.BoardWatch;
-import org.quorate.client.health.DiskSpace;
-import org.quorate.client.health.HealthChecks;
-import org.quorate.client.health.KeyFileWatch;
-import org.quorate.client.orders.AmendmentGroup;
-import org.quorate.client.reading.ElectionRepair;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.health.BoardWatch;
+import org.quorate.boardclient.health.DiskSpace;
+import org.quorate.boardclient.health.HealthChecks;
+import org.quorate.boardclient.health.KeyFileWatch;
+import org.quorate.boardclient.orders.AmendmentGroup;
+import org.quorate.boardclient.reading.ElectionRepair;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.ReplicaKeyring;
 import org.quorate.group.Group;
@@ -58,7 +58,7 @@ import org.slf4j.LoggerFactory;
 
 /** One process of a replica: its sequencer, some of its workers, or all of them. */
 public final class ReplicaNode implements AutoCloseable {
-  static final String SEQUENCER_FOLDER = "sequencer";
+  public static final String SEQUENCER_FOLDER = "sequencer";
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaNode.class);
 
@@ -308,7 +308,7 @@ public final class ReplicaNode implements AutoCloseable {
   }
 
   /** {@code index} counts from 0. */
-  static String workerFolder(int index) {
+  public static String workerFolder(int index) {
     return "worker-" + (index + 1);
   }
 

@@ -5,9 +5,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import org.quorate.client.orders.WillingSpans;
-import org.quorate.client.orders.WillingSpans.Span;
-import org.quorate.client.orders.Willingness;
+import org.quorate.boardclient.closing.WillingSpans;
+import org.quorate.boardclient.closing.WillingSpans.Span;
+import org.quorate.boardclient.closing.Willingness;
 
 /**
  * Tells counters when the others were willing to close. It uses no clock, and no delay can mislead

@@ -11,9 +11,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.quorate.base.Futures;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.addresses.Endpoints;
-import org.quorate.client.reading.SavedRecord;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.boardclient.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
 import org.quorate.net.Request;
@@ -33,8 +33,8 @@ import org.quorate.tlog.SignedHead;
  * so each gets a short time too, and is asked again until something new is logged. A board that had
  * gone back has forked by then, and no answer could prevent that.
  */
-final class WitnessPoll implements AutoCloseable {
-  static final String PATH = "/" + SavedRecord.CHECKPOINT;
+public final class WitnessPoll implements AutoCloseable {
+  public static final String PATH = "/" + SavedRecord.CHECKPOINT;
 
   private static final Duration PATIENCE = Duration.ofSeconds(3);
 

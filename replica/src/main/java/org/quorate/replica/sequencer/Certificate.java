@@ -7,7 +7,7 @@ import java.util.Objects;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Require;
-import org.quorate.client.orders.ClosingOrder;
+import org.quorate.boardclient.closing.ClosingOrder;
 import org.quorate.consensus.Digest;
 import org.quorate.consensus.Membership;
 

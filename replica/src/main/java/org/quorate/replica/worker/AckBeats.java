@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import org.quorate.base.Futures;
 import org.quorate.base.Require;
 import org.quorate.net.Handler;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Response;
 
 /**
@@ -25,16 +25,16 @@ final class AckBeats {
   private static final byte[] BEAT = {0};
 
   private final LongSupplier nanos;
-  private final Map<Hold, Long> dueAt = new ConcurrentHashMap<>();
+  private final Map<Heartbeats, Long> dueAt = new ConcurrentHashMap<>();
 
   AckBeats(LongSupplier nanos) {
     this.nanos = nanos;
   }
 
   /** For the origin's request. */
-  static Hold listening() {
+  static Heartbeats listening() {
     AtomicInteger heard = new AtomicInteger();
-    return new Hold(_ -> Require.that(heard.incrementAndGet() <= MOST, "it only beats"));
+    return new Heartbeats(_ -> Require.that(heard.incrementAndGet() <= MOST, "it only beats"));
   }
 
   Handler around(Handler acks) {

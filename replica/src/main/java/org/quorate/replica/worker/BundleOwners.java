@@ -2,7 +2,7 @@ package org.quorate.replica.worker;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.boardclient.addresses.Endpoints;
 import org.quorate.protocol.definition.Definition;
 
 /**

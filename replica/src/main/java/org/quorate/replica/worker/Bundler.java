@@ -20,8 +20,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.quorate.base.DiskWatch;
-import org.quorate.client.reading.BundleRoom;
-import org.quorate.client.reading.DownloadWindow;
+import org.quorate.boardclient.reading.BundleRoom;
+import org.quorate.boardclient.reading.DownloadWindow;
 import org.quorate.tlog.Tile;
 import org.slf4j.LoggerFactory;
 

@@ -6,10 +6,10 @@ import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
-import org.quorate.client.health.BoardClocks;
+import org.quorate.boardclient.health.BoardClocks;
 
 /** What this machine's clock has read lately, to answer {@link BoardClocks}. Thread-safe. */
-final class ClockHistory {
+public final class ClockHistory {
   private record Reading(Instant time, long nanos) {}
 
   private final InstantSource clock;
@@ -17,12 +17,12 @@ final class ClockHistory {
   /** The newest first. */
   private final Deque<Reading> readings = new ArrayDeque<>();
 
-  ClockHistory(InstantSource clock) {
+  public ClockHistory(InstantSource clock) {
     this.clock = clock;
   }
 
   /** Call it several times a second. */
-  synchronized void read() {
+  public synchronized void read() {
     long nanos = System.nanoTime();
     readings.addFirst(new Reading(clock.instant(), nanos));
     while (nanos - readings.getLast().nanos() > 2 * BoardClocks.MEMORY.toNanos()) {
@@ -31,7 +31,7 @@ final class ClockHistory {
   }
 
   /** For how long every reading has been at or past the time; empty if the clock is not now. */
-  synchronized Optional<Duration> pastFor(Instant time) {
+  public synchronized Optional<Duration> pastFor(Instant time) {
     long now = System.nanoTime();
     if (clock.instant().isBefore(time)) {
       return Optional.empty();

@@ -10,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.CredentialStates;
+import org.quorate.boardclient.reading.CredentialStates;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.LogEvent;
@@ -30,9 +30,9 @@ import org.quorate.tlog.TreeHead;
  * A worker's view of the committed log: the tree, who is where, and which batch holds each entry.
  * It is rebuilt from the sequencer's feed at every start. One thread writes, and any may read.
  */
-final class LogIndex implements Closeable {
+public final class LogIndex implements Closeable {
   /** From {@link #decidedAt}: the log does not yet say what becomes of an item. */
-  static final long UNDECIDED = -1;
+  public static final long UNDECIDED = -1;
 
   @SuppressWarnings("MustBeClosedChecker") // close() closes it.
   private final Arena memory = Arena.ofShared();
@@ -113,7 +113,7 @@ final class LogIndex implements Closeable {
     return fit(item).never() && !rule.fit(item.event()).never();
   }
 
-  boolean extendsHead(TreeHead other) {
+  public boolean extendsHead(TreeHead other) {
     return other.size() <= tree.size() && tree.root(other.size()).equals(other.root());
   }
 
@@ -129,7 +129,7 @@ final class LogIndex implements Closeable {
   }
 
   /** The closing time that the log has now. */
-  Instant deadline() {
+  public Instant deadline() {
     return rule.deadline();
   }
 
@@ -175,7 +175,7 @@ final class LogIndex implements Closeable {
     return latestRuling;
   }
 
-  long closePosition() {
+  public long closePosition() {
     return close;
   }
 

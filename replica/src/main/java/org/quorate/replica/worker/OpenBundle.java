@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.reading.DownloadWindow;
+import org.quorate.boardclient.reading.DownloadWindow;
 import org.quorate.consensus.Digest;
 import org.quorate.replica.worker.EntrySources.Source;
 import org.quorate.tlog.Tile;

@@ -2,8 +2,9 @@ package org.quorate.replica.worker;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.quorate.client.health.BoardProbe;
-import org.quorate.client.orders.WillingSpans;
+import org.quorate.boardclient.closing.WillingSpans;
+import org.quorate.boardclient.health.BoardProbe;
+import org.quorate.replica.closing.WillingCalls;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;

@@ -15,13 +15,13 @@ import org.quorate.base.PendingFile;
  * the voting. The time is in the name of an empty file, which cannot rot. One thread writes, and
  * any may ask.
  */
-final class PassedMark {
+public final class PassedMark {
   private static final String PREFIX = "passed-";
 
   private final Path folder;
   private final NavigableSet<Instant> times = new ConcurrentSkipListSet<>();
 
-  PassedMark(Path folder) throws IOException {
+  public PassedMark(Path folder) throws IOException {
     this.folder = folder;
     try (Stream<Path> files = Files.list(folder)) {
       files
@@ -32,22 +32,22 @@ final class PassedMark {
     }
   }
 
-  Optional<Instant> latest() {
+  public Optional<Instant> latest() {
     return Optional.ofNullable(times.floor(Instant.MAX));
   }
 
-  boolean covers(Instant time) {
+  public boolean covers(Instant time) {
     return times.ceiling(time) != null;
   }
 
-  void raise(Instant time) throws IOException {
+  public void raise(Instant time) throws IOException {
     if (!covers(time)) {
       PendingFile.replace(file(time), new byte[0]);
       times.add(time);
     }
   }
 
-  void clear() throws IOException {
+  public void clear() throws IOException {
     while (!times.isEmpty()) {
       PendingFile.delete(file(times.removeFirst()));
     }

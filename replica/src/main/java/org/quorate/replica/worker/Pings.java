@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.quorate.client.posting.Pulse;
+import org.quorate.boardclient.posting.Pulse;
 import org.quorate.net.Response;
 
 /**

@@ -8,8 +8,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
 import org.quorate.base.Require;
-import org.quorate.client.health.BoardProbe;
-import org.quorate.client.health.BoardProbe.Signed;
+import org.quorate.boardclient.health.BoardProbe;
+import org.quorate.boardclient.health.BoardProbe.Signed;
 import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
 

@@ -8,6 +8,7 @@ import org.quorate.net.Handler;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.replica.closing.WillingCalls;
 
 /**
  * The paths of one election's sequencers. The same keys and addresses may have served a rehearsal,

@@ -10,11 +10,12 @@ import org.quorate.base.ByteWriter;
 import org.quorate.base.DiskWatch;
 import org.quorate.base.Require;
 import org.quorate.base.Waves;
-import org.quorate.client.health.BoardProbe;
-import org.quorate.client.health.BoardProbe.Signed;
+import org.quorate.boardclient.health.BoardProbe;
+import org.quorate.boardclient.health.BoardProbe.Signed;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.replica.closing.Deadline;
 import org.quorate.tlog.Hash;
 
 /**

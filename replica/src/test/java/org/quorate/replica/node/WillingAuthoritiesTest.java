@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.orders.Willingness;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.closing.Willingness;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
@@ -39,7 +39,7 @@ import org.quorate.net.Pin;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Definition;
-import org.quorate.replica.worker.WillingCalls;
+import org.quorate.replica.closing.WillingCalls;
 
 class WillingAuthoritiesTest {
   private static Definition definition;

@@ -20,7 +20,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.quorate.client.addresses.Endpoints;
+import org.quorate.boardclient.addresses.Endpoints;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
 import org.quorate.net.Request;

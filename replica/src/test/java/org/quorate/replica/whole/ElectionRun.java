@@ -17,13 +17,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Assertions;
 import org.quorate.base.Json;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Verdict;
-import org.quorate.client.reading.Outcome;
+import org.quorate.boardclient.reading.Outcome;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
-import org.quorate.organiser.operators.ClusterStatus;
-import org.quorate.organiser.operators.StatusProbe;
+import org.quorate.operations.ClusterStatus;
+import org.quorate.operations.StatusProbe;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Verdict;
 
 /**
  * One seed's whole election, with real authorities, members' clients and operators' commands. In

@@ -9,7 +9,7 @@ import org.quorate.authority.AuthorityNode;
 import org.quorate.election.AuthorityKeyring;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
-import org.quorate.organiser.operators.LaterClose;
+import org.quorate.operations.closing.LaterClose;
 
 /** A real {@link AuthorityNode}, with its server and its counter, and its operator. */
 final class SimAuthority {

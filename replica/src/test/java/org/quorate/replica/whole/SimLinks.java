@@ -20,7 +20,7 @@ import org.quorate.net.Caller;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Listener;
 import org.quorate.net.Network;
@@ -168,11 +168,11 @@ final class SimLinks {
     }
 
     /** Carries the server's beats one way, and the client's leaving the other. */
-    private Hold farEnd(Hold near, Host server, CompletableFuture<Response> answer) {
+    private Heartbeats farEnd(Heartbeats near, Host server, CompletableFuture<Response> answer) {
       if (!near.hearsBeats()) {
-        return new Hold();
+        return new Heartbeats();
       }
-      Hold far = new Hold(beat -> carry(server, this, () -> near.beat(beat)));
+      Heartbeats far = new Heartbeats(beat -> carry(server, this, () -> near.beat(beat)));
       near.onLeave(() -> answer.cancel(false));
       Futures.then(answer, (_, _) -> carry(this, server, far::leave));
       return far;

@@ -6,13 +6,13 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.quorate.audit.Mirror;
-import org.quorate.client.reading.PublicRecord;
-import org.quorate.client.reading.SavedRecord;
+import org.quorate.boardclient.reading.PublicRecord;
+import org.quorate.boardclient.reading.SavedRecord;
 import org.quorate.election.Progress;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
-import org.quorate.replica.node.ReplicaRestore;
-import org.quorate.replica.node.TailCopy;
+import org.quorate.replica.restoring.ReplicaRestore;
+import org.quorate.replica.restoring.TailCopy;
 import org.quorate.replica.worker.HeadSurvey;
 
 /** The operators' steps to restore the board, as their guide gives them. */

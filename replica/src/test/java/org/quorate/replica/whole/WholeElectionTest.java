@@ -57,8 +57,8 @@ class WholeElectionTest {
 
   @ParameterizedTest
   @CsvSource({
-    "organiser/operators, Shortfalls, if (!orders &&, if (false &&, whether she is served",
-    "authority/counting, DeadlineSigner, willing.tell();, '', no tally comes"
+    "operations, StatusProblems, if (!orders &&, if (false &&, whether she is served",
+    "authority/closing, DeadlineSigner, willing.tell();, '', no tally comes"
   })
   void findsAPlantedBug(String place, String type, String right, String wrong, String finding)
       throws IOException {

@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.net.Hold;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
@@ -34,7 +34,7 @@ class AckBeatsTest {
     var _ =
         beats
             .around(_ -> ack)
-            .handle(Request.get("/").withHold(new Hold(_ -> heard.incrementAndGet())));
+            .handle(Request.get("/").withHold(new Heartbeats(_ -> heard.incrementAndGet())));
     for (int gaps = 0; gaps < 20; gaps++) {
       beats.tick();
       beats.tick();
@@ -81,7 +81,7 @@ class AckBeatsTest {
         var _ =
             origin.send(
                 new AddressBook(board.manifest.definition()).peerPorts(2).getFirst(),
-                asked.getFirst().withHold(new Hold(_ -> heard.incrementAndGet())),
+                asked.getFirst().withHold(new Heartbeats(_ -> heard.incrementAndGet())),
                 TestBoard.PATIENCE);
         TestBoard.eventually("two beats", () -> heard.get() >= 2);
         catchesUp.complete(true);
@@ -94,7 +94,7 @@ class AckBeatsTest {
 
   @Test
   void anOriginDoesNotListenToBeatsForEver() {
-    Hold hold = AckBeats.listening();
+    Heartbeats hold = AckBeats.listening();
     for (int beat = 0; beat < AckBeats.MOST; beat++) {
       hold.beat(new byte[1]);
     }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.reading.HeadFile;
+import org.quorate.boardclient.reading.HeadFile;
 
 /** A small file that the device cannot read stops nothing. */
 @EnabledOnOs(OS.LINUX)

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.PendingFile;
-import org.quorate.client.reading.SavedRecord;
+import org.quorate.boardclient.reading.SavedRecord;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Health;
 import org.quorate.net.HttpNetwork;

@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.DiskWatch;
-import org.quorate.client.reading.BundleRoom;
+import org.quorate.boardclient.reading.BundleRoom;
 import org.quorate.tlog.Tile;
 
 class BundlerTest {

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.client.health.BoardClocks;
+import org.quorate.boardclient.health.BoardClocks;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.Json;
-import org.quorate.client.health.ReplicaStatus;
+import org.quorate.boardclient.health.ReplicaStatus;
 import org.quorate.net.Health;
 import org.quorate.net.Request;
 import org.quorate.net.Response;

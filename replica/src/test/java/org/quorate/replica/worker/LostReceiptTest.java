@@ -7,7 +7,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.reading.Proven;
+import org.quorate.boardclient.reading.Proven;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.Receipt;

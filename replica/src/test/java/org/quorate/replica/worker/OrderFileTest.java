@@ -22,7 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.ByteWriter;
-import org.quorate.client.reading.HeadFile;
+import org.quorate.boardclient.reading.HeadFile;
 import org.quorate.consensus.Digest;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.LocalElection;

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.posting.BallotPoster;
+import org.quorate.boardclient.posting.BallotPoster;
 import org.quorate.net.Response;
 
 /** A sealer's poster against real workers. */

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.addresses.AddressBook;
+import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Request;

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.reading.BoardQuery;
+import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.entries.Extension;

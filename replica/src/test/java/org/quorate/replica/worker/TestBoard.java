@@ -30,8 +30,8 @@ import java.util.stream.Stream;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.addresses.Directory;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.addresses.Directory;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.WorkerAddresses;
@@ -58,17 +58,17 @@ import org.quorate.tlog.Receipt;
 import org.quorate.tlog.Tile;
 
 /** Four replicas on real sockets, with each worker and sequencer a node of its own. */
-final class TestBoard implements AutoCloseable {
+public final class TestBoard implements AutoCloseable {
   static final int REPLICAS = 4;
   static final int MEMBERS = 400;
   static final int SEQUENCER = 0;
-  static final Duration PATIENCE = Duration.ofSeconds(90);
+  public static final Duration PATIENCE = Duration.ofSeconds(90);
 
   private record Running(ReplicaNode node, Network network) {}
 
-  final LocalElection election;
-  final Manifest manifest;
-  final HttpNetwork client = HttpNetwork.client(1);
+  public final LocalElection election;
+  public final Manifest manifest;
+  public final HttpNetwork client = HttpNetwork.client(1);
   final List<Throwable> fatal = new CopyOnWriteArrayList<>();
 
   /** Replicas that no other replica can reach, and that can reach none. */
@@ -78,13 +78,13 @@ final class TestBoard implements AutoCloseable {
   final Set<String> walledOff = ConcurrentHashMap.newKeySet();
 
   /** Replicas whose processes cannot call their own addresses, as behind some routers. */
-  final Set<Integer> noLoopBack = ConcurrentHashMap.newKeySet();
+  public final Set<Integer> noLoopBack = ConcurrentHashMap.newKeySet();
 
   /** The data folders of processes whose calls to other replicas fail. */
   final Set<Path> cannotDialOut = ConcurrentHashMap.newKeySet();
 
   /** Requests between processes that fail. */
-  volatile Predicate<Request> lost = _ -> false;
+  public volatile Predicate<Request> lost = _ -> false;
 
   /** Goes round the sockets of each process that starts from now on. */
   UnaryOperator<Network> wrapper = wire -> wire;
@@ -102,11 +102,11 @@ final class TestBoard implements AutoCloseable {
   private final Map<Path, Running> running = new HashMap<>();
   private volatile AddressBook book;
 
-  TestBoard(Path folder, int workers) throws IOException {
+  public TestBoard(Path folder, int workers) throws IOException {
     this(folder, workers, builder -> builder);
   }
 
-  TestBoard(Path folder, int workers, UnaryOperator<LocalElection.Builder> settings)
+  public TestBoard(Path folder, int workers, UnaryOperator<LocalElection.Builder> settings)
       throws IOException {
     this.folder = folder;
     this.workers = workers;
@@ -139,7 +139,7 @@ final class TestBoard implements AutoCloseable {
     caster = new LocalCaster(manifest, election.folder(), secrets);
   }
 
-  TestBoard startAll() throws IOException {
+  public TestBoard startAll() throws IOException {
     for (int replica = 1; replica <= REPLICAS; replica++) {
       start(replica, Clock.systemUTC());
     }
@@ -211,7 +211,7 @@ final class TestBoard implements AutoCloseable {
     }
   }
 
-  void awaitReady() {
+  public void awaitReady() {
     for (int replica = 1; replica <= REPLICAS; replica++) {
       for (int worker = 1; worker <= workers; worker++) {
         assertEquals(200, ask(replica, worker, Request.get("/health")).status());
@@ -219,7 +219,7 @@ final class TestBoard implements AutoCloseable {
     }
   }
 
-  void start(int replica, Clock clock) throws IOException {
+  public void start(int replica, Clock clock) throws IOException {
     for (int part = SEQUENCER; part <= workers; part++) {
       start(replica, part, clock);
     }
@@ -306,12 +306,12 @@ final class TestBoard implements AutoCloseable {
     return folder.resolve(replica + "-" + part);
   }
 
-  void stop(int replica) {
+  public void stop(int replica) {
     IntStream.rangeClosed(SEQUENCER, book.workers(replica).size())
         .forEach(part -> stop(replica, part));
   }
 
-  void stop(int replica, int part) {
+  public void stop(int replica, int part) {
     Running stopped = running.remove(data(replica, part));
     if (stopped != null) {
       stopped.node().close();
@@ -335,7 +335,7 @@ final class TestBoard implements AutoCloseable {
         manifest.definition(), IntStream.range(from, to).mapToObj(seed::credential).toList());
   }
 
-  List<byte[]> ballots(int from, int to) throws IOException {
+  public List<byte[]> ballots(int from, int to) throws IOException {
     return ballots(from, to, new boolean[] {true, false, true});
   }
 
@@ -343,11 +343,11 @@ final class TestBoard implements AutoCloseable {
     return caster.cast(keys(from, to), Collections.nCopies(to - from, answers));
   }
 
-  byte[] ballot(int member) throws IOException {
+  public byte[] ballot(int member) throws IOException {
     return ballots(member, member + 1).getFirst();
   }
 
-  CompletableFuture<Response> send(int replica, int worker, Request request) {
+  public CompletableFuture<Response> send(int replica, int worker, Request request) {
     return send(client, replica, worker, request);
   }
 
@@ -363,7 +363,8 @@ final class TestBoard implements AutoCloseable {
     return insist(client, replica, worker, request);
   }
 
-  CompletableFuture<Response> insist(Network from, int replica, int worker, Request request) {
+  public CompletableFuture<Response> insist(
+      Network from, int replica, int worker, Request request) {
     CompletableFuture<Response> answer = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
@@ -381,12 +382,12 @@ final class TestBoard implements AutoCloseable {
     return answer.orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS);
   }
 
-  Response ask(int replica, int worker, Request request) {
+  public Response ask(int replica, int worker, Request request) {
     return insist(replica, worker, request).join();
   }
 
   /** Casts them at once through these replicas, and returns each one's verified position. */
-  List<Long> cast(List<byte[]> ballots, int worker, int... replicas) {
+  public List<Long> cast(List<byte[]> ballots, int worker, int... replicas) {
     var answers =
         IntStream.range(0, ballots.size())
             .mapToObj(
@@ -406,7 +407,7 @@ final class TestBoard implements AutoCloseable {
     return Receipt.verify(response.body(), entry, manifest.policy()).index();
   }
 
-  static void eventually(String what, BooleanSupplier condition) {
+  public static void eventually(String what, BooleanSupplier condition) {
     Eventually.holds(what, PATIENCE, condition::getAsBoolean);
   }
 

@@ -3,7 +3,7 @@ package org.quorate.lab.drill.distance;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
-import org.quorate.client.addresses.AddressBook;
+import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.net.Pin;
 import org.quorate.net.Wire;
 import org.quorate.protocol.definition.Definition;

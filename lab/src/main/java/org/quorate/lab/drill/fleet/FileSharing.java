@@ -18,7 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quorate.base.Json;
-import org.quorate.client.reading.RecordSource;
+import org.quorate.boardclient.reading.RecordSource;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;

@@ -10,8 +10,8 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.DoubleSupplier;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.lights.LightFeed;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.lights.LightFeed;
 import org.quorate.lab.drill.workload.LightFault;
 
 /** Keeps the lights in a folder, as a host with a workload's faults would serve them. */

@@ -6,9 +6,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.SiteLights;
-import org.quorate.client.casting.SiteLights.Reading;
 import org.quorate.net.Network;
+import org.quorate.voter.casting.SiteLights;
+import org.quorate.voter.casting.SiteLights.Reading;
 
 /**
  * Plays the caching host in front of the site's lights, for one generator's voters. It keeps each

@@ -1,7 +1,7 @@
 package org.quorate.lab.drill.load;
 
-import org.quorate.client.casting.VotingClient;
 import org.quorate.net.Network;
+import org.quorate.voter.casting.VotingClient;
 
 /** What a visitor votes on. */
 interface Device {

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
-import org.quorate.client.member.Verdict;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.AttemptRecord.Kind;
@@ -23,6 +22,7 @@ import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
+import org.quorate.voter.member.Verdict;
 import org.slf4j.LoggerFactory;
 
 /** Writes down how each attempt ends, exactly once. Safe to use from any thread. */

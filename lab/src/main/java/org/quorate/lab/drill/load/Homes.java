@@ -9,8 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Standing;
 import org.quorate.lab.drill.distance.Distance;
 import org.quorate.lab.drill.report.Counters;
 import org.quorate.lab.drill.workload.Schedule;
@@ -19,6 +17,8 @@ import org.quorate.net.ClientScope;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Wire;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Standing;
 
 /** The devices of a generator's voters at home, and a count of their connections. */
 final class Homes {

@@ -11,11 +11,9 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.casting.SiteLights;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.lights.LightReader;
-import org.quorate.client.reading.BoardQuery;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.lights.LightReader;
+import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.group.Group;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
@@ -35,6 +33,8 @@ import org.quorate.net.Request;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
+import org.quorate.voter.casting.SiteLights;
+import org.quorate.voter.casting.VotingClient;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
 public final class LoadGenerator implements AutoCloseable {

@@ -6,9 +6,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.member.Verdict;
 import org.quorate.lab.drill.LoadClock;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.member.Verdict;
 
 /**
  * A member who reloads her page after each 20 s of waiting. That stops whatever the page was doing.

@@ -68,7 +68,7 @@ public final class WarmUp {
   static List<byte[]> ballots(Rehearsal rehearsal, int round) {
     Parameters parameters = rehearsal.manifest().parameters();
     Set<Integer> absent =
-        IntStream.rangeClosed(1, round % 2 == 0 ? 0 : parameters.maxStandby())
+        IntStream.rangeClosed(1, round % 2 == 0 ? 0 : parameters.maxAbsent())
             .boxed()
             .collect(Collectors.toSet());
     List<boolean[]> answers =

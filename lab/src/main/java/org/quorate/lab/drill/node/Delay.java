@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -14,7 +14,8 @@ import org.quorate.net.Response;
 record Delay(Network timers, Supplier<Duration> late) implements Meddler {
   @Override
   public CompletableFuture<Response> incoming(Request request, Handler honest) {
-    Hold slow = new Hold(beat -> timers.after(late.get(), () -> request.hold().beat(beat)));
+    Heartbeats slow =
+        new Heartbeats(beat -> timers.after(late.get(), () -> request.hold().beat(beat)));
     request.hold().onLeave(slow::leave);
     return honest
         .handle(request.withHold(slow))

@@ -11,7 +11,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.quorate.lab.drill.workload.Lie;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
@@ -25,7 +25,7 @@ final class GreedyLies {
   static Map<Lie, Meddler> of(Network timers, Path scratch) {
     return Map.of(
         Lie.ENDLESS_BEATS, new Beating(timers, 1, Duration.ofMillis(200)),
-        Lie.TRICKLE, new Beating(timers, Hold.MAX_BEAT_BYTES, Duration.ofMillis(40)),
+        Lie.TRICKLE, new Beating(timers, Heartbeats.MAX_BEAT_BYTES, Duration.ofMillis(40)),
         Lie.LARGE_ANSWERS, new LargeAnswers(scratch),
         Lie.JUNK_BATCHES, new JunkBatches());
   }
@@ -40,7 +40,7 @@ final class GreedyLies {
       return Meddler.silence();
     }
 
-    private void beat(Hold hold) {
+    private void beat(Heartbeats hold) {
       if (!hold.hasLeft()) {
         hold.beat(new byte[bytes]);
         timers.after(every, () -> beat(hold));

@@ -7,7 +7,7 @@ import org.quorate.base.Futures;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
-import org.quorate.net.Hold;
+import org.quorate.net.Heartbeats;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Listener;
 import org.quorate.net.Network;
@@ -48,8 +48,8 @@ record IsolatedNetwork(Network wire, BooleanSupplier cut) implements Network {
     if (!request.hold().hearsBeats()) {
       return request;
     }
-    Hold muted =
-        new Hold(
+    Heartbeats muted =
+        new Heartbeats(
             beat -> {
               if (!cut.getAsBoolean()) {
                 request.hold().beat(beat);

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.client.reading.Outcome;
+import org.quorate.boardclient.reading.Outcome;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Lie;

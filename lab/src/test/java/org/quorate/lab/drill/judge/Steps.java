@@ -20,12 +20,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.audit.Mirror;
 import org.quorate.base.testing.Eventually;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Verdict;
-import org.quorate.client.reading.NodeSource;
-import org.quorate.client.reading.Outcome;
-import org.quorate.client.reading.PublicRecord;
+import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardclient.reading.NodeSource;
+import org.quorate.boardclient.reading.Outcome;
+import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
@@ -39,6 +37,8 @@ import org.quorate.lab.drill.workload.Workload;
 import org.quorate.net.Endpoint;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Verdict;
 
 /** An election on real processes that a test drives step by step, at any machine's pace. */
 final class Steps implements AutoCloseable {

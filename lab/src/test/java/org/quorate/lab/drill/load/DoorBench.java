@@ -13,15 +13,9 @@ import java.util.stream.IntStream;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
 import org.quorate.base.NewDoor;
-import org.quorate.client.addresses.Directory;
-import org.quorate.client.casting.SiteLights;
-import org.quorate.client.casting.Visit;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.lights.LightFeed;
-import org.quorate.client.lights.LightReader;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Standing;
-import org.quorate.client.member.Verdict;
+import org.quorate.boardclient.addresses.Directory;
+import org.quorate.boardclient.lights.LightFeed;
+import org.quorate.boardclient.lights.LightReader;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.drill.distance.Distance;
@@ -31,6 +25,12 @@ import org.quorate.net.ClientScope;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Wire;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.voter.casting.SiteLights;
+import org.quorate.voter.casting.Visit;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Standing;
+import org.quorate.voter.member.Verdict;
 
 /**
  * The two processes of scripts/measure-door. One runs four of seven authorities' servers, which so

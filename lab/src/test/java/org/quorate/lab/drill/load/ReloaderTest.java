@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.quorate.client.casting.Prepared;
-import org.quorate.client.member.Carriers;
-import org.quorate.client.member.Peer;
-import org.quorate.client.member.Verdict;
+import org.quorate.boardclient.addresses.Peer;
 import org.quorate.lab.drill.LoadClock;
+import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.member.Carriers;
+import org.quorate.voter.member.Verdict;
 
 /** Her Cast lies so far in the past that the reloads that are due all happen at once. */
 class ReloaderTest {

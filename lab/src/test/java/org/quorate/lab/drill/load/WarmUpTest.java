@@ -36,7 +36,7 @@ class WarmUpTest {
       for (byte[] ballot : ballots) {
         List<Slot> slots = EscrowBallot.decode(real, ballot).slots();
         long fresh = slots.stream().filter(Slot::isFresh).count();
-        assertEquals(round % 2 == 0 ? n : n - real.maxStandby(), fresh);
+        assertEquals(round % 2 == 0 ? n : n - real.maxAbsent(), fresh);
       }
     }
   }

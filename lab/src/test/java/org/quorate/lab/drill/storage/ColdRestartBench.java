@@ -9,12 +9,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import org.quorate.base.Futures;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Verdict;
 import org.quorate.group.Group;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.HttpNetwork;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Verdict;
 
 /**
  * Starts every replica and every authority's server at once, each in a new JVM, and times the first

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.base.testing.Eventually;
 import org.quorate.base.testing.LeastHeap;
+import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.cli.Main;
-import org.quorate.client.addresses.AddressBook;
 import org.quorate.net.Request;
 import org.quorate.tlog.Tile;
 

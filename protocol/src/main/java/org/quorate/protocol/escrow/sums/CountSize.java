@@ -30,7 +30,7 @@ public record CountSize(long sums, long openings, long ofOneEntry, long counts) 
             .sum(),
         authorities * EscrowOpening.maxBytesOfAllParts(parameters),
         Math.max(
-            band(widest, authorities, parameters.maxStandby()), EscrowOpening.maxBytes(parameters)),
+            band(widest, authorities, parameters.maxAbsent()), EscrowOpening.maxBytes(parameters)),
         (long) parameters.shapes().size()
             * (parameters.answers() + parameters.sections().papers().size()));
   }

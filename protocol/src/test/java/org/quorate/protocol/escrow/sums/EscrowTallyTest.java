@@ -181,7 +181,7 @@ class EscrowTallyTest {
       boolean[] answers = new boolean[questions];
       Arrays.fill(answers, 0, (questions + 1) / 2, true);
       answers[questions - 1] |= member % 2 == 0;
-      int absent = Math.min(member, parameters.maxStandby());
+      int absent = Math.min(member, parameters.maxAbsent());
       election.cast(
           member, answers, IntStream.rangeClosed(1, absent).boxed().collect(Collectors.toSet()));
     }

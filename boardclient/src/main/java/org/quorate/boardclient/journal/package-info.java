@@ -1,0 +1,2 @@
+/** Writing a registrar's journal to the authorities, and reading it back. */
+package org.quorate.boardclient.journal;

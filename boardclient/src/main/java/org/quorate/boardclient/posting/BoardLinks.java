@@ -1,0 +1,414 @@
+package org.quorate.boardclient.posting;
+
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Backoff;
+import org.quorate.base.Waves;
+import org.quorate.net.Endpoint;
+
+/**
+ * A sealer's links to the board: one to each replica, however many workers that has. It says which
+ * link takes the next post. Times are in milliseconds, by a clock that never goes back. Not
+ * thread-safe.
+ *
+ * <p>Posts go to the nearest replica that is well and has room, and by the {@link DutyRota} among
+ * those that are equally near. Each worker's {@link Pulse} shows both.
+ *
+ * <p>Each link has a window of posts, which grows by one with each receipt. A refusal halves it,
+ * and blames nobody. A link that holds a post back while others serve theirs is benched: it sits
+ * out for a while, and must then serve one post alone. At most f links are benched, so no load can
+ * take the board away from a sealer.
+ */
+final class BoardLinks {
+  /** One link may carry all of a busy sealer's posts, through a stall of half a second. */
+  private static final int MAX_WINDOW = 2048;
+
+  /** Round trips that differ by no more than this are equally near. */
+  private static final long NEAR_MS = 10;
+
+  /**
+   * A link tries this many of its replica's workers for one that is well, and more only while none
+   * answers.
+   */
+  private static final int WORKERS_TRIED = 4;
+
+  /** This many posts in a row take the same link, so their receipts share a packet and a head. */
+  private static final int RUN = 8;
+
+  /** The rest after a refusal. */
+  private static final long REST_MS = 200;
+
+  /**
+   * A benched link sits out this many receipts, and twice as many after each further fault. So its
+   * trials are too few to move the 99th percentile, however busy or quiet the sealer is.
+   */
+  private static final long FIRST_BENCH = 256;
+
+  private static final int MAX_DOUBLINGS = 5;
+
+  /**
+   * A link that has moved on tries its usual worker again after this many receipts, and twice as
+   * many after each further move. Until then it makes batches of its own.
+   */
+  private static final long FIRST_STAY = 2 * FIRST_BENCH;
+
+  /** Longer than the longest time on the bench, so a link that is still bad is not forgiven. */
+  private static final long FORGIVEN_AFTER = 2 * (FIRST_BENCH << MAX_DOUBLINGS);
+
+  /** This many receipts by a link work off one of its faults. */
+  private static final int RECEIPTS_PER_FAULT = 2048;
+
+  /** So many receipts by a link excuse one late post, and it saves up for so many of those. */
+  private static final int RECEIPTS_PER_EXCUSE = 32;
+
+  private static final int MOST_EXCUSES = 128;
+
+  /** The way to one replica. */
+  static final class Link {
+    private final int replica;
+    private int unanswered;
+    private int window = MAX_WINDOW;
+    private long restUntil = Long.MIN_VALUE;
+    private boolean benched;
+    private int credit;
+    private long newestServed = Long.MIN_VALUE;
+
+    /** These four count in the sealer's receipts. */
+    private final Backoff bench = new Backoff(FIRST_BENCH, MAX_DOUBLINGS, RECEIPTS_PER_FAULT);
+
+    private final Backoff stay = new Backoff(FIRST_STAY, MAX_DOUBLINGS - 1, 1);
+    private long lastServed;
+
+    private long forgivenAt;
+
+    /** How many workers on from its usual one the link leads, and when it last moved on. */
+    private int moves;
+
+    private long movedAt = Long.MIN_VALUE;
+
+    /** The worker that it leads to, and that one's place in its replica. */
+    private Pulse pulse;
+
+    private int place;
+
+    /** The last of its workers to have been measured. Siblings are taken to be alike. */
+    private Pulse measured;
+
+    private Link(int replica, Pulse pulse) {
+      this.replica = replica;
+      this.pulse = pulse;
+      measured = pulse;
+    }
+
+    /** Whether a post on this link may well be lost. */
+    boolean isOnTrial() {
+      return window == 1;
+    }
+  }
+
+  private final List<Link> links;
+  private final IntFunction<List<Endpoint>> workers;
+  private final DutyRota rota;
+  private final double seat;
+  private final int authorities;
+  private final Map<Endpoint, Pulse> pulses = new HashMap<>();
+
+  /** A cell is one worker of each replica. No more are used than the board's rate needs. */
+  private int cell;
+
+  private int onDutyInCell = 1;
+  private long usualDistanceMs;
+  private long receipts;
+  private long nextForgivenAt;
+  private int posts;
+  private int lastResort;
+
+  /**
+   * Takes each replica's workers, which may grow in number.
+   *
+   * @param seat from 0 up to 1. Sealers with like seats post to the same workers
+   */
+  BoardLinks(
+      int replicas,
+      int authorities,
+      IntFunction<List<Endpoint>> workers,
+      DutyRota rota,
+      double seat) {
+    this.authorities = authorities;
+    this.workers = workers;
+    this.rota = rota;
+    this.seat = seat;
+    links =
+        IntStream.rangeClosed(1, replicas)
+            .mapToObj(replica -> new Link(replica, pulse(workers.apply(replica).getFirst())))
+            .toList();
+  }
+
+  /** Any run of multiples of the golden ratio lies evenly between 0 and 1. */
+  static double seatOf(int sealer) {
+    return (sealer * (Math.sqrt(5) - 1) / 2) % 1;
+  }
+
+  private Pulse pulse(Endpoint worker) {
+    return pulses.computeIfAbsent(worker, Pulse::new);
+  }
+
+  /**
+   * Chooses each link's worker anew, and returns those that are to be pinged. Call it before the
+   * links are used, and every {@link Pulse#TICK_MS} while they are.
+   */
+  List<Pulse> tick(long now) {
+    chooseCell();
+    List<Pulse> due = new ArrayList<>();
+    for (Link link : links) {
+      forgiveIfDue(link);
+      chooseWorker(link, due, now);
+    }
+    return due;
+  }
+
+  /** Goes through the replica's workers in {@link Waves}, as far as the first that is well. */
+  private void chooseWorker(Link link, List<Pulse> due, long now) {
+    List<Endpoint> all = workers.apply(link.replica);
+    int usual = place(cell, link.replica, links.size(), all.size()) + link.moves;
+    int well = -1;
+    boolean oneAnswers = false;
+    for (int rank = 0; rank < all.size() && well < 0 && (rank < WORKERS_TRIED || !oneAnswers); ) {
+      for (int end = Math.min(all.size(), rank + Waves.after(rank)); rank < end; rank++) {
+        Pulse pulse = pulse(all.get((usual + rank) % all.size()));
+        pulse.tick(now);
+        if (pulse.takesPing(link.unanswered > 0, rank < WORKERS_TRIED, now)) {
+          due.add(pulse);
+        }
+        well = well < 0 && pulse.isWell(now) ? rank : well;
+        oneAnswers |= !pulse.isUnreachable();
+      }
+    }
+    leadTo(link, usual + Math.max(0, well));
+  }
+
+  private void leadTo(Link link, int place) {
+    link.place = place;
+    link.pulse = pulse(link, 0);
+    link.measured = link.pulse.isMeasured() ? link.pulse : link.measured;
+  }
+
+  /** Sealers elsewhere have as many replicas near them as this one has, and post to those. */
+  private void chooseCell() {
+    List<Pulse> measured =
+        links.stream().map(link -> link.measured).filter(Pulse::isMeasured).toList();
+    long nearest = measured.stream().mapToLong(Pulse::distanceMs).min().orElse(0);
+    int[] cores =
+        measured.stream()
+            .filter(pulse -> pulse.distanceMs() <= nearest + NEAR_MS)
+            .mapToInt(Pulse::cores)
+            .sorted()
+            .toArray();
+    if (2 * measured.size() > links.size()) {
+      int sites = Math.min(authorities, measured.size() / cores.length);
+      int onDuty = rota.onDuty(sites, cores[cores.length / 2]);
+      int most =
+          links.stream().mapToInt(link -> workers.apply(link.replica).size()).max().orElse(1);
+      int cells = Math.min(most, onDuty);
+      usualDistanceMs =
+          measured.stream().mapToLong(Pulse::distanceMs).sorted().toArray()[measured.size() / 2];
+      cell = (int) (seat * cells);
+      onDutyInCell = Math.ceilDiv(onDuty, cells);
+    }
+  }
+
+  /** The median round trip to a replica, or 0 until most are known. */
+  long usualDistanceMs() {
+    return usualDistanceMs;
+  }
+
+  /** If more than f replicas seem to fail, the trouble is the board's or this sealer's. */
+  boolean fewAreFailing() {
+    return links.stream().filter(link -> link.pulse.isFailing()).count() <= faults();
+  }
+
+  /** How many replicas may be faulty. */
+  int faults() {
+    return (links.size() - 1) / 3;
+  }
+
+  int untilDepartureMs() {
+    return rota.untilDepartureMs();
+  }
+
+  boolean anyHasRoom(long now) {
+    return links.stream().anyMatch(link -> hasRoom(link, now));
+  }
+
+  /**
+   * One of the first few of the nearest links that have room, from the rota's turn on, or null if
+   * none has room. A link that is not well is taken only if no other has room.
+   */
+  @Nullable Link next(Predicate<Link> allowed, long now) {
+    Predicate<Link> usable = link -> hasRoom(link, now) && allowed.test(link);
+    Link well = nextNearest(usable.and(link -> link.pulse.isWell(now)));
+    return well != null ? well : nextNearest(usable);
+  }
+
+  private @Nullable Link nextNearest(Predicate<Link> usable) {
+    long nearest = Long.MAX_VALUE;
+    for (Link link : links) {
+      if (link.measured.distanceMs() < nearest && usable.test(link)) {
+        nearest = link.measured.distanceMs();
+      }
+    }
+    long first = rota.turn() + (long) cell * onDutyInCell;
+    List<Link> open = new ArrayList<>();
+    for (int i = 0; i < links.size() && open.size() < onDutyInCell; i++) {
+      Link link = links.get(Math.floorMod(first + i, links.size()));
+      if (link.measured.distanceMs() - NEAR_MS <= nearest && usable.test(link)) {
+        open.add(link);
+      }
+    }
+    return open.isEmpty() ? null : open.get(Math.floorMod(posts++ / RUN, open.size()));
+  }
+
+  /** As {@link #next}, or else each allowed link in turn, with or without room. */
+  @Nullable Link nextAtAll(Predicate<Link> allowed, long now) {
+    Link link = next(allowed, now);
+    for (int i = 0; link == null && i < links.size(); i++) {
+      lastResort = (lastResort + 1) % links.size();
+      link = allowed.test(links.get(lastResort)) ? links.get(lastResort) : null;
+    }
+    return link;
+  }
+
+  /** A worker for a question that no post depends on. */
+  Endpoint forLookUp(long now) {
+    Link link = next(one -> !one.isOnTrial(), now);
+    return (link != null ? link : links.get(Math.floorMod(rota.turn(), links.size())))
+        .pulse.worker();
+  }
+
+  private void forgiveIfDue(Link link) {
+    if (link.moves > 0 && link.stay.isOver(receipts) && receipts >= nextForgivenAt) {
+      // Its usual worker is tried again with one post, and the other links wait their turn.
+      nextForgivenAt = receipts + FIRST_BENCH;
+      link.window = link.moves % workers.apply(link.replica).size() == 0 ? link.window : 1;
+      link.moves = 0;
+    }
+    if (receipts >= link.forgivenAt) {
+      link.bench.forgive();
+      link.stay.forgive();
+    }
+  }
+
+  private boolean hasRoom(Link link, long now) {
+    return now >= link.restUntil
+        && (!link.benched || link.bench.isOver(receipts))
+        && link.unanswered < link.window;
+  }
+
+  private Pulse pulse(Link link, int skip) {
+    List<Endpoint> all = workers.apply(link.replica);
+    return pulse(all.get((link.place + skip) % all.size()));
+  }
+
+  /**
+   * A batch goes to the workers of its origin's place, so a cell's places must differ. The step
+   * between cells shares no factor with the number of workers, or some would get no cell.
+   */
+  static int place(int cell, int replica, int replicas, int workers) {
+    int step = replicas + 1;
+    while (!BigInteger.valueOf(step).gcd(BigInteger.valueOf(workers)).equals(BigInteger.ONE)) {
+      step++;
+    }
+    return cell * step + replica - 1;
+  }
+
+  /**
+   * Takes a place in the link's window until {@link #release}, and says where to send.
+   *
+   * @param skip 0 for the link's own worker, or 1 for the next of that replica
+   */
+  Pulse take(Link link, int skip) {
+    link.unanswered++;
+    return pulse(link, skip);
+  }
+
+  void release(Link link) {
+    link.unanswered--;
+  }
+
+  /** A post that was sent at that time has its receipt, for this position. */
+  void served(Link link, long sentAt, long position) {
+    rota.receipt(position);
+    link.lastServed = ++receipts;
+    if (sentAt > link.movedAt) {
+      link.bench.answered();
+      link.credit = Math.min(link.credit + 1, MOST_EXCUSES * RECEIPTS_PER_EXCUSE);
+      link.newestServed = Math.max(link.newestServed, sentAt);
+      link.benched = false;
+      link.window = Math.min(MAX_WINDOW, link.window + 1);
+    }
+  }
+
+  /** The worker is there, and cannot take a post just now. */
+  void refused(Link link, long now) {
+    link.window = Math.clamp(link.unanswered / 2, 1, link.window);
+    link.restUntil = Math.max(link.restUntil, now + REST_MS);
+  }
+
+  /** The worker could not be reached, so the replica's next one is tried. */
+  void unreachable(Link link, long sentAt, long now) {
+    moveOn(link, sentAt, now);
+    refused(link, now);
+  }
+
+  /**
+   * Tells whether to overlook a late post, and charges the link if so. A lost packet holds up one
+   * batch while later ones pass it, and to leave a near replica for that would cost every post a
+   * round trip.
+   */
+  boolean excuse(Link link, long sentAt) {
+    boolean excused =
+        link.measured.distanceMs() + NEAR_MS < usualDistanceMs
+            && link.newestServed > sentAt
+            && link.credit >= RECEIPTS_PER_EXCUSE;
+    link.credit -= excused ? RECEIPTS_PER_EXCUSE : 0;
+    return excused;
+  }
+
+  /** The worker held a post back, or gave a false answer. */
+  void bench(Link link, long sentAt, long now) {
+    if (moveOn(link, sentAt, now)) {
+      link.benched = true;
+      link.window = 1;
+      link.bench.failed(receipts);
+      List<Link> benched = links.stream().filter(one -> one.benched).toList();
+      if (benched.size() > faults()) {
+        // One of them is honest, and likeliest the one that served last.
+        Link best =
+            benched.stream().max(Comparator.comparingLong(one -> one.lastServed)).orElseThrow();
+        best.benched = false;
+        best.window = MAX_WINDOW;
+      }
+    }
+  }
+
+  /** Posts that were on their way together count once. */
+  private boolean moveOn(Link link, long sentAt, long now) {
+    if (sentAt <= link.movedAt) {
+      return false;
+    }
+    link.moves++;
+    leadTo(link, link.place + 1);
+    link.movedAt = now;
+    link.stay.failed(receipts);
+    link.forgivenAt = receipts + FORGIVEN_AFTER;
+    return true;
+  }
+}

@@ -1,2 +1,0 @@
-/** Where an election's processes are, by its definition and the latest notices. */
-package org.quorate.client.addresses;

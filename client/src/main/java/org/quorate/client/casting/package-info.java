@@ -1,2 +1,0 @@
-/** Runs a member's errands on a real network, with real cryptography. */
-package org.quorate.client.casting;

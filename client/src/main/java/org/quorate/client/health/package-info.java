@@ -1,2 +1,0 @@
-/** What nodes say of themselves, which nothing signs, and the checks behind a node's own health. */
-package org.quorate.client.health;

@@ -1,2 +1,0 @@
-/** Writing a registrar's journal to the authorities, and reading it back. */
-package org.quorate.client.journal;

@@ -1,2 +1,0 @@
-/** Gathering the servers' lights into the site's files, and reading those files. */
-package org.quorate.client.lights;

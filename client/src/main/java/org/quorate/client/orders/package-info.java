@@ -1,2 +1,0 @@
-/** What people write to the log: amendments, later deadlines, and the close. */
-package org.quorate.client.orders;

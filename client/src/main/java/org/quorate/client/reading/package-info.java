@@ -1,2 +1,0 @@
-/** Reads the board and trusts only what a quorum signed. */
-package org.quorate.client.reading;

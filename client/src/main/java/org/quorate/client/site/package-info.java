@@ -1,2 +1,0 @@
-/** The members' web pages as static files. */
-package org.quorate.client.site;

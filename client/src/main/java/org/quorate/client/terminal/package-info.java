@@ -1,2 +1,0 @@
-/** Voting and checking a receipt at a terminal. */
-package org.quorate.client.terminal;

@@ -1,0 +1,464 @@
+package org.quorate.desk.prepare;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quorate.election.ElectionFolder;
+import org.quorate.mail.CodeDeliveries;
+import org.quorate.mail.MailServer;
+import org.quorate.mail.Messages;
+import org.quorate.mail.Messages.Kind;
+import org.quorate.mail.VotingState;
+import org.quorate.memberlist.Banding;
+import org.quorate.memberlist.Census;
+import org.quorate.memberlist.MemberList;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.ListColumns;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.registrar.DeskRefusal;
+import org.quorate.registrar.RegisterSession;
+import org.quorate.registrar.issue.Links;
+import org.quorate.setup.Coordinator;
+import org.quorate.setup.Invitation;
+import org.quorate.setup.Operator;
+import org.quorate.setup.Participant;
+import org.quorate.setup.electionfile.DefinitionSummary;
+import org.quorate.setup.electionfile.ElectionFile;
+
+/**
+ * The organiser's and the registrar's steps, for a person at a browser. One step runs at a time,
+ * but for the parties of the set-up, and nothing is edited while one runs or once the codes are
+ * out. Thread-safe.
+ */
+public final class OrganiserSteps implements AutoCloseable {
+  /** Each is the key of its words. */
+  public enum Step {
+    CHECK_LIST,
+    MAKE_PREVIEW,
+    COORDINATE,
+    JOIN_AS_REGISTRAR,
+    JOIN_AS_OFFICER,
+    ISSUE_CODES,
+    SEND_TRIAL,
+    SEND_CODES,
+    WRITE_LETTERS,
+    SEND_REMINDERS,
+    DELETE_CODES,
+    CLOSE_EARLY,
+    PUBLISH_RESULT
+  }
+
+  /** Whose letters to make. Each is the key of its words. */
+  public enum LettersFor {
+    THOSE_WITHOUT_EMAIL,
+    THOSE_NOT_SENT,
+    ALL_MEMBERS
+  }
+
+  /**
+   * What only the person who starts the desk can set.
+   *
+   * @param address where the parties of the set-up reach this machine
+   * @param site the voting page's address
+   */
+  public record Settings(
+      String address, URI site, MailServer smtp, Map<Kind, List<Path>> templates) {}
+
+  /** Opens the pages about members, given the mail that carries a code. */
+  public interface HelpDeskOpener {
+    RegisterSession open(Messages messages) throws IOException;
+  }
+
+  /** Makes an election file's new text. */
+  public interface Edit {
+    String of(String earlier) throws IOException;
+  }
+
+  private static final List<Step> OWN_PARTIES =
+      List.of(Step.JOIN_AS_REGISTRAR, Step.JOIN_AS_OFFICER);
+
+  public final OfficeFolder folder;
+  public final Settings settings;
+  private final HelpDeskOpener opener;
+  private volatile @Nullable CodeRecords records;
+  private volatile @Nullable LetterSources letters;
+  private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
+  private volatile String previewed = "";
+  private volatile Map<String, Invitation> invitations = Map.of();
+
+  public OrganiserSteps(OfficeFolder folder, Settings settings, HelpDeskOpener opener)
+      throws IOException {
+    Links.requireSafe(settings.site);
+    Coordinator.requireAddress(settings.address);
+    this.folder = folder;
+    this.settings = settings;
+    this.opener = opener;
+    openToMembers();
+  }
+
+  /** Its latest run since the desk started. */
+  public Optional<DeskJob> job(Step step) {
+    return Optional.ofNullable(jobs.get(step));
+  }
+
+  /** Lets a quick step end before its page is shown. */
+  public void awaitBriefly(Step step) {
+    job(step).ifPresent(job -> job.await(Duration.ofSeconds(2)));
+  }
+
+  public Optional<Step> running() {
+    return Stream.of(Step.values())
+        .filter(step -> job(step).filter(job -> !job.hasEnded()).isPresent())
+        .findFirst();
+  }
+
+  private synchronized DeskJob start(Step step, DeskJob.Work work) {
+    DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
+    return startBeside(step, work);
+  }
+
+  private DeskJob startBeside(Step step, DeskJob.Work work) {
+    DeskJob job = new DeskJob(work);
+    job.start();
+    jobs.put(step, job);
+    return job;
+  }
+
+  private void requireEditable() throws IOException {
+    DeskRefusal.unless(!folder.codesAreOut(), DeskRefusal.Reason.CODES_ARE_OUT);
+    DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
+  }
+
+  /** The new text need only be TOML, so that unfinished work is kept. */
+  public synchronized void edit(Edit edit) throws IOException {
+    requireEditable();
+    folder.write(edit.of(folder.text()));
+    jobs.keySet().retainAll(Set.of(Step.CHECK_LIST));
+  }
+
+  /**
+   * Begins from an election file, as {@code election new --like} does, but keeps its times. The
+   * headings that she has given for sections and weights stay.
+   */
+  public synchronized void beginFrom(Path upload) throws IOException {
+    ElectionDraft draft = ElectionDraft.parse(folder.electionFile, ElectionFile.text(upload));
+    draft.forgetCards();
+    boolean hasList = folder.hasList();
+    if (hasList) {
+      draft.setColumns(
+          new ColumnsEdit(ListColumns.NONE, folder.draft().columns()).over(draft.columns()));
+    }
+    edit(_ -> draft.text());
+    if (hasList) {
+      count();
+    }
+  }
+
+  /**
+   * Checks the upload, or else the earlier list, and puts its counts into the election file. The
+   * headings are saved first, so that they outlast a check that fails or is stopped.
+   */
+  public synchronized DeskJob checkList(
+      @Nullable Path upload, ListChoices choices, ColumnsEdit columns) throws IOException {
+    requireEditable();
+    ElectionDraft draft = folder.draft();
+    ListColumns wanted = columns.over(draft.columns());
+    if (!wanted.equals(draft.columns())) {
+      draft.setColumns(wanted);
+      folder.write(draft.text());
+    }
+    jobs.clear();
+    folder.writeList(upload, upload == null ? choices.forTheFileOf(folder.choices()) : choices);
+    return count();
+  }
+
+  private DeskJob count() throws IOException {
+    MemberList list = folder.requireMembers();
+    ListColumns columns = folder.draft().columns();
+    jobs.clear();
+    folder.noteCounted(false);
+    return start(
+        Step.CHECK_LIST,
+        job -> {
+          MemberList.Checked checked =
+              list.check(job.progress()).warning(Census.unreadWeights(list, columns));
+          job.say(checked.columns());
+          checked.warnings().forEach(warning -> job.say("warning: " + warning));
+          ElectionDraft draft = folder.draft();
+          draft
+              .count(Census.tables(list, columns, job.progress()))
+              .forEach(note -> job.say("note: " + note));
+          folder.write(draft.text());
+          folder.noteCounted(true);
+          DefinitionSummary.of(columns).forEach(job::say);
+          job.say(
+              (String.join("\n", draft.sections()) + "\n" + checked.members() + " members")
+                  .strip());
+        });
+  }
+
+  /**
+   * Writes the ballot, the mails and the letters as members will see them.
+   *
+   * @param address the headings of the postal address, or none for the usual ones
+   * @param deadline the one in force, once the codes are out
+   */
+  public synchronized DeskJob makePreview(List<String> address, Optional<Instant> deadline)
+      throws IOException {
+    requireSoundFile();
+    var preview =
+        new PreviewFolder(
+            folder.electionFile,
+            settings.site,
+            folder.members().orElse(null),
+            address,
+            settings.templates,
+            "",
+            List.of());
+    return start(
+        Step.MAKE_PREVIEW,
+        _ -> {
+          previewed = folder.text() + deadline;
+          if (deadline.isPresent()) {
+            preview.writeTo(folder.preview, deadline.get());
+          } else {
+            preview.writeTo(folder.preview);
+          }
+        });
+  }
+
+  /** Whether this run of the desk has made a preview since the last edit or extension. */
+  public boolean hasCurrentPreview(Optional<Instant> deadline) throws IOException {
+    return job(Step.MAKE_PREVIEW)
+            .filter(job -> job.view().state() == DeskJob.State.DONE)
+            .isPresent()
+        && previewed.equals(folder.text() + deadline);
+  }
+
+  private void requireSoundFile() throws IOException {
+    Optional<String> fault = folder.faultWithList();
+    if (fault.isPresent()) {
+      throw new DeskRefusal(DeskRefusal.Reason.UNFINISHED, fault.get());
+    }
+  }
+
+  /**
+   * Coordinates the set-up, and joins it as the first registrar. Once the codes are out, it only
+   * hands out the signed election.
+   *
+   * @param reset the parties that get new invitations
+   * @param asOfficer whether it also joins as the officer, if one is invited
+   */
+  public synchronized DeskJob setUp(List<String> reset, boolean asOfficer) throws IOException {
+    if (folder.codesAreOut()) {
+      return start(Step.COORDINATE, this::serveLateParties);
+    }
+    requireEditable();
+    requireSoundFile();
+    MemberList list = folder.requireMembers();
+    String text = folder.text();
+    folder.noteUnsigned();
+    jobs.keySet().retainAll(Set.of(Step.CHECK_LIST, Step.MAKE_PREVIEW));
+    return start(
+        Step.COORDINATE,
+        job -> {
+          Banding.of(ElectionFile.sketch(folder.electionFile))
+              .requireFit(list, list.check(job.progress()), job.progress());
+          List<String> anew = new ArrayList<>(reset);
+          // A roll is for one list of members, and a new roll needs a new definition.
+          Definition begun = Coordinator.definitionFor(folder.coordinators).orElse(null);
+          if (begun != null
+              && Participant.changeOfMembers(
+                      begun, folder.election, list, folder.secret, job.progress())
+                  .isPresent()) {
+            job.say(
+                "The members have changed since the roll was made, so the set-up begins again.");
+            anew.add(
+                ElectionFile.sketch(folder.electionFile).registrars() == 2
+                    ? "registrar 1"
+                    : "registrar");
+          }
+          try {
+            Manifest manifest =
+                Coordinator.run(
+                    folder.electionFile,
+                    folder.coordinators,
+                    settings.address,
+                    anew,
+                    job,
+                    invited -> join(invited, text, list, asOfficer));
+            // If all had this election already, the coordinator may end before they have asked.
+            OWN_PARTIES.forEach(this::awaitBriefly);
+            if (ElectionFolder.readManifest(folder.election).idHex().equals(manifest.idHex())) {
+              folder.noteSigned(text);
+            } else {
+              folder.noteUnsigned();
+            }
+          } finally {
+            OWN_PARTIES.forEach(party -> job(party).ifPresent(DeskJob::stop));
+          }
+        });
+  }
+
+  /** A replica need not sign, so the codes can be out before it has the election. */
+  private void serveLateParties(DeskJob job) throws IOException, InterruptedException {
+    Operator keeping =
+        new Operator() {
+          @Override
+          public void say(String text) {
+            job.say(text);
+          }
+
+          @Override
+          public void confirm(String toReplaceIt) {
+            throw new IllegalStateException(
+                "election.toml is no longer that of the signed election. Put it back first.");
+          }
+        };
+    var _ =
+        Coordinator.run(
+            folder.electionFile,
+            folder.coordinators,
+            settings.address,
+            List.of(),
+            keeping,
+            invited -> invitations = invited);
+  }
+
+  private void join(
+      Map<String, Invitation> invited, String text, MemberList list, boolean asOfficer) {
+    invitations = invited;
+    Invitation registrars =
+        invited.values().stream()
+            .filter(one -> one.role().equals(Invitation.REGISTRAR))
+            .findFirst()
+            .orElseThrow();
+    startBeside(
+        Step.JOIN_AS_REGISTRAR,
+        job -> {
+          Participant.joinAsRegistrar(registrars, folder.election, list, folder.secret, job);
+          folder.noteSigned(text);
+        });
+    Invitation officers = invited.get("officer");
+    if (asOfficer && officers != null) {
+      // The same person confirms the definition as the registrar, so she is not asked twice.
+      startBeside(
+          Step.JOIN_AS_OFFICER,
+          _ ->
+              Participant.join(
+                  officers, folder.resolve("officer"), folder.officerKeys, Operator.AGREEING));
+    }
+  }
+
+  /** By party, those of the latest set-up since the desk started. */
+  public Map<String, Invitation> invitations() {
+    return invitations;
+  }
+
+  private SignedElection signed() throws IOException {
+    return new SignedElection(
+        folder,
+        settings,
+        folder.manifest().orElseThrow(() -> new DeskRefusal(DeskRefusal.Reason.NOT_SET_UP)),
+        records);
+  }
+
+  public synchronized DeskJob issueCodes() throws IOException {
+    SignedElection signed = signed();
+    return start(
+        Step.ISSUE_CODES,
+        job -> {
+          if (!folder.codesAreOut()) {
+            signed.issueCodes(job);
+          }
+          openToMembers();
+        });
+  }
+
+  private void openToMembers() throws IOException {
+    if (records == null && folder.codesAreOut()) {
+      signed().writeSiteOnce();
+      records = new CodeRecords(folder, opener.open(signed().messages(Kind.CODE)));
+    }
+  }
+
+  public DeskJob sendTrial(String address) {
+    return start(Step.SEND_TRIAL, job -> signed().sendTrial(address, job));
+  }
+
+  public DeskJob sendCodes(int perSecond) {
+    return start(Step.SEND_CODES, job -> signed().sendCodes(perSecond, job));
+  }
+
+  public DeskJob sendReminders(int perSecond, int round) {
+    return start(Step.SEND_REMINDERS, job -> signed().sendReminders(perSecond, round, job));
+  }
+
+  public DeskJob writeLetters(LettersFor whom, List<String> address) {
+    return start(
+        Step.WRITE_LETTERS,
+        job -> {
+          letters = null;
+          letters = signed().writeLetters(whom, address, job);
+        });
+  }
+
+  /** Whether this run of the desk has made letters, and nothing in them has changed since. */
+  public boolean hasCurrentLetters(Instant deadline) throws IOException {
+    LetterSources made = letters;
+    return made != null && made.areUnchanged(deadline);
+  }
+
+  /** Call it once the organiser has been given this whole file of the current letters. */
+  public void noteLettersOpened(String file) throws IOException {
+    LetterSources made = letters;
+    if (made != null) {
+      made.noteOpened(file);
+    }
+  }
+
+  /** Empty until the codes are out. */
+  public Optional<CodeDeliveries> deliveries(VotingState voting) throws IOException {
+    CodeRecords open = records;
+    return open == null ? Optional.empty() : Optional.of(open.deliveries(voting));
+  }
+
+  /** The reminder that comes next, or that was stopped before its end. */
+  public int nextRound() throws IOException {
+    CodeRecords open = records;
+    return open == null ? 1 : open.nextRound();
+  }
+
+  public DeskJob deleteCodes() {
+    return start(Step.DELETE_CODES, job -> signed().deleteCodes(job));
+  }
+
+  public DeskJob closeEarly() {
+    return start(Step.CLOSE_EARLY, job -> signed().closeEarly(job));
+  }
+
+  public DeskJob publishResult() {
+    return start(Step.PUBLISH_RESULT, job -> signed().publishResult(job));
+  }
+
+  /** Every step can be stopped at any time, and goes on when it is started again. */
+  public void stop(Duration patience) {
+    jobs.values().forEach(DeskJob::stop);
+    jobs.values().forEach(job -> job.await(patience));
+  }
+
+  @Override
+  public void close() {
+    stop(Duration.ofSeconds(20));
+  }
+}

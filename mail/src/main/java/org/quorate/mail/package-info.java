@@ -1,0 +1,2 @@
+/** Gets codes and reminders to members, by e-mail and on paper. */
+package org.quorate.mail;

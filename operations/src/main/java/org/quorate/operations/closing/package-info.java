@@ -1,0 +1,2 @@
+/** An operator's steps to close later. */
+package org.quorate.operations.closing;

@@ -1,2 +1,0 @@
-/** The help desk in a browser: its staff, their log, and the pages. */
-package org.quorate.organiser.desk;

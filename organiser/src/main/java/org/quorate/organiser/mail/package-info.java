@@ -1,2 +1,0 @@
-/** Gets codes and reminders to members, by e-mail and on paper. */
-package org.quorate.organiser.mail;

@@ -1,2 +1,0 @@
-/** Reading and checking a member list, from a CSV file or a workbook. */
-package org.quorate.organiser.members;

@@ -1,2 +1,0 @@
-/** The paper officer's work: sorting the envelopes, and signing the counts. */
-package org.quorate.organiser.paper;

@@ -1,2 +1,0 @@
-/** The organiser's steps, from a draft of the election file to the published result. */
-package org.quorate.organiser.prepare;

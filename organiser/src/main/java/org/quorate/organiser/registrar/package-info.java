@@ -1,2 +1,0 @@
-/** The registrar's work: the roll, the codes, her register, the help desk and amendments. */
-package org.quorate.organiser.registrar;

@@ -1,2 +1,0 @@
-/** The result, as files for programs, spreadsheets and print. */
-package org.quorate.organiser.result;

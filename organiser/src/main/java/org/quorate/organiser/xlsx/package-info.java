@@ -1,2 +1,0 @@
-/** Reads the cells of an .xlsx workbook as a spreadsheet shows them. */
-package org.quorate.organiser.xlsx;

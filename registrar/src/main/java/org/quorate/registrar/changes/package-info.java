@@ -1,0 +1,2 @@
+/** Replacing, adding and revoking codes, and correcting members' details. */
+package org.quorate.registrar.changes;

@@ -1,0 +1,2 @@
+/** Publishing the roll, and issuing the codes. */
+package org.quorate.registrar.issue;

@@ -1,0 +1,2 @@
+/** Opening the registers that earlier releases wrote. */
+package org.quorate.registrar.migration;

@@ -1,0 +1,2 @@
+/** The registrar's work: the roll, the codes, her register, the help desk and amendments. */
+package org.quorate.registrar;

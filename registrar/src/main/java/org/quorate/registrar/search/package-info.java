@@ -1,0 +1,2 @@
+/** Finding members in the register. */
+package org.quorate.registrar.search;

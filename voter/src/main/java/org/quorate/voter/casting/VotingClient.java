@@ -1,0 +1,396 @@
+package org.quorate.voter.casting;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.base.NewDoor;
+import org.quorate.boardclient.reading.BoardQuery;
+import org.quorate.group.Entropy;
+import org.quorate.net.Entrance;
+import org.quorate.net.Network;
+import org.quorate.net.Request;
+import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.line.CastingLimits;
+import org.quorate.protocol.line.Ticket;
+import org.quorate.protocol.masking.Voter;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.protocol.scheme.BallotScheme;
+import org.quorate.tlog.ForkEvidence;
+import org.quorate.voter.member.CheckingMaker;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Posting;
+import org.quorate.voter.member.Standing;
+import org.quorate.voter.member.Verdict;
+import org.quorate.voter.member.World;
+import org.quorate.voter.member.escrow.EscrowRule;
+
+/**
+ * The members' side of an election, for one member or for thousands at once.
+ *
+ * <p>No method blocks unless it says so, and no voter gives up by herself: her future completes
+ * with a proven outcome, or is cancelled, which stops her. A new client is a booth, whose voters
+ * share connections and verified heads. {@link #atHome} gives a member her own.
+ */
+public final class VotingClient implements AutoCloseable {
+  /** One member in so many checks that her sealer's replica shows the same log as another. */
+  private static final int COMPARES_HEADS = 32;
+
+  private final ClientParts parts;
+
+  /** Null under the old front door. */
+  private final @Nullable MemberTasks tasks;
+
+  private volatile CompletableFuture<?> comparison = completedFuture(true);
+
+  /**
+   * Starts a client. The caller closes the network.
+   *
+   * @param manifest already checked against the election id that the member trusts
+   * @param threads for curve arithmetic
+   */
+  public VotingClient(Manifest manifest, Network network, int threads) {
+    this(manifest, network, threads, Entropy.secure());
+  }
+
+  /**
+   * For recording a transcript: draws the voters' choices, once at each commit, from a thread-safe
+   * generator. Whoever knows its output and a ballot's casting messages can read the answers.
+   */
+  public VotingClient(Manifest manifest, Network network, int threads, RandomGenerator choices) {
+    this(manifest, network, threads, choices, BallotScheme.of(manifest).voter());
+  }
+
+  /** For load generators, which bring their own arithmetic. */
+  public VotingClient(Manifest manifest, Network network, int threads, Voter voter) {
+    this(manifest, network, threads, Entropy.secure(), voter);
+  }
+
+  private VotingClient(
+      Manifest manifest, Network network, int threads, RandomGenerator choices, Voter voter) {
+    this(
+        ClientParts.ofBooth(
+            manifest, network, new VoterArithmetic(manifest, threads, choices, voter)),
+        NewDoor.isOn() ? new MemberTasks(SiteLights.NONE, null) : null);
+  }
+
+  private VotingClient(ClientParts parts, @Nullable MemberTasks tasks) {
+    this.parts = parts;
+    this.tasks = tasks;
+  }
+
+  /** This same client, whose voters read lights there. */
+  public VotingClient readingLights(SiteLights site) {
+    return new VotingClient(parts, tasks == null ? null : new MemberTasks(site, tasks.home()));
+  }
+
+  /** This client at home after a reload: it has new connections, and only what a page keeps. */
+  public VotingClient reloaded(Network own) {
+    ClientParts anew = parts.atHome(own, standing(), parts.roundTrip());
+    return new VotingClient(anew, tasks == null ? null : tasks.reloaded(anew));
+  }
+
+  /**
+   * For a drill that crowds some sealers under the new door: this client at home tries it first.
+   */
+  public void preferSealer(int authority) {
+    if (tasks != null) {
+      tasks.preferSealer(authority);
+    }
+  }
+
+  /** This same client, with its voters' requests going through other connections. */
+  public VotingClient over(Network other) {
+    return new VotingClient(parts.over(other), tasks);
+  }
+
+  /** This same client, which does not verify again a head's signature that the other has. */
+  public VotingClient checkingHeadsWith(VotingClient other) {
+    return new VotingClient(parts.with(other.parts.policy()), tasks);
+  }
+
+  /** As {@link #atHome(Network, Duration, Standing)}, for her first visit, on a quick link. */
+  public VotingClient atHome(Network own) {
+    return atHome(own, Duration.ZERO, new Standing());
+  }
+
+  /**
+   * A client for one member on her own device, which sends what the voting page sends. It is cheap
+   * to make, and shares only this client's arithmetic and totals.
+   *
+   * @param roundTrip what she knows of her link beforehand
+   * @param standing what she has kept from before a reload
+   */
+  public VotingClient atHome(Network own, Duration roundTrip, Standing standing) {
+    ClientParts hers = parts.atHome(own, standing, (int) roundTrip.toMillis());
+    return new VotingClient(hers, tasks == null ? null : tasks.atHome(hers));
+  }
+
+  /** A member arrives, and finds a sealer while she reads. */
+  public Visit arrive(Credential credential, Observer observer) {
+    return arrive(credential, observer, null);
+  }
+
+  /** The same, with a ticket of hers from an earlier visit, which the caller has checked. */
+  public Visit arrive(Credential credential, Observer observer, @Nullable Ticket earlier) {
+    return visit(credential, observer, earlier, null);
+  }
+
+  /** Makes one ballot and posts it. */
+  public CompletableFuture<Verdict> vote(Credential credential, boolean[] answers) {
+    return visit(credential, Observer.NONE, null, answers).cast(answers);
+  }
+
+  /** Makes a ballot without posting it, and without asking whether she has one already. */
+  public CompletableFuture<Prepared> prepare(Credential credential, boolean[] answers) {
+    return visit(credential, Observer.NONE, null, answers).prepared();
+  }
+
+  /** As {@link #post(int, Prepared, Observer)}, telling nobody of delays. */
+  public CompletableFuture<Verdict> post(int member, Prepared made) {
+    return post(member, made, Observer.NONE);
+  }
+
+  /** Posts a ballot that was just made, through its sealer, until the verdict is final. */
+  public CompletableFuture<Verdict> post(int member, Prepared made, Observer observer) {
+    return switch (made) {
+      case Prepared.Refused(Verdict verdict) -> completedFuture(verdict);
+      case Prepared.Ballot(byte[] ballot, var carriers) -> {
+        CompletableFuture<Verdict> verdict =
+            tasks != null
+                ? sure(
+                    tasks.post(
+                        judge(member, ballot), looksUpFirst(ballot), observer, carriers.sealer()))
+                : post(
+                    member,
+                    ballot,
+                    observer,
+                    world -> Posting.through(world, standing(), member, carriers));
+        yield linked(verdict, verdict.thenApply(known -> compareHeads(member, known)));
+      }
+    };
+  }
+
+  /** Posts a ballot that was saved before. Under the new door, replicas are her last resort. */
+  public CompletableFuture<Verdict> postSaved(int member, byte[] ballot) {
+    return tasks == null
+        ? post(member, ballot, anyReplica())
+        : sure(tasks.post(judge(member, ballot), looksUpFirst(ballot), Observer.NONE, null));
+  }
+
+  /** Posts these bytes, which may be anything, to replicas, beginning with this one. */
+  public CompletableFuture<Verdict> post(int member, byte[] ballot, int replica) {
+    checkReplica(replica);
+    if (tasks != null) {
+      return sure(tasks.postTo(judge(member, ballot), looksUpFirst(ballot), replica));
+    }
+    return post(
+        member, ballot, Observer.NONE, world -> Posting.direct(world, standing(), member, replica));
+  }
+
+  /** Already voted, revoked or closed; empty when f + 1 replicas are open and have no ballot. */
+  public CompletableFuture<Optional<Verdict>> lookUp(int member, int replica) {
+    checkReplica(replica);
+    ReplyJudge judge = judge(member, null);
+    return tasks == null ? lookUp(judge, standing(), replica) : tasks.lookUp(judge, replica);
+  }
+
+  /** Completes when the authorities have said where the replicas are, or have had their time. */
+  public CompletableFuture<?> findBoard() {
+    return parts.network().askAuthorities();
+  }
+
+  /** Blocks. Another election's replicas may have the same keys, and only a head tells. */
+  public boolean boardShowsAHead(Duration patience) throws IOException {
+    return !new BoardQuery(parts.manifest(), parts.network())
+        .ask(Request.get("/checkpoint"), head -> parts.policy().verify(head.body()), 1, patience)
+        .isEmpty();
+  }
+
+  /** Completes when this client at home has no request left that could follow a receipt. */
+  public CompletableFuture<?> quiet() {
+    return comparison;
+  }
+
+  /** A replica chosen at random, for a member who prefers none. */
+  public int anyReplica() {
+    return 1 + ThreadLocalRandom.current().nextInt(replicas());
+  }
+
+  /** Totals of opens, slots that are not fresh and the like, by name. */
+  public Map<String, Long> counters() {
+    return parts.totals().snapshot();
+  }
+
+  /** Conflicting certified heads found so far among those that this client has been shown. */
+  public List<ForkEvidence> forks() {
+    return parts.common().forks().evidence();
+  }
+
+  /** Blocks for a few seconds at most, to compare her head with every replica's; see forks. */
+  public void compareHeads() throws IOException {
+    parts.common().forks().compareWithAllReplicas();
+  }
+
+  /** Cancels every voter, those of {@link #over} and {@link #atHome} too. */
+  @Override
+  public void close() {
+    ClientParts.Common common = parts.common();
+    common.closed().set(true);
+    common.running().forEach(voter -> voter.cancel(false));
+    common.forks().close();
+    common.curve().close();
+  }
+
+  /** Makes cancelling a derived future cancel its source too. */
+  static <T> CompletableFuture<T> linked(
+      CompletableFuture<?> source, CompletableFuture<T> derived) {
+    Futures.then(derived, (_, _) -> source.cancel(false));
+    return derived;
+  }
+
+  /** One errand after another. Cancelling the result stops whichever is running. */
+  static <T, U> CompletableFuture<U> thenCompose(
+      CompletableFuture<T> first, Function<T, CompletableFuture<U>> next) {
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    CompletableFuture<U> both =
+        first.thenCompose(
+            value -> {
+              CompletableFuture<U> second = next.apply(value);
+              Futures.then(over, (_, _) -> second.cancel(false));
+              return second;
+            });
+    Futures.then(both, (_, _) -> over.complete(true));
+    return linked(first, both);
+  }
+
+  private Visit visit(
+      Credential credential,
+      Observer observer,
+      @Nullable Ticket earlier,
+      boolean @Nullable [] cast) {
+    int member = credential.member();
+    List<Integer> silent = Objects.requireNonNull(parts.silent().get());
+    var layout = parts.manifest().parameters().shape(member).layout();
+    boolean[] chosen = cast == null ? null : layout.check(cast.clone());
+    if (tasks != null) {
+      return new TaskVisit(
+          this, member, layout, tasks.seal(parts, credential, observer, earlier, chosen));
+    }
+    Standing standing = standing();
+    if (earlier != null) {
+      var _ = standing.offer(earlier);
+    }
+    ErrandRunner<CheckingMaker> runner =
+        new ErrandRunner<>(
+            new ReplyJudge(parts, member, null),
+            credential,
+            observer,
+            world ->
+                new CheckingMaker(world, standing, member, silent, new EscrowRule(world, member)));
+    if (chosen != null) {
+      runner.tell(maker -> maker.cast(chosen));
+    }
+    return new ErrandVisit(this, member, layout, runner.start());
+  }
+
+  /**
+   * A member's standby masks hide one ballot in version 1, and three in version 2. One more would
+   * show how they differ. She may vote elsewhere at any time, so she looks herself up before each
+   * post.
+   */
+  private boolean looksUpFirst(byte[] ballot) {
+    return parts.manifest().definition().version() <= 2 && hasStandby(ballot);
+  }
+
+  private ReplyJudge judge(int member, byte @Nullable [] ballot) {
+    return new ReplyJudge(parts, member, ballot);
+  }
+
+  /** A post always ends with a verdict. */
+  private static CompletableFuture<Verdict> sure(CompletableFuture<Optional<Verdict>> verdict) {
+    return linked(verdict, verdict.thenApply(Optional::get));
+  }
+
+  private CompletableFuture<Verdict> post(
+      int member, byte[] ballot, Observer observer, Function<World, Posting> errand) {
+    ReplyJudge judge = new ReplyJudge(parts, member, ballot);
+    var runner = new ErrandRunner<>(judge, null, observer, errand);
+    if (looksUpFirst(ballot)) {
+      // The post has paid for its look-up, as one try.
+      runner.checkBeforeEachPost(() -> lookUp(judge, new Standing(), anyReplica()));
+    }
+    return sure(run(runner));
+  }
+
+  private static CompletableFuture<Optional<Verdict>> lookUp(
+      ReplyJudge judge, Standing standing, int replica) {
+    return run(
+        new ErrandRunner<>(
+            judge,
+            null,
+            Observer.NONE,
+            world -> Posting.lookUp(world, standing, judge.member(), replica)));
+  }
+
+  private static CompletableFuture<Optional<Verdict>> run(ErrandRunner<Posting> runner) {
+    var result = runner.start().result;
+    return linked(
+        result, result.thenApply(end -> end.map(said -> ((Prepared.Refused) said).verdict())));
+  }
+
+  private Verdict compareHeads(int member, Verdict verdict) {
+    if (verdict instanceof Verdict.Receipt
+        && ThreadLocalRandom.current().nextInt(COMPARES_HEADS) == 0) {
+      var worker = parts.network().book().publicPort(anyReplica(), member);
+      Request head = Request.get("/checkpoint");
+      comparison =
+          parts
+              .network()
+              .send(
+                  worker,
+                  tasks == null || tasks.home() == null ? head : head.through(Entrance.MEMBER),
+                  Duration.ofMillis(CastingLimits.GIVE_UP))
+              .thenAcceptAsync(
+                  theirs -> parts.common().forks().saw(parts.policy().verify(theirs.body())),
+                  Thread::startVirtualThread)
+              .handle((_, _) -> true);
+    }
+    return verdict;
+  }
+
+  private boolean hasStandby(byte[] ballot) {
+    try {
+      return !BallotScheme.of(parts.manifest()).decode(ballot).slots().stream()
+          .allMatch(Slot::isFresh);
+    } catch (IllegalArgumentException noBallot) {
+      return false;
+    }
+  }
+
+  /** In a booth each errand is some other member's. */
+  private Standing standing() {
+    return Objects.requireNonNullElseGet(parts.home(), Standing::new);
+  }
+
+  private int replicas() {
+    return parts.manifest().definition().replicas().size();
+  }
+
+  private void checkReplica(int replica) {
+    if (replica < 1 || replica > replicas()) {
+      throw new IllegalArgumentException("replicas are numbered from 1 to " + replicas());
+    }
+  }
+}

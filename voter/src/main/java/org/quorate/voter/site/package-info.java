@@ -1,0 +1,2 @@
+/** The members' web pages as static files. */
+package org.quorate.voter.site;

@@ -1,0 +1,273 @@
+package org.quorate.voter.visit;
+
+import static org.quorate.voter.visit.MemberTimes.ACK;
+import static org.quorate.voter.visit.MemberTimes.FIRST_GAP;
+import static org.quorate.voter.visit.MemberTimes.LOOK_UP;
+import static org.quorate.voter.visit.MemberTimes.RECEIPT;
+import static org.quorate.voter.visit.MemberTimes.SEARCH_GAP;
+import static org.quorate.voter.visit.MemberTimes.STEP;
+import static org.quorate.voter.visit.Try.NEVER;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.quorate.boardclient.addresses.Peer;
+import org.quorate.protocol.lights.LightView;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
+import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Try.Way;
+
+/**
+ * A member's way to the board's verdict on her ballot, or on whether she has one. A certified entry
+ * settles it, whoever brings it. A replica's own word counts once f + 1 have given it, and an
+ * authority's never does.
+ *
+ * <p>She asks one kind of node, and the other kind only once more of the first have failed her than
+ * may fail. A node that holds her post has not failed her, so a slow board draws nobody to the
+ * replicas.
+ */
+public final class PostTask extends Task {
+  /** The slowest uplink that she allows for, in bytes a millisecond: 40 kbit/s. */
+  private static final int SLOWEST_UPLINK = 5;
+
+  /** Replicas have no lights, so a search asks up to so many of one's workers at once. */
+  private static final int WORKERS_AT_ONCE = 16;
+
+  private final Ask.Question question;
+  private final int ballotBytes;
+  private final boolean prefersAuthorities;
+
+  /** The kind of word that each replica has given. It is not asked again. */
+  private final Map<Integer, Class<?>> said = new HashMap<>(0);
+
+  /** The organisations of the preferred kind whose try has ended with no verdict. */
+  private final Set<Integer> failed = new HashSet<>(0);
+
+  private @Nullable Peer sealer;
+  private int unansweredTries;
+  private int turns;
+  private boolean wasLastPreferred;
+
+  private PostTask(
+      Surroundings outside, Kept kept, LightView lights, int ballotBytes, boolean authorities) {
+    super(outside, kept, lights);
+    this.ballotBytes = ballotBytes;
+    question = ballotBytes < 0 ? new Ask.LookUp() : new Ask.Post();
+    prefersAuthorities = authorities;
+    kept.sayClosed.forEach(replica -> said.put(replica, Verdict.Closed.class));
+  }
+
+  /** Posts through authorities: first her sealer, if she has just made the ballot there. */
+  public static PostTask through(
+      Surroundings outside, Kept kept, LightView lights, int ballotBytes, @Nullable Peer sealer) {
+    PostTask task = new PostTask(outside, kept, lights, ballotBytes, true);
+    task.sealer = sealer;
+    return task;
+  }
+
+  /** Posts to replicas, beginning with this one. */
+  public static PostTask direct(
+      Surroundings outside, Kept kept, LightView lights, int ballotBytes, int replica) {
+    kept.replicas.offerFirst(replica);
+    return new PostTask(outside, kept, lights, ballotBytes, false);
+  }
+
+  /** Asks replicas whether she has voted, beginning with this one. */
+  public static PostTask lookUp(Surroundings outside, Kept kept, LightView lights, int replica) {
+    return direct(outside, kept, lights, -1, replica);
+  }
+
+  @Override
+  long update(long now) {
+    if (sealer != null) {
+      kept.carriers.putLast(List.of(sealer.number()));
+      kept.carriers.spend(now, outside::draw);
+      start(new Try(sealer, question, Way.CONNECTED, false));
+      sealer = null;
+      unansweredTries = 1;
+      wasLastPreferred = true;
+    }
+    return NEVER;
+  }
+
+  @Override
+  boolean hasNeed() {
+    return true;
+  }
+
+  @Override
+  boolean keepsWatch() {
+    return true;
+  }
+
+  @Override
+  Rotation rotationOf(Peer node) {
+    return node.isAuthority() ? kept.carriers : kept.replicas;
+  }
+
+  /** Each further node that holds her post makes it likelier that the board is the cause. */
+  @Override
+  long dueAt(Try sent, long now) {
+    if (sent.ackedAt == NEVER) {
+      return sent.sentAt + way(sent.way) + sent.forUpload + (sent.to.isAuthority() ? ACK : LOOK_UP);
+    }
+    long usual = lights.isFresh(now) ? lights.provenBoard(2 * RECEIPT / 3, now) * 3L / 2 : STEP;
+    return sent.ackedAt + usual * (holders() + 1) / 2;
+  }
+
+  @Override
+  void sawLights(long now) {
+    if (isBoardSlow(now)) {
+      outside.delayed(Delay.BOARD_IS_SLOW, -1);
+    }
+  }
+
+  @Override
+  long tryAnother(long now) {
+    long preferredAt = nextTryAt(prefersAuthorities, now);
+    long otherAt = mayTurnToOthers(now) ? nextTryAt(!prefersAuthorities, now) : NEVER;
+    if (now < Math.min(preferredAt, otherAt)) {
+      return Math.min(preferredAt, otherAt);
+    }
+    // Once a replica has given its word, the others' words are the quickest way to a verdict.
+    boolean other = prefersAuthorities && !said.isEmpty();
+    wasLastPreferred = now >= preferredAt && !(now >= otherAt && (wasLastPreferred || other));
+    if (wasLastPreferred == prefersAuthorities) {
+      // Sites fail together. So when her sealer is silent she starts two, unless there is a crowd.
+      boolean isSealerSilent =
+          turns == 0 && unansweredTries == 1 && holders() == 0 && !isCrowded(now);
+      tryAuthority(now);
+      if (isSealerSilent && now >= nextTryAt(true, now)) {
+        tryAuthority(now);
+      }
+    } else {
+      tryReplica(now);
+    }
+    if ((prefersAuthorities ? kept.carriers : kept.replicas).isPastQuick()) {
+      blame(Delay.BOARD_IS_SLOW, now);
+    }
+    return now;
+  }
+
+  private long nextTryAt(boolean authorities, long now) {
+    Rotation rotation = authorities ? kept.carriers : kept.replicas;
+    if (candidates(authorities, now).isEmpty()) {
+      return NEVER;
+    }
+    return holders() > 0 || isCrowded(now) ? rotation.nextTryAt() : rotation.nextTryAt(SEARCH_GAP);
+  }
+
+  private List<Integer> candidates(boolean authorities, long now) {
+    if (!authorities) {
+      return kept.replicas.among(r -> !said.containsKey(r) && !awaitsWordOf(false, r));
+    }
+    return question instanceof Ask.Post
+        ? lights.usable(kept.carriers.among(j -> !awaitsWordOf(true, j)), now)
+        : List.of();
+  }
+
+  /** Silence counts as failure only while nobody holds her post, and no load explains it. */
+  private boolean mayTurnToOthers(long now) {
+    Set<Integer> failing = new HashSet<>(failed);
+    boolean silenceCounts = holders() == 0 && !isLoadProven(now);
+    for (Try one : tries) {
+      boolean lacksBoard = one.ackedAt != NEVER && one.isWrittenOff;
+      if (one.to.isAuthority() == prefersAuthorities && (lacksBoard || silenceCounts)) {
+        failing.add(one.to.number());
+      }
+    }
+    tries.stream()
+        .filter(one -> one.isHeld() && one.to.isAuthority() == prefersAuthorities)
+        .forEach(one -> failing.remove(one.to.number()));
+    return failing.size() >= (prefersAuthorities ? election.enough() : election.faults() + 1);
+  }
+
+  private void tryAuthority(long now) {
+    Peer server = turnToServer(candidates(true, now).getFirst(), kept.carriers, now);
+    leaveEarlierAt(server);
+    kept.carriers.spend(now, outside::draw);
+    start(new Try(server, isSearching() ? new Ask.Hello(false) : question, Way.FIRST, false));
+    turns++;
+    unansweredTries++;
+  }
+
+  private void tryReplica(long now) {
+    Peer first = turnToWorker(candidates(false, now).getFirst());
+    leaveEarlierAt(first);
+    int workers = outside.workers(first.number());
+    for (int i = 0; i < (isSearching() ? Math.min(workers, WORKERS_AT_ONCE) : 1); i++) {
+      Peer worker = Peer.worker(first.number(), (first.index() + i) % workers);
+      start(new Try(worker, isSearching() ? new Ask.LookUp() : question, Way.FIRST, false));
+    }
+    kept.replicas.spend(now, outside::draw);
+    turns++;
+    unansweredTries++;
+  }
+
+  /** A post that an organisation holds runs on until her next try there. */
+  private void leaveEarlierAt(Peer node) {
+    leave(one -> one.to.isAuthority() == node.isAuthority() && one.to.number() == node.number());
+  }
+
+  /**
+   * Whether so many tries in a row have had no answer that more copies would only fill her uplink.
+   * She then makes the least request that a node answers, and posts to the first that does.
+   */
+  private boolean isSearching() {
+    return unansweredTries >= election.enough() && holders() == 0;
+  }
+
+  @Override
+  void take(Try ended, @Nullable Answer answer) {
+    Peer node = ended.to;
+    if (answer != null && !ended.question.equals(question)) {
+      leave(one -> !one.isHeard);
+      start(new Try(node, question, Way.CONNECTED, false)).forUpload = ballotBytes / SLOWEST_UPLINK;
+      return;
+    }
+    boolean isExcused = answer == null && isLoadProven(outside.now());
+    if (node.isAuthority() == prefersAuthorities && !isExcused) {
+      failed.add(node.number());
+    }
+    if (answer instanceof Answer.Busy) {
+      unansweredTries = 0;
+    }
+    if (answer instanceof Answer.Settled(Verdict verdict)) {
+      settle(verdict);
+    } else if (!node.isAuthority() && answer instanceof Answer.Refused(Verdict verdict)) {
+      if (verdict instanceof Verdict.Closed) {
+        kept.sayClosed.add(node.number());
+      }
+      if (isAgreed(node.number(), verdict.getClass())) {
+        settle(verdict);
+      }
+    } else if (answer instanceof Answer.NoBallot && isAgreed(node.number(), answer.getClass())) {
+      end();
+      outside.notVoted();
+    }
+  }
+
+  private boolean isAgreed(int replica, Class<?> word) {
+    if (said.put(replica, word) == null) {
+      kept.replicas.refund();
+    }
+    return said.values().stream().filter(word::equals).count() > election.faults();
+  }
+
+  private long holders() {
+    return tries.stream().filter(Try::isHeld).count();
+  }
+
+  private boolean isLoadProven(long now) {
+    return isCrowded(now) || isBoardSlow(now);
+  }
+
+  private boolean isBoardSlow(long now) {
+    return lights.provenBoard(FIRST_GAP, now) > FIRST_GAP;
+  }
+}

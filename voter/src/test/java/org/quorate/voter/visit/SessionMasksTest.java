@@ -1,0 +1,182 @@
+package org.quorate.voter.visit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.quorate.voter.visit.PlayedNodes.AUTHORITIES;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quorate.voter.member.Answer;
+import org.quorate.voter.member.Ask;
+
+/** Liars want honest shares in escrow: with their own, four would give her answers. */
+@Tag("simulator")
+final class SessionMasksTest {
+  /** Her visit, which begins at sealer 1. */
+  private static final class Play {
+    final PlayedVisit her;
+
+    /** Whether this carrier brings her no good note of that author's. */
+    BiPredicate<Integer, Integer> lacks = (_, _) -> false;
+
+    IntFunction<List<Integer>> names = _ -> List.of();
+    IntPredicate ignoresHer = _ -> false;
+    boolean spoils;
+
+    Play(int seed) {
+      her = new PlayedVisit(seed);
+      her.receiver = this::receive;
+    }
+
+    List<Integer> escrowed() {
+      her.inOrderFrom(1).castAtOnce();
+      her.awaitBy(() -> her.madeAt >= 0, 60_000, "her ballot");
+      return her.escrowed;
+    }
+
+    private void receive(Try request) {
+      if (request.question instanceof Ask.Open open) {
+        deliver(request, j -> !open.without().contains(j));
+      } else if (request.question instanceof Ask.Fetch fetch) {
+        deliver(request, fetch.wanted()::contains);
+      } else {
+        her.nodes.receive(request);
+      }
+    }
+
+    private void deliver(Try request, IntPredicate wanted) {
+      Map<Integer, List<Integer>> reports = new HashMap<>();
+      Set<Integer> unopened = new HashSet<>();
+      for (int j : AUTHORITIES.stream().filter(wanted::test).toList()) {
+        if (!lacks.test(request.to.number(), j)) {
+          reports.put(j, names.apply(j));
+        } else if (spoils) {
+          unopened.add(j);
+        }
+      }
+      if (!ignoresHer.test(request.to.number())) {
+        her.answer(request, new Answer.Masks(reports, Set.of(), unopened, Set.of()));
+      }
+    }
+  }
+
+  private final Play play = new Play(1);
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void liarsWhoConfirmEachOtherPutNoSlotInEscrow(int liars, boolean spoils) {
+    List<Integer> victims = AUTHORITIES.subList(liars, 4);
+    play.lacks = (carrier, j) -> carrier <= liars && victims.contains(j);
+    play.names = author -> author <= liars ? victims : List.of();
+    play.spoils = spoils;
+    assertEquals(List.of(), play.escrowed());
+    assertTrue(play.her.count(Ask.Fetch.class) <= liars);
+  }
+
+  @Test
+  void whateverThreeLiarsDoSheCommitsWithEveryHonestMask() {
+    for (int seed = 0; seed < 2_000; seed++) {
+      SplittableRandom dice = new SplittableRandom(seed);
+      double silence = dice.nextDouble();
+      double withholding = dice.nextDouble();
+      Play one = new Play(seed);
+      one.lacks = (carrier, j) -> Math.min(carrier, j) <= 3 && dice.nextDouble() < withholding;
+      one.names =
+          author ->
+              AUTHORITIES.stream()
+                  .filter(j -> Math.min(author, j) <= 3 && dice.nextBoolean())
+                  .toList();
+      one.ignoresHer = j -> j <= 3 && dice.nextDouble() < silence;
+      one.spoils = dice.nextBoolean();
+      List<Integer> escrowed = one.escrowed();
+      assertTrue(AUTHORITIES.subList(0, 3).containsAll(escrowed), "seed " + seed + ": " + escrowed);
+    }
+  }
+
+  @Test
+  void fourNotesThatNameTheAbsentSpareHerEveryHelper() {
+    play.lacks = (_, j) -> j > 4;
+    play.names = _ -> List.of(5, 6, 7);
+    assertEquals(List.of(5, 6, 7), play.escrowed());
+    assertEquals(0, play.her.count(Ask.Fetch.class));
+  }
+
+  @Test
+  void beforeAnyNoteNamesThemThreeHelpersAreEnough() {
+    play.lacks = (_, j) -> j > 4;
+    play.ignoresHer = j -> j > 4;
+    assertEquals(List.of(5, 6, 7), play.escrowed());
+    assertEquals(3, play.her.count(Ask.Fetch.class));
+  }
+
+  @Test
+  void herOwnLinksSilenceLeavesNoMaskOut() {
+    play.lacks = (carrier, j) -> carrier == 1 && j == 7;
+    play.ignoresHer = j -> j > 1 && play.her.time < 40_000;
+    assertEquals(List.of(), play.escrowed());
+  }
+
+  @Test
+  void withTooFewGoodNotesSheOpensAgainThereWithoutTheFailedOnes() {
+    deliver(Set.of(), Set.of(6, 7), 1, 2, 3);
+    assertOpensAt(1, Set.of(6, 7));
+  }
+
+  @Test
+  void onceFourHaveFailedSheLeavesAndOnlyTheProvenLieFollowsHer() {
+    deliver(Set.of(7), Set.of(4, 5, 6), 1, 2, 3);
+    assertOpensAt(2, Set.of(7));
+  }
+
+  @Test
+  void sheLeavesASealerThatBringsTooFewAndNoneThatFailed() {
+    deliver(Set.of(), Set.of(), 1, 2, 3);
+    assertOpensAt(2, Set.of());
+  }
+
+  @Test
+  void sheLeavesASealerWhoseOwnNoteIsMissing() {
+    deliver(Set.of(), Set.of(), 2, 3, 4, 5, 6, 7);
+    assertOpensAt(2, Set.of());
+  }
+
+  @Test
+  void sheLeavesASealerThatBringsAProvenLiarsNoteAgain() {
+    deliver(Set.of(), Set.of(), 1, 2, 3, 4, 5, 6, 7);
+    play.her.answer(play.her.last(), new Answer.WrongMasks(Set.of(7)));
+    assertOpensAt(1, Set.of(7));
+    deliver(Set.of(), Set.of(), 1, 2, 3, 4, 5, 6, 7);
+    assertOpensAt(2, Set.of(7));
+  }
+
+  private void deliver(Set<Integer> liars, Set<Integer> unopened, int... good) {
+    PlayedVisit her = play.her;
+    if (her.sent.isEmpty()) {
+      her.receiver = _ -> {};
+      her.inOrderFrom(1).castAtOnce();
+      her.pass(100);
+    }
+    Map<Integer, List<Integer>> reports = new HashMap<>();
+    IntStream.of(good).forEach(j -> reports.put(j, List.of()));
+    her.answer(her.last(), new Answer.Masks(reports, liars, unopened, Set.of()));
+  }
+
+  private void assertOpensAt(int sealer, Set<Integer> without) {
+    Try last = play.her.last();
+    assertEquals(sealer, last.to.number());
+    assertEquals(without, assertInstanceOf(Ask.Open.class, last.question).without());
+  }
+}
