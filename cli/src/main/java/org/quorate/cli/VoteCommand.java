@@ -22,11 +22,10 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
 import org.quorate.voter.casting.SiteLights;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Standing;
-import org.quorate.voter.member.Verdict;
 import org.quorate.voter.terminal.BoardNotice;
 import org.quorate.voter.terminal.Dialogue;
 import org.quorate.voter.terminal.TerminalVote;
+import org.quorate.voter.visit.Verdict;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -114,7 +113,7 @@ public final class VoteCommand implements Callable<Integer> {
       Callable<BoardNotice.Deadline> deadline = () -> BoardNotice.deadline(manifest, network);
       VotingClient hers =
           client
-              .atHome(network, ROUND_TRIP, new Standing())
+              .atHome(network, ROUND_TRIP)
               .readingLights(SiteLights.of(LightReader.at(manifest, election.source)));
       IntFunction<Optional<Proven>> inCopy =
           member -> MirroredBallots.find(VotingSite.recordOf(election.source), manifest, member);

@@ -58,7 +58,7 @@ import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /** Capacity is added and moved under a running election, with no other process restarted. */
 @Timeout(180)

@@ -20,7 +20,7 @@ import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /** B681, B965: the officer's command does not close over a member who has pressed Cast. */
 @Timeout(240)

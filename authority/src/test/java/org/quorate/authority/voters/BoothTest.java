@@ -33,8 +33,8 @@ import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer.Delay;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer.Delay;
+import org.quorate.voter.visit.Verdict;
 
 /** Voters in a booth against faulty authorities. */
 class BoothTest extends ClientFixture {

@@ -16,10 +16,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.protocol.definition.Term;
-import org.quorate.voter.member.Verdict;
 import org.quorate.voter.terminal.BoardNotice;
 import org.quorate.voter.terminal.Dialogue;
 import org.quorate.voter.terminal.TerminalVote;
+import org.quorate.voter.visit.Verdict;
 
 /** The terminal that is being checked. */
 class CheckedTerminalTest extends ClientFixture {

@@ -23,9 +23,8 @@ import org.quorate.protocol.masking.Delivery;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Standing;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Verdict;
 
 /** The real client in front of the cluster, whose time passes by itself. */
 abstract class ClientFixture extends ClusterFixture {
@@ -77,10 +76,7 @@ abstract class ClientFixture extends ClusterFixture {
               return lucky.get() ? super.send(to, request, limit) : Cluster.silent();
             }
           };
-      Visit visit =
-          client
-              .atHome(link, roundTrip, new Standing())
-              .arrive(parties.credential(member), observer);
+      Visit visit = client.atHome(link, roundTrip).arrive(parties.credential(member), observer);
       if (lucky.get()) {
         return visit;
       }

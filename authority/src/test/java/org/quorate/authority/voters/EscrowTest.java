@@ -43,8 +43,8 @@ import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.protocol.masking.WrapKey;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Verdict;
 
 /** A member of an election of version 3, among authorities that are slow or lie. */
 class EscrowTest extends ClientFixture {

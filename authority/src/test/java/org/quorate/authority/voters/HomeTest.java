@@ -56,9 +56,9 @@ import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Observer.Delay;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Observer.Delay;
+import org.quorate.voter.visit.Verdict;
 
 /** A member at home: what she sends at which moment, and what she does when her sealer fails. */
 class HomeTest extends ClientFixture {
@@ -74,11 +74,9 @@ class HomeTest extends ClientFixture {
                             ? reply.withHeader(Greeting.HOURS_GAP_HEADER, "120000")
                             : reply);
     Visit askedToWait = arriveAt(1, 1, PATIENT, Observer.NONE);
-    askedToWait.watchHours();
     askedToWait.greeted().join();
     Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
     visit.greeted().join();
-    visit.watchHours();
     eventually("another hello", () -> paths().size() > 2);
     assertEquals(
         List.of("/hello/1/look-up", "/hello/0/look-up", "/hello/0"), paths().subList(0, 3));

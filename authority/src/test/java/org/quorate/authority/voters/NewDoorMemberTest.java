@@ -29,10 +29,9 @@ import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.SiteLights;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Observer.Delay;
-import org.quorate.voter.member.Standing;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Observer.Delay;
+import org.quorate.voter.visit.Verdict;
 
 /** The new member's driver, with real arithmetic, against real servers behind the new door. */
 class NewDoorMemberTest extends ClientFixture {
@@ -89,8 +88,7 @@ class NewDoorMemberTest extends ClientFixture {
   }
 
   private VotingClient home(Duration roundTrip) {
-    VotingClient hers =
-        client.atHome(cluster.from(0), roundTrip, new Standing()).readingLights(PEAK);
+    VotingClient hers = client.atHome(cluster.from(0), roundTrip).readingLights(PEAK);
     hers.preferSealer(1);
     return hers;
   }

@@ -13,7 +13,7 @@ import org.quorate.boardclient.reading.NotCast;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.voter.casting.Prepared;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /** A post that meets the close. There are seven replicas, so f is 2. */
 class NotCastTest extends ClientFixture {

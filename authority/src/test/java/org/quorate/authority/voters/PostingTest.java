@@ -29,7 +29,7 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.tlog.ForkEvidence;
 import org.quorate.tlog.Receipt;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /** The member against faulty replicas. There are seven, so f is 2. */
 class PostingTest extends ClientFixture {

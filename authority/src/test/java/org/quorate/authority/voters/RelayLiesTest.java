@@ -17,8 +17,8 @@ import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.masking.RelayFrame;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Verdict;
 
 /** What a sealer, as her relay, and other authorities' reports cannot make a member do. */
 class RelayLiesTest extends ClientFixture {

@@ -19,10 +19,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quorate.group.Point;
 import org.quorate.protocol.definition.Term;
-import org.quorate.voter.member.Verdict;
 import org.quorate.voter.terminal.CheckLink;
 import org.quorate.voter.terminal.Dialogue;
 import org.quorate.voter.terminal.TerminalChecker;
+import org.quorate.voter.visit.Verdict;
 
 /** The board has closed with no ballot, so a check that gets as far as the board ends with that. */
 class TerminalCheckerTest {

@@ -54,12 +54,12 @@ import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Verdict;
 import org.quorate.voter.terminal.BoardNotice;
 import org.quorate.voter.terminal.Dialogue;
 import org.quorate.voter.terminal.PinnedManifest;
 import org.quorate.voter.terminal.ReceiptCheck;
 import org.quorate.voter.terminal.TerminalVote;
+import org.quorate.voter.visit.Verdict;
 
 class TerminalTest extends ClientFixture {
   private static final String ANSWERS = AnswerText.format(BallotLayout.plain(3), Parties.answers());

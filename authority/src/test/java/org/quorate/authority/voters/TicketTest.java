@@ -11,7 +11,7 @@ import org.quorate.net.Response;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.voter.casting.Visit;
-import org.quorate.voter.member.Observer;
+import org.quorate.voter.visit.Observer;
 
 /** Her ticket is all that shows, after the deadline, that she came in time. */
 class TicketTest extends ClientFixture {

@@ -4,8 +4,8 @@ import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Answer;
+import org.quorate.voter.visit.Verdict;
 
 /** A model of the board: one queue, with a capacity and a latency. It never lies. */
 final class Board {

@@ -9,9 +9,6 @@ final class Connection {
   final Peer peer;
   final Port port;
 
-  /** When her hello reached the server's kernel. */
-  int knockedAt;
-
   /** How often the kernel's full queue has dropped it. */
   int resends;
 
@@ -22,9 +19,6 @@ final class Connection {
   boolean hasSeat = true;
 
   boolean accepted;
-
-  /** Whether she closed it before it was accepted. */
-  boolean abandoned;
 
   /** Whether the server has paid for its handshake. */
   boolean admitted;

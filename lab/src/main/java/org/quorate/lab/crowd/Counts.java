@@ -14,9 +14,8 @@ final class Counts {
     OPENS,
     MASKS,
     FRAMES,
-    BEATS,
+    ACKS,
     FETCHES,
-    COME_BACKS,
     LIGHT_READS,
     DIRECT_ASKS,
     /** Ballots that a server posted for another sealer. */

@@ -12,11 +12,12 @@ import java.util.stream.IntStream;
 import org.quorate.authority.line.DeliveryRule;
 import org.quorate.authority.line.escrow.LingerRule;
 import org.quorate.boardclient.addresses.Peer;
-import org.quorate.voter.member.World;
 
 /** One run: the servers, the board and the members, and the faults that can be done to them. */
 final class Crowd {
-  static final World.Sizes SIZES = new World.Sizes(7, 4, 3, 10, 3);
+  record Sizes(int authorities, int threshold, int maxAbsent, int replicas, int faults) {}
+
+  static final Sizes SIZES = new Sizes(7, 4, 3, 10, 3);
 
   /** The masks that a ballot takes. */
   static final int NEEDED = SIZES.authorities() - SIZES.maxAbsent();
@@ -71,10 +72,6 @@ final class Crowd {
     return setting.variants.contains(variant);
   }
 
-  boolean hasNewDoor() {
-    return has(Variant.NEW_DOOR) || has(Variant.NO_LIGHTS);
-  }
-
   Server server(Peer peer) {
     return servers.get(peer.number() - 1).get(peer.index());
   }
@@ -93,11 +90,6 @@ final class Crowd {
   List<Integer> serverNumbers(int authority) {
     return numbers.computeIfAbsent(
         listed(authority), count -> IntStream.rangeClosed(1, count).boxed().toList());
-  }
-
-  /** The version of the list of addresses. */
-  int book() {
-    return added.size();
   }
 
   AuthorityLie lie(int authority) {
@@ -237,8 +229,6 @@ final class Crowd {
     story.spare = random.nextDouble() < setting.spareShare;
     present += story.spare ? 0 : 1;
     stories.add(story);
-    int member = stories.size() - 1;
-    (hasNewDoor() ? new TaskMember(this, member, story) : new ErrandMember(this, member, story))
-        .arrive();
+    new CrowdPage(this, stories.size() - 1, story).arrive();
   }
 }

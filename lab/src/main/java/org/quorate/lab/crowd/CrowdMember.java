@@ -11,15 +11,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.lab.crowd.Counts.Count;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Answer;
+import org.quorate.voter.visit.Ask;
+import org.quorate.voter.visit.Try;
+import org.quorate.voter.visit.Verdict;
 
-/** One member at home: her device and her connections. A subclass adds the product's rules. */
-abstract sealed class CrowdMember permits ErrandMember, TaskMember {
-  static final boolean[] ANSWERS = {true};
-  static final int RELOAD_EVERY = 20_000;
+/** One member at home: her device and her connections. {@link CrowdPage} runs her rules on it. */
+final class CrowdMember {
   private static final int TEN_MINUTES = 600_000;
 
   /** Milliseconds that her device takes to make a request, and to check an answer. */
@@ -27,15 +25,14 @@ abstract sealed class CrowdMember permits ErrandMember, TaskMember {
 
   final int member;
 
-  final Crowd crowd;
-  final List<Connection> connections = new ArrayList<>(2);
+  private final Crowd crowd;
+  private final List<Connection> connections = new ArrayList<>(2);
   private final List<Integer> dialled = new ArrayList<>(2);
-  final List<CrowdRequest> asks = new ArrayList<>(2);
+  private final List<CrowdRequest> asks = new ArrayList<>(2);
   private final Map<Integer, Server> sessions = new HashMap<>(2);
   private final Map<Integer, Set<Integer>> absentFrom = new HashMap<>(2);
-  final Story story;
+  private final Story story;
   Set<Integer> absent = Set.of();
-  int knownBook;
   private int alarms;
   boolean hasBallot;
 
@@ -66,8 +63,6 @@ abstract sealed class CrowdMember permits ErrandMember, TaskMember {
     this.story = story;
   }
 
-  abstract void arrive();
-
   /** Her credential is not active, so the board neither takes her ballot nor refuses it. */
   boolean isSpare() {
     return story.spare;
@@ -91,12 +86,12 @@ abstract sealed class CrowdMember permits ErrandMember, TaskMember {
         connection,
         () -> {
           connection.up = true;
-          shookHands(connection);
+          if (connections.contains(connection)) {
+            transmit(connection);
+          } else {
+            hangUp(connection);
+          }
         });
-  }
-
-  void shookHands(Connection connection) {
-    transmit(connection);
   }
 
   void landed(HeldCall call, Answer answer, boolean closed) {
@@ -128,7 +123,7 @@ abstract sealed class CrowdMember permits ErrandMember, TaskMember {
 
   void send(CrowdRequest ask) {
     asks.add(ask);
-    crowd.counts.add(Count.FETCHES, ask.question instanceof Ask.Fetch ? 1 : 0);
+    crowd.counts.add(Count.FETCHES, ask.ask instanceof Ask.Fetch ? 1 : 0);
     crowd.counts.add(Count.DIRECT_ASKS, ask.to.isAuthority() ? 0 : 1);
     crowd.time.after(
         DEVICE,
@@ -140,22 +135,16 @@ abstract sealed class CrowdMember permits ErrandMember, TaskMember {
         });
   }
 
-  public void forget(int session) {
+  void forget(int session) {
     sessions.remove(session);
   }
 
-  public void settled(Verdict verdict) {
+  void settled(Verdict verdict) {
     story.doneAt = crowd.now();
     story.receipt = !(verdict instanceof Verdict.Closed);
-    List.copyOf(connections).forEach(this::hangUp);
+    hangUp();
     crowd.left();
   }
-
-  public void notVoted() {
-    throw new IllegalStateException("no errand of hers is a look-up");
-  }
-
-  public void delayed(Observer.Delay delay, int quote) {}
 
   /** Runs it then, in place of any alarm that she has set before. */
   void setAlarm(long time, Runnable wake) {
@@ -177,20 +166,12 @@ abstract sealed class CrowdMember permits ErrandMember, TaskMember {
         Count.HEALTHY_ABSENT_SLOTS, (int) absent.stream().filter(crowd::isHealthy).count());
   }
 
-  public long now() {
+  long now() {
     return crowd.now();
   }
 
-  public int roundTrip() {
+  int roundTrip() {
     return 2 * (crowd.setting.voterDelay + further(0));
-  }
-
-  public long deadline() {
-    return crowd.setting.deadline;
-  }
-
-  public int workers(int replica) {
-    return crowd.setting.workers;
   }
 
   void ifAwaited(HeldCall call, Runnable arrival) {
@@ -236,15 +217,14 @@ abstract sealed class CrowdMember permits ErrandMember, TaskMember {
     if (!asks.remove(ask)) {
       return;
     }
-    knownBook = answer == null || answer.equals(HeldCall.FAILED) ? knownBook : crowd.book();
-    if (ask.question instanceof Ask.Open open && answer instanceof Answer.Masks masks) {
+    if (ask.ask instanceof Ask.Open open && answer instanceof Answer.Masks masks) {
       absentFrom.put(open.session(), missing(masks));
-    } else if (ask.question instanceof Ask.Fetch fetch && answer instanceof Answer.Masks masks) {
+    } else if (ask.ask instanceof Ask.Fetch fetch && answer instanceof Answer.Masks masks) {
       absentFrom.computeIfPresent(
           fetch.session(),
           (_, before) ->
               missing(masks).stream().filter(before::contains).collect(Collectors.toSet()));
-    } else if (ask.question instanceof Ask.Commit commit) {
+    } else if (ask.ask instanceof Ask.Commit commit) {
       absent = absentFrom.getOrDefault(commit.session(), Set.of());
     }
     ask.answered(answer);
@@ -293,14 +273,32 @@ abstract sealed class CrowdMember permits ErrandMember, TaskMember {
     }
   }
 
-  void hangUp(Connection connection) {
+  void cancel(Try request) {
+    asks.removeIf(one -> one.request.equals(request));
+    for (Connection connection : List.copyOf(connections)) {
+      if (connection.awaited != null && connection.awaited.request.request.equals(request)) {
+        if (connection.up) {
+          hangUp(connection);
+        }
+        connection.awaited = null;
+      }
+    }
+  }
+
+  /** Her page closes. */
+  void hangUp() {
+    List.copyOf(connections).forEach(this::hangUp);
+  }
+
+  /** Chromium finishes a handshake that the page has left, and only then closes. */
+  private void hangUp(Connection connection) {
     HeldCall call = connection.awaited;
     connection.awaited = null;
     connections.remove(connection);
     if (call != null) {
       call.unwanted = true;
     }
-    if (call == null || !connection.up || !crowd.has(Variant.NEVER_CANCELS)) {
+    if (connection.up && (call == null || !crowd.has(Variant.NEVER_CANCELS))) {
       crowd.time.after(crowd.setting.voterDelay, () -> connection.port.hangUp(connection));
     }
   }

@@ -47,7 +47,7 @@ final class CrowdSite {
     for (int j = 1; j <= Crowd.SIZES.authorities(); j++) {
       List<@Nullable Light> own = new ArrayList<>();
       for (int i = 0; i < crowd.listed(j); i++) {
-        own.add(((SeatsModel) crowd.server(Peer.server(j, i)).door).light);
+        own.add(crowd.server(Peer.server(j, i)).door.light);
       }
       lights.addAll(LightParts.select(own, part, parts));
     }

@@ -7,23 +7,27 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.lab.crowd.Counts.Count;
-import org.quorate.voter.member.Answer;
+import org.quorate.voter.visit.Answer;
 
 /** A model of a process's public port: its kernel's queue, its sockets and its requests. */
-abstract sealed class Port permits GatedPort, SeatedPort {
+final class Port {
   private static final int MOST_KEPT_FREE = 192;
   private static final int LEAST_BACKLOG = 256;
   private static final int BACKLOG_PER_LOOP = 64;
   private static final int ACCEPT_PAUSE = 5;
+
+  /** Her kernel has tried for 31 s by then. */
+  private static final int MOST_RESENDS = 5;
 
   /** When her kernel first tries again, if the server's has no room. The gaps double. */
   private static final long RESEND = 1_000;
 
   final Processor machine;
   final Processor.Strand loops;
+  final PortLine line;
   long shed;
 
-  final Crowd crowd;
+  private final Crowd crowd;
   private final Consumer<HeldCall> handler;
   final int limit;
   private final Processor.Strand acceptor;
@@ -47,23 +51,7 @@ abstract sealed class Port permits GatedPort, SeatedPort {
     limit = crowd.setting.sockets;
     loops = machine.strand(machine.cores);
     acceptor = machine.strand(1);
-  }
-
-  abstract boolean mayAccept();
-
-  /** It has read her hello. */
-  abstract void accept(Connection connection);
-
-  /** The connection has closed, perhaps before its handshake. */
-  abstract void forget(Connection connection);
-
-  abstract boolean isStillDialled(Connection connection);
-
-  /** The server has taken this request. */
-  void handled(HeldCall call) {}
-
-  boolean isShort() {
-    return open >= limit - 2 * keptFree();
+    line = new PortLine(crowd, this);
   }
 
   private double keptFree() {
@@ -78,7 +66,6 @@ abstract sealed class Port permits GatedPort, SeatedPort {
     }
     all.add(connection);
     if (backlog.size() < Math.max(LEAST_BACKLOG, BACKLOG_PER_LOOP * machine.cores)) {
-      connection.knockedAt = crowd.now();
       backlog.add(connection);
       acceptNext();
     } else {
@@ -88,11 +75,9 @@ abstract sealed class Port permits GatedPort, SeatedPort {
   }
 
   private void knockAgain(Connection connection) {
-    if (!isStillDialled(connection)) {
+    if (connection.resends > MOST_RESENDS) {
       all.remove(connection);
-      if (crowd.hasNewDoor()) {
-        connection.voter.lost(connection, false);
-      }
+      connection.voter.lost(connection, false);
     } else {
       knock(connection);
     }
@@ -103,7 +88,7 @@ abstract sealed class Port permits GatedPort, SeatedPort {
       return;
     }
     accepting = true;
-    if (!mayAccept()) {
+    if (!line.mayAccept()) {
       crowd.time.after(ACCEPT_PAUSE, this::resume);
       return;
     }
@@ -117,7 +102,7 @@ abstract sealed class Port permits GatedPort, SeatedPort {
               () -> {
                 onTheirWay--;
                 connection.accepted = true;
-                accept(connection);
+                line.accept(connection);
               });
           resume();
         });
@@ -153,22 +138,14 @@ abstract sealed class Port permits GatedPort, SeatedPort {
           if (!connection.closedByServer) {
             connection.serving = call;
             handler.accept(call);
-            handled(call);
           }
         });
-  }
-
-  /** She has left a request, and keeps its connection. */
-  void reset(HeldCall call) {
-    loops.run(0, () -> lose(call));
   }
 
   /** She has closed her end. */
   void hangUp(Connection connection) {
     if (connection.accepted) {
       loops.run(0, () -> close(connection));
-    } else {
-      connection.abandoned = true;
     }
   }
 
@@ -193,8 +170,8 @@ abstract sealed class Port permits GatedPort, SeatedPort {
   }
 
   /** Sends her a short message ahead of the answer. */
-  void beat(HeldCall call, Runnable arrival) {
-    crowd.counts.add(Count.BEATS, 1);
+  void ack(HeldCall call, Runnable arrival) {
+    crowd.counts.add(Count.ACKS, 1);
     loops.run(Costs.BEAT, () -> send(() -> call.voter().ifAwaited(call, arrival)));
   }
 
@@ -223,7 +200,7 @@ abstract sealed class Port permits GatedPort, SeatedPort {
     open -= connection.admitted ? 1 : 0;
     all.remove(connection);
     idle.remove(connection);
-    forget(connection);
+    line.forget(connection);
     loops.run(Costs.CLOSE, () -> {});
     lose(connection.serving);
   }

@@ -12,11 +12,11 @@ import org.quorate.authority.line.AwaitedPosts;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.line.Ticket;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
+import org.quorate.voter.visit.Answer;
+import org.quorate.voter.visit.Ask;
 
-/** The new front door: seats, the line before the handshake, and the server's light. */
-final class SeatsModel implements ServerDoor {
+/** The front door: seats, the line before the handshake, and the server's light. */
+final class SeatsModel {
   private static final int IDLE_OVER_TICKS = 20;
   private static final int LINE_AFTER = 250;
   private static final int RENEWED = 500;
@@ -27,7 +27,8 @@ final class SeatsModel implements ServerDoor {
 
   private final Crowd crowd;
   private final Server server;
-  private final SeatedPort port;
+  private final Port port;
+  private final PortLine line;
   private final Calling calling;
   private final AwaitedPosts posts = new AwaitedPosts();
   private final Queue<HeldCall> opens = new ArrayDeque<>();
@@ -41,7 +42,8 @@ final class SeatsModel implements ServerDoor {
   SeatsModel(Crowd crowd, Server server) {
     this.crowd = crowd;
     this.server = server;
-    port = new SeatedPort(crowd, server.machine, server::serve);
+    port = server.port;
+    line = port.line;
     calling = new Calling(server.self.number(), Crowd.SIZES.authorities(), Crowd.SIZES.threshold());
     if (crowd.now() == 0) {
       // The first servers have been running, idle, since before the run.
@@ -50,16 +52,11 @@ final class SeatsModel implements ServerDoor {
     }
   }
 
-  @Override
-  public Port port() {
-    return port;
-  }
-
-  @Override
-  public void arrived(HeldCall call) {
-    if (call.question instanceof Ask.Post) {
+  /** A request has come, and may get its ack. */
+  void arrived(HeldCall call) {
+    if (call.ask instanceof Ask.Post) {
       call.ack(crowd.board.isReached());
-    } else if (call.question instanceof Ask.Open open && !open.ahead()) {
+    } else if (call.ask instanceof Ask.Open open && !open.ahead()) {
       call.ack(!server.links.isCutOff());
     }
     call.hasWaited = call.connection.hasSeat;
@@ -67,9 +64,8 @@ final class SeatsModel implements ServerDoor {
   }
 
   /** Only an open that is not its connection's first request waits for its seat. */
-  @Override
-  public void seat(HeldCall call, Runnable queue) {
-    if (call.question instanceof Ask.Open open && !call.hasWaited) {
+  void seat(HeldCall call, Runnable queue) {
+    if (call.ask instanceof Ask.Open open && !call.hasWaited) {
       Consumer<Runnable> take =
           begun -> {
             begun.run();
@@ -77,26 +73,26 @@ final class SeatsModel implements ServerDoor {
             queue.run();
           };
       call.onLeave =
-          port.join(call.voter(), !open.ahead(), take, () -> call.answer(HeldCall.FAILED));
+          line.join(call.voter(), !open.ahead(), take, () -> call.answer(HeldCall.FAILED));
       return;
     }
-    if (!(call.question instanceof Ask.Fetch)) {
+    if (!(call.ask instanceof Ask.Fetch)) {
       hold(call);
     }
     queue.run();
   }
 
   private void hold(HeldCall call) {
-    port.seats.hold();
+    line.seats.hold();
     call.freeSeat =
         () -> {
           call.freeSeat = () -> {};
-          port.seats.release();
+          line.seats.release();
         };
   }
 
-  @Override
-  public void enter(HeldCall call, Ask.Open open) {
+  /** Her open is authentic. */
+  void enter(HeldCall call, Ask.Open open) {
     Ticket ticket = open.ticket();
     if (Math.min(call.arrival, ticket == null ? call.arrival : ticket.time()) >= admitsBefore) {
       call.answer(new Answer.OutOfHours(false));
@@ -105,105 +101,89 @@ final class SeatsModel implements ServerDoor {
     }
   }
 
-  @Override
-  public int ridersCost(HeldCall call, Ask.Open open) {
+  /** Microseconds for what rides on the answer to that open. */
+  int ridersCost(HeldCall call, Ask.Open open) {
     return (open.ticket() == null ? Costs.TICKET : 0) + (call.request.looksUp() ? Costs.BOARD : 0);
   }
 
-  @Override
-  public int admissible(int most) {
+  int admissible(int most) {
     return Math.min(most, opens.size());
   }
 
-  @Override
-  public List<HeldCall> admit(int most) {
+  List<HeldCall> admit(int most) {
     List<HeldCall> admitted = new ArrayList<>();
     for (int left = admissible(most); left > 0; left--) {
       HeldCall call = opens.remove();
       if (!call.left) {
         call.freeSeat.run();
-        port.seats.hold();
+        line.seats.hold();
         admitted.add(call);
       }
     }
     return admitted;
   }
 
-  @Override
-  public void masked() {
-    port.seats.release();
-    port.seats.served(crowd.now());
+  /** A session that it let in has the masks that a ballot needs. */
+  void masked() {
+    line.seats.release();
+    line.seats.served(crowd.now());
   }
 
-  @Override
-  public void stepped(HeldCall call) {}
-
-  @Override
-  public void posting(int now) {
+  void posting(int now) {
     posts.posting(now);
   }
 
-  @Override
-  public void posted(int since, boolean answered) {
+  void posted(int since, boolean answered) {
     posts.posted(since, answered, crowd.now());
   }
 
-  @Override
-  public boolean isBoardStalled() {
+  boolean isBoardStalled() {
     return posts.isBoardStalled(crowd.now());
   }
 
-  @Override
-  public boolean hasLine() {
-    return port.longestWait() + (opens.isEmpty() ? 0 : crowd.now() - opens.element().cameAt)
+  boolean hasLine() {
+    return line.longestWait() + (opens.isEmpty() ? 0 : crowd.now() - opens.element().cameAt)
         >= LINE_AFTER;
   }
 
-  @Override
-  public boolean looksUpAtHello() {
-    return true;
-  }
-
-  @Override
-  public boolean hangsUpOnReaders() {
+  boolean hangsUpOnReaders() {
     return port.open > port.limit / 4;
   }
 
-  @Override
-  public long turnedAway() {
-    return port.keptWaiting + port.shed + keptAtHome;
+  /** A count that grows whenever it may have kept a member from coming in time. */
+  long turnedAway() {
+    return line.keptWaiting + port.shed + keptAtHome;
   }
 
-  @Override
-  public void admitBefore(long time) {
+  /** From now on it lets in only those who came before this time. */
+  void admitBefore(long time) {
     admitsBefore = time;
   }
 
-  @Override
-  public List<HeldCall> drain() {
+  /** Takes out the opens that await a round. */
+  List<HeldCall> drain() {
     List<HeldCall> all = List.copyOf(opens);
     opens.clear();
     return all;
   }
 
-  @Override
-  public Runnable tell(ServerDoor other) {
+  /** It is answering that server's frame. This gives what runs there when the answer arrives. */
+  Runnable tell(SeatsModel other) {
     Light shown = light;
-    Calling theirs = ((SeatsModel) other).calling;
+    Calling theirs = other.calling;
     int self = server.self.number();
     return shown == null
         ? () -> theirs.hearStarting(self, crowd.now())
         : () -> theirs.hear(self, shown, crowd.now());
   }
 
-  @Override
-  public void tick() {
+  void tick() {
     int now = crowd.now();
     idle += (server.idleShare() - idle) / IDLE_OVER_TICKS;
-    port.seats.setIdle(idle);
-    port.seats.setLatePosts(posts.late(now));
-    int line = port.waitMs();
-    calling.advance(line, line == 0 && !isBusy, now);
+    line.seats.setIdle(idle);
+    line.seats.setLatePosts(posts.late(now));
+    int wait = line.waitMs();
+    calling.advance(wait, wait == 0 && !isBusy, now);
     List<Integer> silent = server.links.silent();
     if (now - signedAt < RENEWED && (light == null || light.silent().equals(silent))) {
       return;
@@ -216,7 +196,7 @@ final class SeatsModel implements ServerDoor {
     if (server.lie() != AuthorityLie.NONE) {
       light = rosy();
     } else if (calling.hasBegun()) {
-      light = light(line, calling.behind(), posts.boardMs(now), silent, line == 0 && !isBusy);
+      light = light(wait, calling.behind(), posts.boardMs(now), silent, wait == 0 && !isBusy);
     }
   }
 

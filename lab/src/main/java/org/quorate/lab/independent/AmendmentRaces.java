@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 import org.quorate.lab.independent.Electorate.Holder;
 import org.quorate.lab.independent.Recording.Amended;
 import org.quorate.protocol.roll.Credential;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /** The registrar replaces, revokes and adds codes while their holders post ballots. */
 final class AmendmentRaces {

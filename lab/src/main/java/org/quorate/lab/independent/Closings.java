@@ -18,7 +18,7 @@ import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.protocol.tally.Opening;
 import org.quorate.tlog.Hash;
 import org.quorate.tlog.TreeHead;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /** Scenarios about when voting ends, and who is there to count. */
 final class Closings {

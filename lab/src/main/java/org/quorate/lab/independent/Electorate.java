@@ -32,8 +32,8 @@ import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * Members who arrive at a steady rate, half at home and half in booths, and use the real client.

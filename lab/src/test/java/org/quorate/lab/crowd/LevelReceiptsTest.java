@@ -70,5 +70,7 @@ final class LevelReceiptsTest {
     for (int second = first; second < 50; second += 5) {
       assertAtLeast(share * best, run.shareOfCapacity(second, second + 5));
     }
+    assertAtLeast(0.95, run.fairlyServed());
+    assertEquals(0, run.count(Count.DIRECT_ASKS));
   }
 }

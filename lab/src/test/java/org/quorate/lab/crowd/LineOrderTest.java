@@ -10,12 +10,10 @@ import org.junit.jupiter.api.Test;
 @Tag("simulator")
 final class LineOrderTest {
   @Test
-  void lettingTheOldestTicketGoFirstWouldHoldQuickReadersFarLonger() {
-
+  void quickReadersKeepTheirPlacesInALineThatLasts() {
     CrowdFigures run = Crowd.run(justShort());
     assertEquals(0, run.lost());
-    CrowdFigures byTicket = Crowd.run(justShort().with(Variant.ORDERS_BY_TICKET));
-    assertAtLeast(1.5 * run.waited("all", 0.99), byTicket.waited("all", 0.99));
+    assertAtLeast(0.99, run.fairlyServed());
   }
 
   /** Slow servers, which have half their speed for six seconds. */

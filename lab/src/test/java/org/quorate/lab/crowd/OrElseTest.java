@@ -148,7 +148,6 @@ final class OrElseTest {
     assertAtMost(45_000 + 60_000, run.lastAnswer());
   }
 
-  /** She makes 73 tries at most, and returns to a server that has sent her away. */
   @ParameterizedTest
   @CsvSource({
     "false, 2500, 150, 73",
@@ -165,7 +164,6 @@ final class OrElseTest {
     }
     CrowdFigures run = Crowd.run(setting);
     assertEquals(0, run.lost());
-    assertEquals(most > 73, run.count(Count.COME_BACKS) > 0);
     assertAtMost(most, run.mostConnectionsInTenMinutes());
   }
 
@@ -192,7 +190,7 @@ final class OrElseTest {
     setting.deadline = 3_000;
     setting.grace = 90_000;
     CrowdFigures run = Crowd.run(setting);
-    assertTrue(run.count(Count.SHED) > 0);
+    assertAtLeast(3_000, run.waited("all", 0.99));
     assertEquals(run.members(), run.receipts());
   }
 
@@ -214,11 +212,9 @@ final class OrElseTest {
     setting.sockets = 1_000;
     CrowdFigures run = Crowd.run(setting);
     assertEquals(0, run.lost());
-    assertTrue(run.count(Count.COME_BACKS) > 0);
     assertAtMost(23_000, run.firstReceiptFrom(20_000));
     assertAtLeast(0.8, run.shareOfCapacity(20, 25));
     assertAtLeast(0.99, run.fairlyServed());
-    // Those who were sent away are back long before the longest absence.
     assertAtMost(30_000, run.waited("all", 0.99));
   }
 

@@ -41,7 +41,6 @@ final class PlantedLoopsTest {
         run -> run.perBallot(Count.DEAD_OPENS) < 0.01);
   }
 
-  /** Both runs accept every connection, as 0.3.0 did. Otherwise strangers never fill the loops. */
   @Test
   void framesThatShareLoopsWithStrangers() {
     Consumer<Crowd> unequal =
@@ -51,7 +50,7 @@ final class PlantedLoopsTest {
         };
     assertFinds(
         Variant.SHARES_LOOPS,
-        () -> Runs.storm(3, 25).at(0, unequal).with(Variant.ACCEPTS_ALL),
+        () -> Runs.storm(3, 25).at(0, unequal),
         PlantedLoopsTest::keepsUpWithEveryMask);
   }
 

@@ -23,7 +23,7 @@ import org.quorate.net.Request;
 import org.quorate.operations.ClusterStatus;
 import org.quorate.operations.StatusProbe;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * One seed's whole election, with real authorities, members' clients and operators' commands. In

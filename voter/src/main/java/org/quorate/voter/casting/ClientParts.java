@@ -1,34 +1,29 @@
 package org.quorate.voter.casting;
 
 import java.time.Instant;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.net.Network;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Policy;
-import org.quorate.voter.member.Standing;
 
 /**
  * What the voters of one client share. None of it can make her go without a mask.
  *
- * @param home the standing of the one member whose client this is, or null in a booth
+ * @param isAtHome whether it is one member's client, and not a booth
  * @param roundTrip what is known of the link, in milliseconds
- * @param silent the authorities that the latest greeting named
  * @param deadline the latest that has been proven
  */
 record ClientParts(
     Common common,
     Directory network,
     Policy policy,
-    @Nullable Standing home,
+    boolean isAtHome,
     int roundTrip,
-    AtomicReference<List<Integer>> silent,
     AtomicReference<Instant> deadline) {
 
   /** What every client in a process shares: arithmetic, and what is gathered for reports. */
@@ -50,21 +45,20 @@ record ClientParts(
             new ClientTotals(),
             ConcurrentHashMap.newKeySet(),
             new AtomicBoolean());
-    return knowingNothing(common, network, manifest.policy(), null, 0);
+    return knowingNothing(common, network, manifest.policy(), false, 0);
   }
 
   /** The same client, with other connections. */
   ClientParts over(Network sockets) {
-    return new ClientParts(
-        common, network.over(sockets), policy, home, roundTrip, silent, deadline);
+    return new ClientParts(common, network.over(sockets), policy, isAtHome, roundTrip, deadline);
   }
 
   ClientParts with(Policy other) {
-    return new ClientParts(common, network, other, home, roundTrip, silent, deadline);
+    return new ClientParts(common, network, other, isAtHome, roundTrip, deadline);
   }
 
-  ClientParts atHome(Network sockets, Standing standing, int knownRoundTrip) {
-    return knowingNothing(common, network.apart(sockets), policy.apart(), standing, knownRoundTrip);
+  ClientParts atHome(Network sockets, int knownRoundTrip) {
+    return knowingNothing(common, network.apart(sockets), policy.apart(), true, knownRoundTrip);
   }
 
   Manifest manifest() {
@@ -76,14 +70,13 @@ record ClientParts(
   }
 
   private static ClientParts knowingNothing(
-      Common common, Directory network, Policy policy, @Nullable Standing home, int roundTrip) {
+      Common common, Directory network, Policy policy, boolean isAtHome, int roundTrip) {
     return new ClientParts(
         common,
         network,
         policy,
-        home,
+        isAtHome,
         roundTrip,
-        new AtomicReference<>(List.of()),
         new AtomicReference<>(common.manifest.definition().closes()));
   }
 }

@@ -13,7 +13,6 @@ final class ClientTotals {
     HELLOS,
     OPENS,
     FETCHES,
-    COME_BACKS,
     DIRECT_POSTS,
     DIRECT_LOOK_UPS,
     CANCELLED,

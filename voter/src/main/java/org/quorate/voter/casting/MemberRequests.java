@@ -29,10 +29,10 @@ import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
 import org.quorate.voter.casting.ClientTotals.Event;
 import org.quorate.voter.casting.SessionSteps.Exchange;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Answer;
+import org.quorate.voter.visit.Ask;
 import org.quorate.voter.visit.Try;
+import org.quorate.voter.visit.Verdict;
 
 /** Makes one task's requests over real connections, and checks their answers. */
 final class MemberRequests {
@@ -97,7 +97,7 @@ final class MemberRequests {
 
   /** It runs {@code sent} when the request leaves, and {@code landed} when its answer is in. */
   CompletableFuture<Reply> make(Try request, Heartbeats hold, Runnable sent, Runnable landed) {
-    var earlier = request.question instanceof Ask.Post ? beforePost.get() : noCheck();
+    var earlier = request.ask instanceof Ask.Post ? beforePost.get() : noCheck();
     if (!earlier.isDone()) {
       hold.onLeave(() -> earlier.cancel(false));
     }
@@ -116,7 +116,7 @@ final class MemberRequests {
 
   private CompletableFuture<Exchange> exchange(Try request) {
     int number = request.to.number();
-    return switch (request.question) {
+    return switch (request.ask) {
       case Ask.Hello _ -> plain(request, Event.HELLOS, Request.get("/hello/" + judge.member()));
       case Ask.Open open ->
           sessions
@@ -178,7 +178,7 @@ final class MemberRequests {
                 plain.headers(),
                 plain.caller())
             : plain;
-    return parts.home() == null
+    return !parts.isAtHome()
         ? wire.withHeader(Request.SHARED, "1")
         : wire.through(request.way == Try.Way.IN_LINE ? Entrance.MEMBER : Entrance.CAST);
   }
@@ -187,7 +187,7 @@ final class MemberRequests {
     if (response.status() != 200) {
       boolean isEarly = response.status() == OpenHeaders.TOO_EARLY;
       boolean isLate = response.status() == 410 && response.type().equals(Response.TEXT);
-      return request.question instanceof Ask.Open && (isEarly || isLate)
+      return request.ask instanceof Ask.Open && (isEarly || isLate)
           ? completedFuture(Reply.of(new Answer.OutOfHours(isEarly)))
           : judged(request, response).thenApply(Reply::of);
     }
@@ -195,7 +195,7 @@ final class MemberRequests {
         request.looksUp
             && Greeting.NO_BALLOT.equals(response.headers().get(Greeting.LOOK_UP_HEADER));
     CompletableFuture<Answer> answer = exchange.read().apply(response.body());
-    if (request.question instanceof Ask.Hello) {
+    if (request.ask instanceof Ask.Hello) {
       return answer.thenCompose(
           greeting ->
               greeting instanceof Answer.Greeted greeted
@@ -214,7 +214,7 @@ final class MemberRequests {
   private CompletableFuture<Optional<Ticket>> ticketOn(Try request, Response response) {
     String value = response.headers().get(OpenHeaders.TICKET);
     try {
-      return value != null && request.question instanceof Ask.Open
+      return value != null && request.ask instanceof Ask.Open
           ? ifHers(OpenHeaders.ticket(parts.manifest().parameters(), value))
           : completedFuture(Optional.empty());
     } catch (IllegalArgumentException malformed) {
@@ -232,7 +232,7 @@ final class MemberRequests {
   }
 
   private CompletableFuture<Answer> judged(Try request, Response response) {
-    return parts.common().curve().judge.run(() -> judge.judge(request.question, response), false);
+    return parts.common().curve().judge.run(() -> judge.judge(request.ask, response), false);
   }
 
   /** Where no replica answers, all may have moved. */

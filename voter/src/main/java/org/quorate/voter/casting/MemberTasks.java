@@ -7,15 +7,15 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer;
 import org.quorate.voter.visit.PostTask;
 import org.quorate.voter.visit.SealTask;
 import org.quorate.voter.visit.Surroundings;
 import org.quorate.voter.visit.Task;
+import org.quorate.voter.visit.Verdict;
 
 /**
- * Starts a client's tasks under the new front door.
+ * Starts a client's tasks.
  *
  * @param home the page of the one member whose client this is, or null in a booth
  */

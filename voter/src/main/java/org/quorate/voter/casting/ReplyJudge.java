@@ -10,12 +10,11 @@ import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
 import org.quorate.protocol.entries.Extension;
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.tlog.Receipt;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Answer;
+import org.quorate.voter.visit.Ask;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * Says what a reply about one member is worth, unless it is a step of her session.
@@ -28,19 +27,18 @@ record ReplyJudge(ClientParts parts, int member, byte @Nullable [] ballot) {
 
   private static final Answer FAILED = new Answer.Failed();
 
-  Answer judge(Ask.Question question, Response reply) {
-    boolean post = question instanceof Ask.Post;
+  Answer judge(Ask ask, Response reply) {
+    boolean post = ask instanceof Ask.Post;
     try {
       return switch (reply.status()) {
         case 200 ->
-            question instanceof Ask.Hello
+            ask instanceof Ask.Hello
                 ? greeted(reply)
                 : new Answer.Settled(
                     logged(
                         ballot != null && post
                             ? new Proven(ballot, reply.body())
                             : Proven.decode(reply.body())));
-        case Beat.COME_BACK -> new Answer.ComeBack(Beat.decode(reply.body()));
         case 409 -> new Answer.Settled(logged(Proven.decode(reply.body())));
         case 403 ->
             reply.type().equals(Response.TEXT)
@@ -50,10 +48,10 @@ record ReplyJudge(ClientParts parts, int member, byte @Nullable [] ballot) {
         case NotCast.STATUS ->
             new Answer.Settled(
                 closed(NotCast.decode(reply.body()).closedWithout(member, parts.policy())));
-        case 404 -> question instanceof Ask.LookUp ? new Answer.NoBallot() : FAILED;
+        case 404 -> ask instanceof Ask.LookUp ? new Answer.NoBallot() : FAILED;
         case 400, 413, 422 ->
             post ? new Answer.Refused(new Verdict.Invalid(printable(reply.text()))) : FAILED;
-        case 421, 429, 503 -> post || question instanceof Ask.LookUp ? new Answer.Busy() : FAILED;
+        case 421, 429, 503 -> post || ask instanceof Ask.LookUp ? new Answer.Busy() : FAILED;
         default -> FAILED;
       };
     } catch (IllegalArgumentException unproven) {
@@ -71,8 +69,7 @@ record ReplyJudge(ClientParts parts, int member, byte @Nullable [] ballot) {
         parts.deadline().set(later);
       }
     }
-    parts.silent().set(greeting.silent());
-    return new Answer.Greeted(greeting.ticket(), greeting.silent(), !reply.retryAfter().isZero());
+    return new Answer.Greeted(greeting.ticket());
   }
 
   private Verdict logged(Proven proven) {

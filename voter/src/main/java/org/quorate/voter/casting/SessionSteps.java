@@ -31,8 +31,8 @@ import org.quorate.protocol.roll.MemberKey;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.voter.casting.ClientTotals.Event;
 import org.quorate.voter.casting.VoterArithmetic.Operation;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
+import org.quorate.voter.visit.Answer;
+import org.quorate.voter.visit.Ask;
 
 /**
  * The cryptography of one session: for each step, the request and the check of its reply. Its keys
@@ -59,7 +59,6 @@ final class SessionSteps {
   private final VoterArithmetic curve;
   private final ClientTotals totals;
   private volatile @Nullable VoterSession session;
-  private volatile @Nullable Exchange opening;
   private volatile boolean ended;
   private volatile boolean ahead;
 
@@ -72,12 +71,7 @@ final class SessionSteps {
     totals = parts.totals();
   }
 
-  /** A member who was told to come back sends the same open again. */
   CompletableFuture<Exchange> open(CompletableFuture<MemberKey> key, int sealer, Ask.Open open) {
-    Exchange again = opening;
-    if (again != null) {
-      return completedFuture(again);
-    }
     totals.count(Event.OPENS);
     ahead = open.ahead();
     List<Integer> wanted =
@@ -99,12 +93,8 @@ final class SessionSteps {
                         new OpenRequest(
                             stamp, new MaskOrder(wanted, unwrap.wrapKey()), open.ticket()))
                     .thenApply(
-                        bytes -> {
-                          Exchange first =
-                              new Exchange(request("/open", bytes), reply -> opened(unwrap, reply));
-                          opening = first;
-                          return first;
-                        }));
+                        bytes ->
+                            new Exchange(request("/open", bytes), reply -> opened(unwrap, reply))));
   }
 
   CompletableFuture<Exchange> fetch(int helper, Ask.Fetch fetch) {
@@ -178,7 +168,6 @@ final class SessionSteps {
   }
 
   private CompletableFuture<Answer> opened(UnwrapKey unwrap, byte[] reply) {
-    opening = null;
     Delivery delivery = delivery(CastingRequest.Step.OPEN, reply);
     return step(curve.takeOpen, delivery.openReply()).thenCompose(_ -> masks(unwrap, delivery));
   }
@@ -208,7 +197,7 @@ final class SessionSteps {
                         blame.forEach(one -> liars.add(one.authority()));
                         totals.add(Event.LIES_CAUGHT, liars.size());
                         reports.keySet().removeAll(liars);
-                        return new Answer.Masks(reports, liars, unopened, Set.of());
+                        return new Answer.Masks(reports, liars, unopened);
                       });
             });
   }

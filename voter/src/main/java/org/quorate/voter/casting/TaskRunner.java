@@ -20,14 +20,13 @@ import org.quorate.protocol.lights.LightParts;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.voter.casting.ClientTotals.Event;
 import org.quorate.voter.casting.SiteLights.Reading;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Carriers;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Answer;
+import org.quorate.voter.visit.Observer;
 import org.quorate.voter.visit.SealTask;
 import org.quorate.voter.visit.Surroundings;
 import org.quorate.voter.visit.Task;
 import org.quorate.voter.visit.Try;
+import org.quorate.voter.visit.Verdict;
 
 /** Runs one task in real time. {@link MemberRequests} has its sockets and its cryptography. */
 final class TaskRunner<T extends Task> implements Surroundings {
@@ -214,8 +213,7 @@ final class TaskRunner<T extends Task> implements Surroundings {
 
   @Override
   public void made(byte[] ballot, Peer sealer) {
-    result.complete(
-        Optional.of(new Prepared.Ballot(ballot, new Carriers(sealer, 0, 0, List.of()))));
+    result.complete(Optional.of(new Prepared.Ballot(ballot, sealer)));
   }
 
   @Override

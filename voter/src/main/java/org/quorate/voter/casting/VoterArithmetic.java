@@ -25,7 +25,7 @@ import org.quorate.protocol.masking.Voter.In;
 import org.quorate.protocol.masking.VoterSession;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.MemberKey;
-import org.quorate.voter.member.Answer;
+import org.quorate.voter.visit.Answer;
 
 /** The voters' curve arithmetic, batched across all who are at the same step. */
 final class VoterArithmetic implements AutoCloseable {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -14,7 +13,6 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
-import org.quorate.base.NewDoor;
 import org.quorate.boardclient.reading.BoardQuery;
 import org.quorate.group.Entropy;
 import org.quorate.net.Entrance;
@@ -28,13 +26,8 @@ import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.tlog.ForkEvidence;
-import org.quorate.voter.member.CheckingMaker;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Posting;
-import org.quorate.voter.member.Standing;
-import org.quorate.voter.member.Verdict;
-import org.quorate.voter.member.World;
-import org.quorate.voter.member.escrow.EscrowRule;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * The members' side of an election, for one member or for thousands at once.
@@ -48,9 +41,7 @@ public final class VotingClient implements AutoCloseable {
   private static final int COMPARES_HEADS = 32;
 
   private final ClientParts parts;
-
-  /** Null under the old front door. */
-  private final @Nullable MemberTasks tasks;
+  private final MemberTasks tasks;
 
   private volatile CompletableFuture<?> comparison = completedFuture(true);
 
@@ -82,32 +73,28 @@ public final class VotingClient implements AutoCloseable {
     this(
         ClientParts.ofBooth(
             manifest, network, new VoterArithmetic(manifest, threads, choices, voter)),
-        NewDoor.isOn() ? new MemberTasks(SiteLights.NONE, null) : null);
+        new MemberTasks(SiteLights.NONE, null));
   }
 
-  private VotingClient(ClientParts parts, @Nullable MemberTasks tasks) {
+  private VotingClient(ClientParts parts, MemberTasks tasks) {
     this.parts = parts;
     this.tasks = tasks;
   }
 
   /** This same client, whose voters read lights there. */
   public VotingClient readingLights(SiteLights site) {
-    return new VotingClient(parts, tasks == null ? null : new MemberTasks(site, tasks.home()));
+    return new VotingClient(parts, new MemberTasks(site, tasks.home()));
   }
 
   /** This client at home after a reload: it has new connections, and only what a page keeps. */
   public VotingClient reloaded(Network own) {
-    ClientParts anew = parts.atHome(own, standing(), parts.roundTrip());
-    return new VotingClient(anew, tasks == null ? null : tasks.reloaded(anew));
+    ClientParts anew = parts.atHome(own, parts.roundTrip());
+    return new VotingClient(anew, tasks.reloaded(anew));
   }
 
-  /**
-   * For a drill that crowds some sealers under the new door: this client at home tries it first.
-   */
+  /** For a drill that crowds some sealers: this client at home tries it first. */
   public void preferSealer(int authority) {
-    if (tasks != null) {
-      tasks.preferSealer(authority);
-    }
+    tasks.preferSealer(authority);
   }
 
   /** This same client, with its voters' requests going through other connections. */
@@ -120,9 +107,9 @@ public final class VotingClient implements AutoCloseable {
     return new VotingClient(parts.with(other.parts.policy()), tasks);
   }
 
-  /** As {@link #atHome(Network, Duration, Standing)}, for her first visit, on a quick link. */
+  /** As {@link #atHome(Network, Duration)}, on a quick link. */
   public VotingClient atHome(Network own) {
-    return atHome(own, Duration.ZERO, new Standing());
+    return atHome(own, Duration.ZERO);
   }
 
   /**
@@ -130,14 +117,13 @@ public final class VotingClient implements AutoCloseable {
    * to make, and shares only this client's arithmetic and totals.
    *
    * @param roundTrip what she knows of her link beforehand
-   * @param standing what she has kept from before a reload
    */
-  public VotingClient atHome(Network own, Duration roundTrip, Standing standing) {
-    ClientParts hers = parts.atHome(own, standing, (int) roundTrip.toMillis());
-    return new VotingClient(hers, tasks == null ? null : tasks.atHome(hers));
+  public VotingClient atHome(Network own, Duration roundTrip) {
+    ClientParts hers = parts.atHome(own, (int) roundTrip.toMillis());
+    return new VotingClient(hers, tasks.atHome(hers));
   }
 
-  /** A member arrives, and finds a sealer while she reads. */
+  /** A member arrives, and begins to read. */
   public Visit arrive(Credential credential, Observer observer) {
     return arrive(credential, observer, null);
   }
@@ -166,44 +152,29 @@ public final class VotingClient implements AutoCloseable {
   public CompletableFuture<Verdict> post(int member, Prepared made, Observer observer) {
     return switch (made) {
       case Prepared.Refused(Verdict verdict) -> completedFuture(verdict);
-      case Prepared.Ballot(byte[] ballot, var carriers) -> {
+      case Prepared.Ballot(byte[] ballot, var sealer) -> {
         CompletableFuture<Verdict> verdict =
-            tasks != null
-                ? sure(
-                    tasks.post(
-                        judge(member, ballot), looksUpFirst(ballot), observer, carriers.sealer()))
-                : post(
-                    member,
-                    ballot,
-                    observer,
-                    world -> Posting.through(world, standing(), member, carriers));
+            sure(tasks.post(judge(member, ballot), looksUpFirst(ballot), observer, sealer));
         yield linked(verdict, verdict.thenApply(known -> compareHeads(member, known)));
       }
     };
   }
 
-  /** Posts a ballot that was saved before. Under the new door, replicas are her last resort. */
+  /** Posts a ballot that was saved before. Replicas are her last resort. */
   public CompletableFuture<Verdict> postSaved(int member, byte[] ballot) {
-    return tasks == null
-        ? post(member, ballot, anyReplica())
-        : sure(tasks.post(judge(member, ballot), looksUpFirst(ballot), Observer.NONE, null));
+    return sure(tasks.post(judge(member, ballot), looksUpFirst(ballot), Observer.NONE, null));
   }
 
   /** Posts these bytes, which may be anything, to replicas, beginning with this one. */
   public CompletableFuture<Verdict> post(int member, byte[] ballot, int replica) {
     checkReplica(replica);
-    if (tasks != null) {
-      return sure(tasks.postTo(judge(member, ballot), looksUpFirst(ballot), replica));
-    }
-    return post(
-        member, ballot, Observer.NONE, world -> Posting.direct(world, standing(), member, replica));
+    return sure(tasks.postTo(judge(member, ballot), looksUpFirst(ballot), replica));
   }
 
   /** Already voted, revoked or closed; empty when f + 1 replicas are open and have no ballot. */
   public CompletableFuture<Optional<Verdict>> lookUp(int member, int replica) {
     checkReplica(replica);
-    ReplyJudge judge = judge(member, null);
-    return tasks == null ? lookUp(judge, standing(), replica) : tasks.lookUp(judge, replica);
+    return tasks.lookUp(judge(member, null), replica);
   }
 
   /** Completes when the authorities have said where the replicas are, or have had their time. */
@@ -260,7 +231,7 @@ public final class VotingClient implements AutoCloseable {
     return derived;
   }
 
-  /** One errand after another. Cancelling the result stops whichever is running. */
+  /** One task after another. Cancelling the result stops whichever is running. */
   static <T, U> CompletableFuture<U> thenCompose(
       CompletableFuture<T> first, Function<T, CompletableFuture<U>> next) {
     CompletableFuture<Boolean> over = new CompletableFuture<>();
@@ -281,28 +252,10 @@ public final class VotingClient implements AutoCloseable {
       @Nullable Ticket earlier,
       boolean @Nullable [] cast) {
     int member = credential.member();
-    List<Integer> silent = Objects.requireNonNull(parts.silent().get());
     var layout = parts.manifest().parameters().shape(member).layout();
     boolean[] chosen = cast == null ? null : layout.check(cast.clone());
-    if (tasks != null) {
-      return new TaskVisit(
-          this, member, layout, tasks.seal(parts, credential, observer, earlier, chosen));
-    }
-    Standing standing = standing();
-    if (earlier != null) {
-      var _ = standing.offer(earlier);
-    }
-    ErrandRunner<CheckingMaker> runner =
-        new ErrandRunner<>(
-            new ReplyJudge(parts, member, null),
-            credential,
-            observer,
-            world ->
-                new CheckingMaker(world, standing, member, silent, new EscrowRule(world, member)));
-    if (chosen != null) {
-      runner.tell(maker -> maker.cast(chosen));
-    }
-    return new ErrandVisit(this, member, layout, runner.start());
+    return new Visit(
+        this, member, layout, tasks.seal(parts, credential, observer, earlier, chosen));
   }
 
   /**
@@ -323,33 +276,6 @@ public final class VotingClient implements AutoCloseable {
     return linked(verdict, verdict.thenApply(Optional::get));
   }
 
-  private CompletableFuture<Verdict> post(
-      int member, byte[] ballot, Observer observer, Function<World, Posting> errand) {
-    ReplyJudge judge = new ReplyJudge(parts, member, ballot);
-    var runner = new ErrandRunner<>(judge, null, observer, errand);
-    if (looksUpFirst(ballot)) {
-      // The post has paid for its look-up, as one try.
-      runner.checkBeforeEachPost(() -> lookUp(judge, new Standing(), anyReplica()));
-    }
-    return sure(run(runner));
-  }
-
-  private static CompletableFuture<Optional<Verdict>> lookUp(
-      ReplyJudge judge, Standing standing, int replica) {
-    return run(
-        new ErrandRunner<>(
-            judge,
-            null,
-            Observer.NONE,
-            world -> Posting.lookUp(world, standing, judge.member(), replica)));
-  }
-
-  private static CompletableFuture<Optional<Verdict>> run(ErrandRunner<Posting> runner) {
-    var result = runner.start().result;
-    return linked(
-        result, result.thenApply(end -> end.map(said -> ((Prepared.Refused) said).verdict())));
-  }
-
   private Verdict compareHeads(int member, Verdict verdict) {
     if (verdict instanceof Verdict.Receipt
         && ThreadLocalRandom.current().nextInt(COMPARES_HEADS) == 0) {
@@ -360,7 +286,7 @@ public final class VotingClient implements AutoCloseable {
               .network()
               .send(
                   worker,
-                  tasks == null || tasks.home() == null ? head : head.through(Entrance.MEMBER),
+                  parts.isAtHome() ? head.through(Entrance.MEMBER) : head,
                   Duration.ofMillis(CastingLimits.GIVE_UP))
               .thenAcceptAsync(
                   theirs -> parts.common().forks().saw(parts.policy().verify(theirs.body())),
@@ -377,11 +303,6 @@ public final class VotingClient implements AutoCloseable {
     } catch (IllegalArgumentException noBallot) {
       return false;
     }
-  }
-
-  /** In a booth each errand is some other member's. */
-  private Standing standing() {
-    return Objects.requireNonNullElseGet(parts.home(), Standing::new);
   }
 
   private int replicas() {

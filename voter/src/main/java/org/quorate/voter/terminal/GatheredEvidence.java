@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.boardclient.reading.Proven;
 import org.quorate.tlog.Policy;
-import org.quorate.voter.member.Verdict;
 import org.quorate.voter.terminal.Evidence.Fact;
 import org.quorate.voter.terminal.Evidence.Source;
 import org.quorate.voter.terminal.Evidence.Whose;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * The evidence of one run, which only grows. Any thread adds to it, and the dialogue's thread waits

@@ -17,9 +17,9 @@ import org.quorate.protocol.escrow.DeviceMark;
 import org.quorate.protocol.escrow.EscrowBallot;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.roll.DisclosureKey;
-import org.quorate.voter.member.Verdict;
 import org.quorate.voter.terminal.CheckLink.Disclosure;
 import org.quorate.voter.terminal.CheckLink.Mark;
+import org.quorate.voter.visit.Verdict;
 
 /** The second device of "Check this device", at a terminal. */
 public final class TerminalChecker {

@@ -32,7 +32,6 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Wording;
 import org.quorate.protocol.encoding.Entry;
 import org.quorate.protocol.encoding.Label;
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
@@ -43,13 +42,14 @@ import org.quorate.tlog.ForkEvidence;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Observer.Delay;
-import org.quorate.voter.member.Verdict;
 import org.quorate.voter.terminal.Evidence.Fact;
 import org.quorate.voter.terminal.Evidence.Source;
 import org.quorate.voter.terminal.Evidence.Whose;
 import org.quorate.voter.terminal.Told.Kind;
+import org.quorate.voter.visit.MemberTimes;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Observer.Delay;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * One member's vote at a terminal. Her finished ballot is synced to her own locked folder before it
@@ -478,7 +478,7 @@ public final class TerminalVote {
     dialogue.say("Voting has closed. Asking the board whether this code has voted.");
     for (lookUp(member); !evidence.endsVisit(); lookUp(member)) {
       // Those that answered have not reached the close yet.
-      Thread.sleep(CastingLimits.FIRST_CONNECTION_GAP);
+      Thread.sleep(MemberTimes.FIRST_GAP);
     }
   }
 
@@ -548,7 +548,7 @@ public final class TerminalVote {
               "The authorities say that it is too late to begin. Still trying, until the board"
                   + " shows that voting has closed.";
           case IN_LINE ->
-              quote == Beat.NOT_MOVING
+              quote == Observer.NO_QUOTE
                   ? "You are in a line."
                   : "You are in a line. The wait is about %d s.".formatted(quote / 1000 + 1);
           case BOARD_IS_SLOW -> "The board is slow to answer. Still waiting.";

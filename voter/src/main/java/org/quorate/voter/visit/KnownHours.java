@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.Set;
 import org.quorate.protocol.lights.LightView;
 import org.quorate.protocol.line.Ticket;
-import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.visit.Observer.Delay;
 
 /**
  * What a member knows of the opening and the deadline. She is told that she is early or late only
@@ -64,7 +64,8 @@ final class KnownHours {
     Set<Integer> saying = early ? sayEarly : sayLate;
     boolean isNew = saying.add(authority);
     if (isAgreed(saying)) {
-      outside.delayed(early ? Delay.AUTHORITIES_SAY_EARLY : Delay.AUTHORITIES_SAY_CLOSED, -1);
+      outside.delayed(
+          early ? Delay.AUTHORITIES_SAY_EARLY : Delay.AUTHORITIES_SAY_CLOSED, Observer.NO_QUOTE);
     }
     return isNew;
   }

@@ -16,10 +16,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.lights.LightView;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Observer.Delay;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.Try.Way;
 
 /**
@@ -38,7 +35,7 @@ public final class PostTask extends Task {
   /** Replicas have no lights, so a search asks up to so many of one's workers at once. */
   private static final int WORKERS_AT_ONCE = 16;
 
-  private final Ask.Question question;
+  private final Ask ask;
   private final int ballotBytes;
   private final boolean prefersAuthorities;
 
@@ -57,7 +54,7 @@ public final class PostTask extends Task {
       Surroundings outside, Kept kept, LightView lights, int ballotBytes, boolean authorities) {
     super(outside, kept, lights);
     this.ballotBytes = ballotBytes;
-    question = ballotBytes < 0 ? new Ask.LookUp() : new Ask.Post();
+    ask = ballotBytes < 0 ? new Ask.LookUp() : new Ask.Post();
     prefersAuthorities = authorities;
     kept.sayClosed.forEach(replica -> said.put(replica, Verdict.Closed.class));
   }
@@ -87,7 +84,7 @@ public final class PostTask extends Task {
     if (sealer != null) {
       kept.carriers.putLast(List.of(sealer.number()));
       kept.carriers.spend(now, outside::draw);
-      start(new Try(sealer, question, Way.CONNECTED, false));
+      start(new Try(sealer, ask, Way.CONNECTED, false));
       sealer = null;
       unansweredTries = 1;
       wasLastPreferred = true;
@@ -123,7 +120,7 @@ public final class PostTask extends Task {
   @Override
   void sawLights(long now) {
     if (isBoardSlow(now)) {
-      outside.delayed(Delay.BOARD_IS_SLOW, -1);
+      outside.delayed(Delay.BOARD_IS_SLOW, Observer.NO_QUOTE);
     }
   }
 
@@ -166,7 +163,7 @@ public final class PostTask extends Task {
     if (!authorities) {
       return kept.replicas.among(r -> !said.containsKey(r) && !awaitsWordOf(false, r));
     }
-    return question instanceof Ask.Post
+    return ask instanceof Ask.Post
         ? lights.usable(kept.carriers.among(j -> !awaitsWordOf(true, j)), now)
         : List.of();
   }
@@ -191,7 +188,7 @@ public final class PostTask extends Task {
     Peer server = turnToServer(candidates(true, now).getFirst(), kept.carriers, now);
     leaveEarlierAt(server);
     kept.carriers.spend(now, outside::draw);
-    start(new Try(server, isSearching() ? new Ask.Hello(false) : question, Way.FIRST, false));
+    start(new Try(server, isSearching() ? new Ask.Hello(false) : ask, Way.FIRST, false));
     turns++;
     unansweredTries++;
   }
@@ -202,7 +199,7 @@ public final class PostTask extends Task {
     int workers = outside.workers(first.number());
     for (int i = 0; i < (isSearching() ? Math.min(workers, WORKERS_AT_ONCE) : 1); i++) {
       Peer worker = Peer.worker(first.number(), (first.index() + i) % workers);
-      start(new Try(worker, isSearching() ? new Ask.LookUp() : question, Way.FIRST, false));
+      start(new Try(worker, isSearching() ? new Ask.LookUp() : ask, Way.FIRST, false));
     }
     kept.replicas.spend(now, outside::draw);
     turns++;
@@ -225,9 +222,9 @@ public final class PostTask extends Task {
   @Override
   void take(Try ended, @Nullable Answer answer) {
     Peer node = ended.to;
-    if (answer != null && !ended.question.equals(question)) {
+    if (answer != null && !ended.ask.equals(ask)) {
       leave(one -> !one.isHeard);
-      start(new Try(node, question, Way.CONNECTED, false)).forUpload = ballotBytes / SLOWEST_UPLINK;
+      start(new Try(node, ask, Way.CONNECTED, false)).forUpload = ballotBytes / SLOWEST_UPLINK;
       return;
     }
     boolean isExcused = answer == null && isLoadProven(outside.now());

@@ -17,10 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.lights.LightView;
 import org.quorate.protocol.line.Ticket;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Observer.Delay;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.Try.Way;
 
 /**
@@ -204,7 +201,7 @@ public final class SealTask extends Task {
       return sent.ackedAt + STEP;
     }
     long allowed =
-        switch (sent.question) {
+        switch (sent.ask) {
           case Ask.Open open when !open.ahead() -> way(sent.way) + ACK;
           case Ask.Hello _, Ask.LookUp _ -> way(sent.way) + LOOK_UP;
           case Ask.Open _ when !sent.isHeard && lights.isFresh(now) -> way(sent.way) + LOOK_UP;
@@ -348,12 +345,12 @@ public final class SealTask extends Task {
           isNewWord = hours.refusedBy(from, early);
       case Answer.Unrecognised _ when ended.to.isAuthority() -> {
         if (sayUnrecognised.add(from) && sayUnrecognised.size() >= election.threshold()) {
-          outside.delayed(Delay.CODE_NOT_RECOGNISED, -1);
+          outside.delayed(Delay.CODE_NOT_RECOGNISED, Observer.NO_QUOTE);
         }
       }
       case null, default -> {}
     }
-    if (!(ended.question instanceof Ask.Hello || ended.question instanceof Ask.LookUp)) {
+    if (!(ended.ask instanceof Ask.Hello || ended.ask instanceof Ask.LookUp)) {
       isNewWord |= sessions.take(ended, answer);
     }
     if (isNewWord) {

@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import org.quorate.voter.member.Answer;
 
 /**
  * The masks that her sessions at one sealer lack. Even one escrow slot could one day give her

@@ -12,8 +12,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Peer;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
 import org.quorate.voter.visit.SealSession.Stage;
 import org.quorate.voter.visit.Try.Way;
 
@@ -132,10 +130,10 @@ final class Sessions {
     ask(session, helper, new Ask.Fetch(session.number, session.masks.needed()), Way.FIRST);
   }
 
-  private void ask(SealSession session, Peer to, Ask.Question question, Way way) {
+  private void ask(SealSession session, Peer to, Ask ask, Way way) {
     task.leave(one -> one.equals(session.request));
-    boolean looksUp = question instanceof Ask.Open && !isCast && !task.isChecked();
-    Try request = new Try(to, question, way, looksUp);
+    boolean looksUp = ask instanceof Ask.Open && !isCast && !task.isChecked();
+    Try request = new Try(to, ask, way, looksUp);
     request.isHeard = way == Way.CONNECTED;
     session.request = request;
     task.start(request);
@@ -144,7 +142,7 @@ final class Sessions {
   /** Takes a session's answer, or null. It says whether she has collected a word that she needs. */
   boolean take(Try ended, @Nullable Answer answer) {
     SealSession session = find(one -> ended.equals(one.request)).orElseThrow();
-    if (ended.question instanceof Ask.Fetch fetch) {
+    if (ended.ask instanceof Ask.Fetch fetch) {
       // A helper's failure costs her only that helper.
       if (answer instanceof Answer.Masks masks) {
         session.masks.take(ended.to.number(), fetch.wanted(), masks);
@@ -153,7 +151,7 @@ final class Sessions {
       return answer instanceof Answer.Masks;
     }
     switch (answer) {
-      case Answer.Masks masks when ended.question instanceof Ask.Open open -> {
+      case Answer.Masks masks when ended.ask instanceof Ask.Open open -> {
         switch (session.masks.opened(open.without(), masks)) {
           case GO_ON -> haveMasks(session);
           case OPEN_AGAIN -> open(session, Way.CONNECTED);

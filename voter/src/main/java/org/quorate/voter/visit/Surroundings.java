@@ -2,8 +2,6 @@ package org.quorate.voter.visit;
 
 import java.util.List;
 import org.quorate.boardclient.addresses.Peer;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Verdict;
 
 /** All that a {@link Task} needs from outside. No method blocks, or calls the task back. */
 public interface Surroundings extends Observer {

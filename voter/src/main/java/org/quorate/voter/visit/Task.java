@@ -17,9 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.lights.LightFile;
 import org.quorate.protocol.lights.LightView;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Observer.Delay;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer.Delay;
 
 /**
  * Something that a member needs from any one of several nodes. It has one rule for trying another:
@@ -333,6 +331,6 @@ public abstract sealed class Task permits SealTask, PostTask {
    */
   final void blame(Delay cause, long now) {
     boolean isCutOff = isSiteLost && now - heardAt > UNHEARD_LIFE;
-    outside.delayed(isCutOff ? Delay.NO_CONNECTION : cause, -1);
+    outside.delayed(isCutOff ? Delay.NO_CONNECTION : cause, Observer.NO_QUOTE);
   }
 }

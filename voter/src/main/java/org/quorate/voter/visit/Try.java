@@ -1,7 +1,6 @@
 package org.quorate.voter.visit;
 
 import org.quorate.boardclient.addresses.Peer;
-import org.quorate.voter.member.Ask;
 
 /** One request of a member, and what she has heard of it so far. */
 public final class Try {
@@ -18,7 +17,7 @@ public final class Try {
   }
 
   public final Peer to;
-  public final Ask.Question question;
+  public final Ask ask;
   public final Way way;
 
   /** Whether the server is also to ask the board if she has voted. */
@@ -44,9 +43,9 @@ public final class Try {
   /** What she allows on top for load, in ms. */
   int forLoad;
 
-  Try(Peer to, Ask.Question question, Way way, boolean looksUp) {
+  Try(Peer to, Ask ask, Way way, boolean looksUp) {
     this.to = to;
-    this.question = question;
+    this.ask = ask;
     this.way = way;
     this.looksUp = looksUp;
   }
@@ -58,7 +57,7 @@ public final class Try {
 
   /** A post that a node has acked has no end: the posts that wait are how it sees a stall. */
   long endsAt() {
-    return sentAt == NEVER || hasLanded || (ackedAt != NEVER && question instanceof Ask.Post)
+    return sentAt == NEVER || hasLanded || (ackedAt != NEVER && ask instanceof Ask.Post)
         ? NEVER
         : sentAt + (isHeard ? MemberTimes.HEARD_LIFE : MemberTimes.UNHEARD_LIFE);
   }

@@ -22,8 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.testing.Outage;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.boardclient.health.UnfinishedStatus;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.PlayedSite.Serves;
 
 /** Outages, restarts and starved machines, on her way to a ballot. */
@@ -205,7 +204,7 @@ final class FailingNodesTest {
   void herFirstHonestSessionIsSealedHoweverManyLiarsCameBefore(int liars) {
     her.receiver =
         request -> {
-          if (request.question instanceof Ask.Open) {
+          if (request.ask instanceof Ask.Open) {
             her.nodes.receive(request);
           } else if (request.to.number() > liars) {
             her.after(40_000, () -> her.nodes.receive(request));
@@ -220,14 +219,14 @@ final class FailingNodesTest {
   void noSlowSessionOutlivesAChangeOfAnswers() {
     her.receiver =
         request -> {
-          if (request.question instanceof Ask.Open) {
+          if (request.ask instanceof Ask.Open) {
             her.nodes.receive(request);
           }
         };
     her.arrive();
     her.review(YES);
     her.pass(20_000);
-    List<Try> steps = her.open.stream().filter(it -> it.question instanceof Ask.Commit).toList();
+    List<Try> steps = her.open.stream().filter(it -> it.ask instanceof Ask.Commit).toList();
     assertTrue(steps.size() > 2, steps.size() + " sessions");
     her.cast(NO);
     assertTrue(Collections.disjoint(steps, her.open));

@@ -19,8 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.PlayedSite.Claim;
 import org.quorate.voter.visit.PlayedSite.Serves;
 

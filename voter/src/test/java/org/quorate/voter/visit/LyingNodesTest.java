@@ -13,8 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.PlayedSite.Claim;
 import org.quorate.voter.visit.PlayedSite.Serves;
 

@@ -11,7 +11,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.boardclient.addresses.Peer;
-import org.quorate.voter.member.Ask;
 
 /** In a device check, a second mark before the first is opened or cast would fail her device. */
 @Tag("simulator")
@@ -31,10 +30,10 @@ final class MarkedSessionsTest {
     Try respond =
         her.sent.stream()
             .map(PlayedVisit.Sent::request)
-            .filter(it -> it.question instanceof Ask.Respond)
+            .filter(it -> it.ask instanceof Ask.Respond)
             .toList()
             .getLast();
-    assertEquals(new Ask.Respond(her.marks.getLast(), false), respond.question);
+    assertEquals(new Ask.Respond(her.marks.getLast(), false), respond.ask);
     assertEquals(respond.to, her.sealer);
   }
 
@@ -89,6 +88,6 @@ final class MarkedSessionsTest {
     her.review(YES);
     her.cast(YES);
     her.finishBy(61_000, "her receipt");
-    assertEquals(0, her.count(it -> it.question.equals(new Ask.Respond(1, false))));
+    assertEquals(0, her.count(it -> it.ask.equals(new Ask.Respond(1, false))));
   }
 }

@@ -18,8 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.boardclient.addresses.Peer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Observer.Delay;
+import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.PlayedSite.Serves;
 
 /** What a member sends, and is told, when no node fails. */
@@ -203,6 +202,6 @@ final class PlainVisitTest {
   }
 
   private List<String> kinds() {
-    return her.sent.stream().map(it -> it.request().question.getClass().getSimpleName()).toList();
+    return her.sent.stream().map(it -> it.request().ask.getClass().getSimpleName()).toList();
   }
 }

@@ -16,9 +16,6 @@ import java.util.function.LongToIntFunction;
 import java.util.stream.IntStream;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.line.Ticket;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Verdict;
 
 /**
  * Seven authorities and ten replicas, which answer as the new front door does. Times are from 0.
@@ -129,7 +126,7 @@ final class PlayedNodes {
 
   private void sayFalseWords(Try request) {
     Answer word =
-        switch (request.question) {
+        switch (request.ask) {
           case Ask.Hello _ -> greeting(request, deadline + 1);
           case Ask.Open _ ->
               dice.nextBoolean()
@@ -144,15 +141,15 @@ final class PlayedNodes {
 
   private void dawdle(Try request) {
     ack(request, true);
-    if (!(request.question instanceof Ask.Respond || request.question instanceof Ask.Post)) {
+    if (!(request.ask instanceof Ask.Respond || request.ask instanceof Ask.Post)) {
       visit.after(MemberTimes.STEP - 200, () -> work(request));
     }
   }
 
   private void work(Try request) {
     NodeConduct own = conductOf(request);
-    boolean isPost = request.question instanceof Ask.Post;
-    boolean isLookUp = request.question instanceof Ask.LookUp || request.looksUp;
+    boolean isPost = request.ask instanceof Ask.Post;
+    boolean isLookUp = request.ask instanceof Ask.LookUp || request.looksUp;
     if (isPost && own == NodeConduct.BAD_RELAY) {
       answer(request, 0, new Answer.Refused(new Verdict.Invalid("no")));
     } else if (hasVoted && (isPost || (isLookUp && !isStalled()))) {
@@ -161,7 +158,7 @@ final class PlayedNodes {
       boolean proves = isPost && request.to.isAuthority();
       answer(request, 0, proves ? new Answer.Settled(CLOSED) : new Answer.Refused(CLOSED));
     } else {
-      switch (request.question) {
+      switch (request.ask) {
         case Ask.Hello _ -> answer(request, 0, greeting(request, ticketTime()));
         case Ask.Open open -> open(request, open);
         case Ask.Fetch fetch ->
@@ -200,8 +197,7 @@ final class PlayedNodes {
   }
 
   private static Answer greeting(Try request, long time) {
-    return new Answer.Greeted(
-        new Ticket(request.to.number(), EPOCH + time, new byte[0]), List.of());
+    return new Answer.Greeted(new Ticket(request.to.number(), EPOCH + time, new byte[0]));
   }
 
   private void open(Try request, Ask.Open open) {
@@ -257,7 +253,7 @@ final class PlayedNodes {
         reports.put(j, AUTHORITIES.stream().filter(names::test).toList());
       }
     }
-    return new Answer.Masks(reports, liars, unopened, Set.of());
+    return new Answer.Masks(reports, liars, unopened);
   }
 
   private void ack(Try request, boolean working) {

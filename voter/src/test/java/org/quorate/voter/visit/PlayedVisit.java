@@ -22,9 +22,6 @@ import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.lights.LightFile;
 import org.quorate.protocol.lights.LightView;
 import org.quorate.protocol.line.Ticket;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Verdict;
 
 /**
  * One member's page in virtual time, among {@link PlayedNodes}. Whatever a test plays, it checks
@@ -224,8 +221,8 @@ final class PlayedVisit implements Surroundings {
     return sent.stream().map(Sent::request).filter(which).count();
   }
 
-  long count(Class<? extends Ask.Question> kind) {
-    return count(request -> kind.isInstance(request.question));
+  long count(Class<? extends Ask> kind) {
+    return count(request -> kind.isInstance(request.ask));
   }
 
   Try last() {
@@ -258,11 +255,9 @@ final class PlayedVisit implements Surroundings {
       ticket(greeting.ticket());
     } else if (answer instanceof Answer.Masks masks) {
       int session =
-          request.question instanceof Ask.Open it
-              ? it.session()
-              : ((Ask.Fetch) request.question).session();
+          request.ask instanceof Ask.Open it ? it.session() : ((Ask.Fetch) request.ask).session();
       nodes.fresh.computeIfAbsent(session, _ -> new HashSet<>()).addAll(masks.reports().keySet());
-      if (request.question instanceof Ask.Open it && it.ticket() == null) {
+      if (request.ask instanceof Ask.Open it && it.ticket() == null) {
         ticket(new Ticket(request.to.number(), EPOCH + nodes.ticketTime(), new byte[0]));
       }
     }
@@ -321,9 +316,9 @@ final class PlayedVisit implements Surroundings {
   @Override
   public void send(Try request) {
     trace.sends(request);
-    if (request.question instanceof Ask.Open it) {
+    if (request.ask instanceof Ask.Open it) {
       expect(sessions.add(it.session()), "a session is opened twice");
-    } else if (request.question instanceof Ask.Commit it) {
+    } else if (request.ask instanceof Ask.Commit it) {
       expect(sessions.contains(it.session()), "a commit has no session");
       expect(committed.put(it.session(), it.answers()) == null, "masks serve two commits");
     }

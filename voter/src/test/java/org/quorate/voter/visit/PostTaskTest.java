@@ -27,10 +27,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.testing.Outage;
 import org.quorate.boardclient.addresses.Peer;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Observer.Delay;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.PlayedSite.Serves;
 
 /** Her way from a saved ballot to the board's verdict. */
@@ -65,7 +62,7 @@ final class PostTaskTest {
     }
     her.finishBy(reloads ? 613_000 : 601_000, "her receipt");
     assertEquals(0, toReplicas());
-    long posts = her.count(it -> it.question instanceof Ask.Post && it.to.number() <= 7 - dead);
+    long posts = her.count(it -> it.ask instanceof Ask.Post && it.to.number() <= 7 - dead);
     assertTrue(posts <= 73, posts + " posts");
     assertTrue(her.told.contains(Delay.BOARD_IS_SLOW));
   }
@@ -141,7 +138,7 @@ final class PostTaskTest {
     her.postThrough(SEALER);
     for (int second = 1; second <= 60; second++) {
       her.pass(1_000);
-      assertTrue(her.open.stream().filter(it -> it.question instanceof Ask.Post).count() <= 6);
+      assertTrue(her.open.stream().filter(it -> it.ask instanceof Ask.Post).count() <= 6);
       assertTrue(second < 13 || toReplicas() >= 4);
     }
   }
@@ -293,7 +290,7 @@ final class PostTaskTest {
         one.pass(100);
         List<Try> open = List.copyOf(one.open);
         for (Try request : open) {
-          boolean isPost = request.question instanceof Ask.Post;
+          boolean isPost = request.ask instanceof Ask.Post;
           double share = 100 * kbitPerSecond / 8.0 / open.size();
           if (sent.merge(request, share, Double::sum) >= (isPost ? bytes : 2_000)) {
             one.answer(request, new Answer.Settled(isPost ? RECEIPT : EARLIER));

@@ -19,8 +19,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
 
 /** Liars want honest shares in escrow: with their own, four would give her answers. */
 @Tag("simulator")
@@ -48,9 +46,9 @@ final class SessionMasksTest {
     }
 
     private void receive(Try request) {
-      if (request.question instanceof Ask.Open open) {
+      if (request.ask instanceof Ask.Open open) {
         deliver(request, j -> !open.without().contains(j));
-      } else if (request.question instanceof Ask.Fetch fetch) {
+      } else if (request.ask instanceof Ask.Fetch fetch) {
         deliver(request, fetch.wanted()::contains);
       } else {
         her.nodes.receive(request);
@@ -68,7 +66,7 @@ final class SessionMasksTest {
         }
       }
       if (!ignoresHer.test(request.to.number())) {
-        her.answer(request, new Answer.Masks(reports, Set.of(), unopened, Set.of()));
+        her.answer(request, new Answer.Masks(reports, Set.of(), unopened));
       }
     }
   }
@@ -171,12 +169,12 @@ final class SessionMasksTest {
     }
     Map<Integer, List<Integer>> reports = new HashMap<>();
     IntStream.of(good).forEach(j -> reports.put(j, List.of()));
-    her.answer(her.last(), new Answer.Masks(reports, liars, unopened, Set.of()));
+    her.answer(her.last(), new Answer.Masks(reports, liars, unopened));
   }
 
   private void assertOpensAt(int sealer, Set<Integer> without) {
     Try last = play.her.last();
     assertEquals(sealer, last.to.number());
-    assertEquals(without, assertInstanceOf(Ask.Open.class, last.question).without());
+    assertEquals(without, assertInstanceOf(Ask.Open.class, last.ask).without());
   }
 }

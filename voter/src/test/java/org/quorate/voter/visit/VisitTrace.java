@@ -14,9 +14,6 @@ import org.quorate.boardclient.addresses.Peer;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.lights.LightFile;
 import org.quorate.protocol.line.Ticket;
-import org.quorate.voter.member.Answer;
-import org.quorate.voter.member.Ask;
-import org.quorate.voter.member.Verdict;
 
 /** All that happens to a played member and all that she does, as testdata/visits has it. */
 final class VisitTrace {
@@ -47,7 +44,7 @@ final class VisitTrace {
 
   void sends(Try request) {
     String question =
-        switch (request.question) {
+        switch (request.ask) {
           case Ask.Hello _ -> "hello";
           case Ask.Open it ->
               "open %d %s %s %s"

@@ -22,7 +22,7 @@ import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 import org.slf4j.LoggerFactory;
 
 /** Writes down how each attempt ends, exactly once. Safe to use from any thread. */

@@ -18,7 +18,6 @@ import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Wire;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Standing;
 
 /** The devices of a generator's voters at home, and a count of their connections. */
 final class Homes {
@@ -100,7 +99,7 @@ final class Homes {
       roundTrip = realRoundTrip.plus(added);
       own = network.withOwnConnections(wire);
       OptionalInt sealer = Schedule.firstSealer(workload, member);
-      client = asPage(shared.atHome(steps.timingAtHome(own), roundTrip, new Standing(sealer)));
+      client = asPage(shared.atHome(steps.timingAtHome(own), roundTrip));
       sealer.ifPresent(client::preferSealer);
     }
 
@@ -116,9 +115,7 @@ final class Homes {
 
     @Override
     public synchronized VotingClient another() {
-      return shared
-          .atHome(own, roundTrip, new Standing())
-          .readingLights(lights.from(own, roundTrip));
+      return shared.atHome(own, roundTrip).readingLights(lights.from(own, roundTrip));
     }
 
     @Override

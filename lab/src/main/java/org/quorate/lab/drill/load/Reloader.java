@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.voter.casting.Prepared;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * A member who reloads her page after each 20 s of waiting. That stops whatever the page was doing.

@@ -38,7 +38,7 @@ import org.quorate.net.Endpoint;
 import org.quorate.tlog.Receipt;
 import org.quorate.tlog.SignedHead;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /** An election on real processes that a test drives step by step, at any machine's pace. */
 final class Steps implements AutoCloseable {

@@ -28,9 +28,8 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.voter.casting.SiteLights;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Standing;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Observer;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * The two processes of scripts/measure-door. One runs four of seven authorities' servers, which so
@@ -160,7 +159,7 @@ final class DoorBench {
             });
     Visit visit =
         shared
-            .atHome(own, ROUND_TRIP, new Standing())
+            .atHome(own, ROUND_TRIP)
             .readingLights(lights.from(own, ROUND_TRIP))
             .checkingHeadsWith(shared)
             .arrive(election.credentials().credential(arrived++ % MEMBERS), Observer.NONE);
@@ -172,7 +171,6 @@ final class DoorBench {
           visit.leave();
           own.close();
         };
-    visit.watchHours();
     own.after(Duration.ofMillis(member.castAt - REVIEW_MS - now()), () -> review(visit, answers));
     own.after(Duration.ofMillis(member.castAt - now()), () -> cast(visit, answers, member));
     return member;

@@ -13,14 +13,12 @@ import org.junit.jupiter.api.Test;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.voter.casting.Prepared;
-import org.quorate.voter.member.Carriers;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /** Her Cast lies so far in the past that the reloads that are due all happen at once. */
 class ReloaderTest {
   private static final byte[] BALLOT = {1, 2, 3};
-  private static final Prepared MADE =
-      new Prepared.Ballot(BALLOT, new Carriers(Peer.server(1, 0), 0, 0, List.of()));
+  private static final Prepared MADE = new Prepared.Ballot(BALLOT, Peer.server(1, 0));
 
   private final List<String> events = new ArrayList<>();
   private final List<CompletableFuture<Prepared>> making = new ArrayList<>();

@@ -14,7 +14,7 @@ import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.HttpNetwork;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Verdict;
+import org.quorate.voter.visit.Verdict;
 
 /**
  * Starts every replica and every authority's server at once, each in a new JVM, and times the first

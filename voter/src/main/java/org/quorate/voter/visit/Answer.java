@@ -1,9 +1,8 @@
-package org.quorate.voter.member;
+package org.quorate.voter.visit;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Ticket;
 
 /** What came of an {@link Ask}, once her device has checked it. */
@@ -17,9 +16,6 @@ public sealed interface Answer {
   /** The server says that her signature is not on the roll. */
   record Unrecognised() implements Answer {}
 
-  /** The server has no socket to spare for her wait. */
-  record ComeBack(Beat beat) implements Answer {}
-
   /** By the server's clock her open is before the opening, or else too late. */
   record OutOfHours(boolean early) implements Answer {}
 
@@ -32,12 +28,7 @@ public sealed interface Answer {
   /** One replica's word that it has no ballot of hers, and that the board is open. */
   record NoBallot() implements Answer {}
 
-  /** A {@code crowded} server has a line, or is short of sockets. */
-  record Greeted(Ticket ticket, List<Integer> silent, boolean crowded) implements Answer {
-    public Greeted(Ticket ticket, List<Integer> silent) {
-      this(ticket, silent, false);
-    }
-  }
+  record Greeted(Ticket ticket) implements Answer {}
 
   /**
    * The notes in the answer to an open or a fetch.
@@ -45,13 +36,8 @@ public sealed interface Answer {
    * @param reports for each authority whose mask she has taken, those that its note names
    * @param liars the authorities whose notes opened and held a wrong mask
    * @param unopened the authorities whose notes came and did not open
-   * @param standby in the answer to an open, the standby slots that the sealer has fixed
    */
-  record Masks(
-      Map<Integer, List<Integer>> reports,
-      Set<Integer> liars,
-      Set<Integer> unopened,
-      Set<Integer> standby)
+  record Masks(Map<Integer, List<Integer>> reports, Set<Integer> liars, Set<Integer> unopened)
       implements Answer {}
 
   /** Her sealer has provably lied. */

@@ -6,14 +6,11 @@ import java.util.function.Consumer;
 import org.quorate.net.admission.Seats;
 import org.quorate.net.admission.WaitingLine;
 
-/** A port behind the new front door: members wait in its line before their handshakes. */
-final class SeatedPort extends Port {
+/** The product's line and seats at one port. Members wait in it before their handshakes. */
+final class PortLine {
   private static final int LOOK_EVERY = 5;
   private static final int SPARE_PLACES = 64;
   private static final int SPARE_SEATS_PER_CORE = 64;
-
-  /** Her kernel has tried for 31 s by then. */
-  private static final int MOST_RESENDS = 5;
 
   /** {@code take} gets the task that starts her loan's time. */
   private record Turn(Consumer<Runnable> take, Runnable refuse) {}
@@ -23,14 +20,17 @@ final class SeatedPort extends Port {
   /** How many callers have had to wait. */
   long keptWaiting;
 
+  private final Crowd crowd;
+  private final Port port;
   private final WaitingLine<Turn> line;
   private final Map<Connection, Runnable> leave = new HashMap<>();
   private boolean looking;
 
-  SeatedPort(Crowd crowd, Processor machine, Consumer<HeldCall> handler) {
-    super(crowd, machine, handler);
-    seats = new Seats(SPARE_SEATS_PER_CORE, machine.cores);
-    line = new WaitingLine<>(seats, limit / 2);
+  PortLine(Crowd crowd, Port port) {
+    this.crowd = crowd;
+    this.port = port;
+    seats = new Seats(SPARE_SEATS_PER_CORE, port.machine.cores);
+    line = new WaitingLine<>(seats, port.limit / 2);
   }
 
   int waitMs() {
@@ -41,30 +41,28 @@ final class SeatedPort extends Port {
     return line.longestWait(crowd.now());
   }
 
-  @Override
   boolean mayAccept() {
-    return line.room() - onTheirWay > Math.min(SPARE_PLACES, limit / 16);
+    return line.room() - port.onTheirWay > Math.min(SPARE_PLACES, port.limit / 16);
   }
 
-  @Override
-  boolean isStillDialled(Connection connection) {
-    return connection.resends <= MOST_RESENDS;
-  }
-
-  @Override
+  /** The port has read her hello. */
   void accept(Connection connection) {
+    if (crowd.has(Variant.PAYS_FOR_EVERY_HANDSHAKE)) {
+      port.shakeHands(connection, () -> {});
+      return;
+    }
     Consumer<Runnable> take =
         begun -> {
           leave.remove(connection);
-          shakeHands(connection, begun);
+          port.shakeHands(connection, begun);
         };
-    Runnable place = join(connection.voter, connection.goesFirst, take, () -> shed(connection));
+    Runnable place =
+        join(connection.voter, connection.goesFirst, take, () -> port.shed(connection));
     if (!connection.admitted && !connection.closedByServer) {
       leave.put(connection, place);
     }
   }
 
-  @Override
   void forget(Connection connection) {
     Runnable place = leave.remove(connection);
     if (place != null) {
@@ -89,7 +87,7 @@ final class SeatedPort extends Port {
     line.trim(crowd.now()).forEach(out -> out.who.refuse.run());
     if (!looking && line.size() > 0) {
       looking = true;
-      crowd.time.after(LOOK_EVERY, () -> loops.run(0, this::look));
+      crowd.time.after(LOOK_EVERY, () -> port.loops.run(0, this::look));
     }
   }
 

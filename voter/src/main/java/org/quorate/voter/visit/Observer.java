@@ -1,6 +1,5 @@
-package org.quorate.voter.member;
+package org.quorate.voter.visit;
 
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Ticket;
 
 /** Tells an interactive client why a member is kept waiting. It must return soon. */
@@ -21,9 +20,11 @@ public interface Observer {
     CODE_NOT_RECOGNISED
   }
 
+  int NO_QUOTE = -1;
+
   Observer NONE = (_, _) -> {};
 
-  /** {@code quote} is the wait to expect in milliseconds, or {@link Beat#NOT_MOVING}. */
+  /** {@code quote} is the wait to expect in milliseconds, or {@link #NO_QUOTE}. */
   void delayed(Delay delay, int quote);
 
   /** A sealer has given her this ticket. */

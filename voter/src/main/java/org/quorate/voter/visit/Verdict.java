@@ -1,4 +1,4 @@
-package org.quorate.voter.member;
+package org.quorate.voter.visit;
 
 /** The end of a member's attempt. Every verdict is proven: no f replicas can produce one alone. */
 public sealed interface Verdict {
