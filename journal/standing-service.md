@@ -1,0 +1,103 @@
+# The standing service
+
+## The problem
+
+Each vote needed every operator at a shell, with new processes, ports and key files. In a trial as a new user, four small votes for 1,025 members took
+28 processes, 44 ports and 10 GB, and an annual ballot took 54 hand-offs. The aim is that an organisation installs once, and then hosts every vote.
+
+A *host* is that one process. It runs the same `AuthorityNode` and `ReplicaNode` as `quorate node`, once for each vote, on a `Network` that it lends them.
+
+## Names
+
+| thing | is | made |
+|---|---|---|
+| An organisation's line | Its name, `host:port`, roles, TLS pin and signing key | once, by the operator |
+| An organiser's line | Her name and signing key | once, by the officer |
+| A request | The organiser's line, the lines of the authorities and replicas, the definition with stand-in keys, the day of erasing, and a nonce | for each vote |
+| The vote's id | The request's SHA-256 | |
+| An acceptance | An organisation's signature on the vote's id and its new cards for that vote | on consent |
+
+**The definition is a pure function of the request and the acceptances.** Each host computes it, and nobody sends one. The names and addresses come from the lines, the keys from the acceptances, and the salt is the vote's id.
+An authority's "own replica", whose word its counter takes, is the one with the same line. So the organiser cannot put a key, an address or a trusted replica into a vote, and the telephone call that compared definitions is not needed.
+
+## One port and one certificate
+
+A hosted node's address is `host:port/v1/LABEL`. The label is 32 digits of the vote's id and a letter: `a` for the authority, `r` for the replica and `p` for its peer port. `v1` is the version of this form. Earlier releases refuse it as a bad address.
+
+| caller | names the node by | is shown |
+|---|---|---|
+| A node, a command, Java's client | the TLS server name, `LABEL.peer.quorate.invalid` and so on | that vote's own pinned key. A peer port accepts only that vote's replicas |
+| A browser | the path, `/v1/LABEL/...`. It never reaches a peer port, and is nobody's peer | the one public certificate |
+| The organiser, a partner's host | no label | the organisation's pinned key |
+
+| option | for | against |
+|---|---|---|
+| **A TLS key for each vote, chosen by server name** | A connection belongs to one vote, so no peer's message can reach another. The key file is today's, so `extend`, `erase` and `notice` work on it | Connections for each vote that is awake. An eavesdropper sees a label from Java's client |
+| One TLS key for the organisation, and paths | Fewer connections | Each vote's key file would hold a key of all the others. An authority and a replica would share a pin |
+| A host name for each vote | Browsers could be told apart before the handshake | Needs wildcard DNS and a wildcard certificate |
+
+**The line.** The port has one door, which only paces handshakes. No caller counts as having waited there, so each open then waits in its own vote's line, whose seats follow that vote's speed.
+A crowd or a stalled board thus fills its own vote's line. Votes have their own arithmetic threads, so the kernel shares the cores between the busy ones. What they do share is the handshakes, first come first served, and the process's sockets and heap.
+
+## Each vote's own keys
+
+A host draws a vote's keys afresh when it agrees, and derives none from a longer-lived secret, since erasing would then erase nothing. The organisation's keys sign acceptances and wake-ups, and never touch a ballot.
+Codes, tickets, masks, receipts and amendments already hang on the election id, which differs since the salt does. The price is that no backup made at installation holds a vote's keys: a lost disk is one lost authority in each open vote.
+
+## Asking and agreeing
+
+The organiser only dials out, so her desk needs no port. Each call is signed by her, names the organisation that it is for, and is safe to repeat. The answer says what the host still lacks.
+
+| step | she sends | the host |
+|---|---|---|
+| 1 | the request | stores it, if its operator has allowed this organiser to ask. On consent it makes the keys, and answers with its acceptance |
+| 2 | all acceptances | checks each signature, and fixes the definition for good |
+| 3 | the roll, in pieces | checks it. An authority answers with its escrow key |
+| 4 | all escrow keys | checks them. An authority signs the manifest |
+| 5 | all signatures | assembles the manifest, and starts the nodes |
+
+Steps 3 to 5 are `SetUp`'s, unchanged. Consent is the operator's command for one vote, or her standing rule. Nothing else makes keys. A rule names one organiser and:
+
+| the rule fixes | so that the organiser cannot |
+|---|---|
+| The partners, by their whole lines | seat a stranger, or give a partner another name, address or key |
+| The least threshold: by default a majority of the listed authorities | pick the two partners who would collude |
+| At least 3(t − 1) + 1 replicas | let a group that is too small to read ballots fork the board |
+| The most members, votes at once, and days until erasing | fill the machine, or keep secrets alive for years |
+
+No request, by rule or by hand, may have one key, address or name twice in a role, or under two lines. Only people can tell that two installations are one organisation, which is why partners are listed by the operator.
+Under a rule an organiser can hold any vote that she likes among those partners, unseen, with a roll of her own making. She could always invent members, as the registrar. She gains no way to read a ballot.
+
+## Crashes
+
+A vote is a folder, and its stage is a function of the files there. Each step ends in one atomic rename, and no answer leaves before it. So a restart has nothing to replay.
+
+| the folder has | the stage | if killed just before |
+|---|---|---|
+| `request` | asked | She sends it again |
+| `consent`, then the key files | agreed | Keys that exist are kept. No acceptance has left |
+| `election/definition` | setting up | She sends that step again. A file that is there is never replaced by another |
+| `election/manifest` | running | The same |
+| erased keys, then `erased` | erased | Erasing is repeated, and changes nothing more |
+
+A host erases on the agreed day, and only if its counter holds a final result. Otherwise it says that erasing is overdue, and tries again. A request whose closing time has passed is refused, so a replay cannot make keys again.
+
+## Sleep
+
+A running node has dozens of threads, and timers down to a few milliseconds. To make each of them quiet would touch the whole of consensus, the detector and the counter, and would leave the memory.
+So **a vote sleeps by closing its nodes, and wakes by starting them.** That is a restart of the whole board, which every promise already survives. Asleep, a vote is its TLS keys and one timer.
+
+| a vote is awake | since |
+|---|---|
+| For ten minutes after a request from a member or a command, which is held until the node listens | She opens her link well before she casts |
+| For as long as a partner says that *it* has had such a request. It says so every few seconds | Nodes' own chatter must not count, or none would sleep. A host that restarts is woken again |
+| After the set-up, and around the opening and the close | The board begins, closes and counts with nobody asking |
+| Once a day until the close, at a time that follows from its id | Disks are scrubbed, and a replica that was away catches up |
+
+`/health`, `/metrics` and the lights wake nothing. A finished vote is just asleep: a reader of its record or a receipt wakes its replicas. Sleep never decides anything: the worst that a wrong lease does is to look like a crash.
+Anyone who knows the votes' addresses can keep them all awake, so a machine must have the memory for that.
+
+## One vote's trouble
+
+What would end a process for one election (a failed sync, a conflict with its own log, a dead thread) cuts that vote's network at once, so that nothing more is confirmed. The host closes its nodes, records why, and tries again later.
+A folder that does not open is reported, and the others start. A halt or a fork is already the node's own state. A vote that outgrows the operator's disk quota is stopped in the same way. An exhausted heap still ends the process.
