@@ -228,7 +228,8 @@ public final class AuthorityNode implements AutoCloseable {
     return start(config, network, Fatal::stop);
   }
 
-  static AuthorityNode start(Config config, Network network, Consumer<Throwable> onFatal)
+  /** The same, where {@code onFatal} must see to it that nothing more leaves the node. */
+  public static AuthorityNode start(Config config, Network network, Consumer<Throwable> onFatal)
       throws IOException {
     if (config.keys().secrets().isErased()) {
       throw new IllegalArgumentException(

@@ -26,6 +26,18 @@ public final class BrowserAddress {
 
   private BrowserAddress() {}
 
+  /** The {@code host:port} of a definition's address, without a hosted node's label. */
+  public static String origin(String address) {
+    return address.split("/", 2)[0];
+  }
+
+  /** The same as below, for an address that a definition may have. */
+  public static Optional<String> fault(String address) {
+    String origin = origin(address);
+    int colon = origin.lastIndexOf(':');
+    return fault(origin.substring(0, colon), Integer.parseInt(origin.substring(colon + 1)));
+  }
+
   /** Why it cannot, with the fix. */
   public static Optional<String> fault(String host, int port) {
     if (BLOCKED_PORTS.contains(port)) {

@@ -50,7 +50,8 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   }
 
   @Override
-  protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String name) {
+  protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String asked) {
+    String name = Tls.withoutLabel(asked);
     // Netty offers a refused hello once more as its connection closes.
     if (queue != null || turn != null || !channel.isActive()) {
       admitted.trySuccess(false);
@@ -109,9 +110,9 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   @Override
   protected void onLookupComplete(
       ChannelHandlerContext context, @Nullable String name, Future<Boolean> outcome) {
-    if (Boolean.TRUE.equals(outcome.getNow())) {
-      SslHandler tls =
-          Tls.accepting(port.keys.forName(name), context.alloc(), connection.halfRecord);
+    SslHandler tls =
+        Boolean.TRUE.equals(outcome.getNow()) ? connection.accept(name, context.alloc()) : null;
+    if (tls != null) {
       tls.setHandshakeTimeoutMillis(0);
       context.pipeline().addFirst(new Meter(connection, queue, tls)).replace(this, null, tls);
     } else {

@@ -133,8 +133,16 @@ public final class ClientScope implements Network {
   @Override
   public void close() {
     closed = true;
+    AtomicInteger left = new AtomicInteger(lanes.size());
     for (Lane lane : lanes) {
-      EventLoops.run(lane.loop(), () -> lane.links().values().forEach(Link::close));
+      EventLoops.run(
+          lane.loop(),
+          () -> {
+            lane.links().values().forEach(Link::close);
+            if (left.decrementAndGet() == 0 && !dialer.equals(network.dialer)) {
+              dialer.release();
+            }
+          });
     }
   }
 }

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.AwaitingRepair;
 import org.quorate.base.Futures;
@@ -33,14 +34,34 @@ final class Exchanges {
           .withHeader("access-control-allow-headers", "content-type, range, shared")
           .withHeader("access-control-max-age", "7200");
 
-  final ListenOptions options;
+  private final Supplier<ListenOptions> options;
   final Callers callers;
   private final Handler handler;
 
   Exchanges(ListenOptions options, Handler handler, Callers callers) {
+    this(() -> options, handler, callers);
+  }
+
+  private Exchanges(Supplier<ListenOptions> options, Handler handler, Callers callers) {
     this.options = options;
     this.callers = callers;
     this.handler = handler;
+  }
+
+  ListenOptions options() {
+    return options.get();
+  }
+
+  SharedPort.@Nullable Guest guest(String label) {
+    return handler instanceof SharedPort shared ? shared.guest(label) : null;
+  }
+
+  /** For a connection that belongs to one guest. */
+  Exchanges of(SharedPort.Guest guest) {
+    return new Exchanges(
+        guest::options,
+        request -> guest.handle(request, request.path(), request.caller().pin()),
+        callers);
   }
 
   /** Gives the handler's answer, or a refusal in place of its failure, on any thread. */
@@ -74,7 +95,7 @@ final class Exchanges {
   /** Gives each header of a response but its length. */
   void headers(Response response, BiConsumer<String, String> header) {
     response.forEachHeader(header);
-    if (options.peers() == null) {
+    if (options().peers() == null) {
       header.accept(Response.ALLOW_ORIGIN, "*");
       if (response.status() != 200 || !response.headers().isEmpty()) {
         header.accept("access-control-expose-headers", "*");

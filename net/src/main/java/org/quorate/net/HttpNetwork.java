@@ -1,5 +1,6 @@
 package org.quorate.net;
 
+import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The real network: HTTP/2 over pinned TLS, with one connection per event loop and server. */
@@ -79,6 +81,19 @@ public final class HttpNetwork implements Network {
   public ClientScope withOwnConnections(Wire wire) {
     int turn = Math.floorMod(scopes.getAndIncrement(), loops.all().size());
     return new ClientScope(this, dialer, wire, List.of(loops.all().get(turn)), true);
+  }
+
+  /**
+   * For one of many nodes in a process: a client on these threads, which proves that node's key.
+   */
+  public ClientScope withOwnKey(TlsIdentity identity, int threads) {
+    int first = scopes.getAndIncrement();
+    List<EventLoop> some =
+        IntStream.range(0, Math.min(Math.ceilDiv(threads, CORES_PER_PEER_LOOP), loops.all().size()))
+            .mapToObj(i -> loops.all().get(Math.floorMod(first + i, loops.all().size())))
+            .toList();
+    return new ClientScope(
+        this, new Dialer(identity, InetAddress::getAllByName), Wire.DIRECT, some, false);
   }
 
   /** How many connections were not made because this machine ran out of files or ports. */

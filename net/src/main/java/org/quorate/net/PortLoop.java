@@ -74,7 +74,7 @@ final class PortLoop {
     this.exchanges = exchanges;
     this.keys = keys;
     this.limit = limit;
-    ofStrangers = new HandshakeQueue(loop, loops, exchanges.options.handshakes(), LONGEST_WAIT);
+    ofStrangers = new HandshakeQueue(loop, loops, exchanges.options().handshakes(), LONGEST_WAIT);
     ofNodes =
         new HandshakeQueue(loop, loops, HandshakeLimit.HALF, ServerConnection.LONGEST_SILENCE);
     for (Stage stage : Stage.values()) {

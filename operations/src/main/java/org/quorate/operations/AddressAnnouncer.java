@@ -130,9 +130,7 @@ public final class AddressAnnouncer {
       throw new IllegalArgumentException("another organisation has the address " + address + ".");
     }
     if (users == 1) {
-      int colon = address.lastIndexOf(':');
-      BrowserAddress.fault(
-              address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)))
+      BrowserAddress.fault(address)
           .ifPresent(
               fault -> {
                 throw new IllegalArgumentException(

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Malformed;
@@ -31,8 +32,10 @@ public final class DefinitionRules {
   /** The grace only lets members who have started finish. */
   private static final Duration MAX_GRACE = Duration.ofDays(1);
 
+  /** A node that a standing service hosts has a label after the port, in version 1 of that form. */
   private static final Pattern ADDRESS =
-      Pattern.compile("(?:[A-Za-z0-9._-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}\\]):[0-9]{1,5}");
+      Pattern.compile(
+          "(?:[A-Za-z0-9._-]{1,253}|\\[[0-9A-Fa-f:.]{2,45}\\]):([0-9]{1,5})(?:/v1/[0-9a-f]{32}[apr])?");
 
   /** Safe in a mail, a link and a page, and with no name before the host to hide behind. */
   private static final Pattern CHECKER =
@@ -199,11 +202,11 @@ public final class DefinitionRules {
   }
 
   public static void address(String address, String who) {
-    if (!ADDRESS.matcher(address).matches()) {
+    Matcher parts = ADDRESS.matcher(address);
+    if (!parts.matches()) {
       throw new Malformed("an address of " + who + " is not host:port");
     }
-    int port = Integer.parseInt(address.substring(address.lastIndexOf(':') + 1));
-    Parameters.within(port, 1, 65_535, "a port of " + who);
+    Parameters.within(Integer.parseInt(parts.group(1)), 1, 65_535, "a port of " + who);
   }
 
   private static void text(String text, int maxBytes, String name) {

@@ -29,6 +29,12 @@ public final class Terms {
     return new Terms(changed);
   }
 
+  public Terms without(Term<?> term) {
+    Map<Term<?>, Object> changed = new HashMap<>(values);
+    changed.remove(term);
+    return new Terms(changed);
+  }
+
   boolean isEmpty() {
     return values.isEmpty();
   }

@@ -425,10 +425,7 @@ public final class ElectionFile {
     }
     definition.replicas().forEach(r -> r.workers().forEach(w -> addresses.add(w.address())));
     for (String address : addresses) {
-      int colon = address.lastIndexOf(':');
-      Optional<String> fault =
-          BrowserAddress.fault(
-              address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+      Optional<String> fault = BrowserAddress.fault(address);
       if (fault.isPresent()) {
         throw new Malformed("no browser could use " + address + ": " + fault.get());
       }

@@ -21,6 +21,7 @@ import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Endpoints;
+import org.quorate.election.BrowserAddress;
 import org.quorate.election.SafeText;
 import org.quorate.net.Endpoint;
 import org.quorate.protocol.definition.Definition;
@@ -127,13 +128,14 @@ public final class Site {
       throws IOException {
     Set<String> origins = new TreeSet<>();
     for (Endpoint node : nodes(manifest.definition())) {
-      if (!PLAIN_ADDRESS.matcher(node.address()).matches()) {
+      String origin = BrowserAddress.origin(node.address());
+      if (!PLAIN_ADDRESS.matcher(origin).matches()) {
         throw new IllegalArgumentException(
             "pages cannot be limited to the address "
                 + node.address()
                 + "; give that node a host name in the election file");
       }
-      origins.add(" https://" + node.address());
+      origins.add(" https://" + origin);
     }
     List<SiteLanguage> languages =
         SiteLanguage.all(manifest.definition(), translations, explanations);
