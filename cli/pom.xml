@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>org.quorate</groupId>
+      <artifactId>quorate-host</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.quorate</groupId>
       <artifactId>quorate-desk</artifactId>
       <version>${project.version}</version>
     </dependency>

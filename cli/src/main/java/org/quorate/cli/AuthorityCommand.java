@@ -96,9 +96,9 @@ final class AuthorityCommand {
               node.data,
               Clock.systemUTC(),
               only == null ? new AuthorityPart.All() : only.part(),
-              node.threads,
+              node.server.threads,
               shards == null ? List.of() : shards,
-              node.publicCertificate(),
+              node.server.publicCertificate(),
               AuthorityNode.Config.PATIENCE,
               node.keys);
       return node.serve(

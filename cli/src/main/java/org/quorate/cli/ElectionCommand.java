@@ -26,11 +26,16 @@ import picocli.CommandLine.Parameters;
     description = "Set up an election, from its file to a manifest that all authorities signed.",
     subcommands = {
       NewElectionCommand.class,
+      AskCommand.Introduce.class,
+      AskCommand.class,
       CoordinateCommand.class,
       JoinCommand.class,
       ExtendCommand.class
     },
     footer = {
+      "%nOn the organisations' standing services, with one command in all:",
+      "  organiser   quorate election ask election.toml --election election \\",
+      "                --key organiser.key --members members.csv --secret roll.secret",
       "%nOver the network, with one command each:",
       "  organiser   quorate election coordinate election.toml --election election \\",
       "                --address setup.example.org:7000",

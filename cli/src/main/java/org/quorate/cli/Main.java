@@ -29,6 +29,7 @@ public final class Main {
           DeskCommand.class,
           PreviewCommand.class,
           SiteCommand.class,
+          HostCommand.class,
           NodeCommand.class,
           AuthorityCommand.class,
           ReplicaCommand.class,

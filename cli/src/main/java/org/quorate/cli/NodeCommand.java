@@ -110,7 +110,7 @@ final class NodeCommand implements Callable<Integer> {
       return false;
     }
     // Joining can take days, so a wrong certificate is refused first.
-    var _ = node.publicCertificate();
+    var _ = node.server.publicCertificate();
     Operator operator = new TerminalOperator(confirmation);
     if (backup != null) {
       backUp(Participant.keysFor(invitation, node.election, node.keys, operator), backup);

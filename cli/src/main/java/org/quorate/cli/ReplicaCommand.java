@@ -63,8 +63,8 @@ final class ReplicaCommand {
               node.data,
               only == null ? ReplicaPart.WHOLE : only.part(),
               Clock.systemUTC(),
-              node.publicCertificate(),
-              node.threads,
+              node.server.publicCertificate(),
+              node.server.threads,
               Fatal::stop);
       return node.serve(keys.tls(), network -> ReplicaNode.start(config, network, node.keys));
     }

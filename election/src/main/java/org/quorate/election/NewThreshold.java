@@ -6,6 +6,11 @@ import org.quorate.protocol.definition.Definition;
 public final class NewThreshold {
   private NewThreshold() {}
 
+  /** With this many replicas, no group too small to read a ballot can fork the board. */
+  public static int replicasNeeded(int threshold) {
+    return 3 * (threshold - 1) + 1;
+  }
+
   /** Any two groups of t authorities must meet, or one could close while the other extends. */
   public static void require(Definition definition) {
     int authorities = definition.authorities().size();

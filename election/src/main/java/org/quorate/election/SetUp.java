@@ -60,13 +60,17 @@ public final class SetUp {
   /** Starts a folder with this definition. It refuses a folder that holds an election. */
   public static SetUp define(Path dir, Definition definition, Progress progress)
       throws IOException {
-    if (Files.exists(dir.resolve(DEFINITION))
-        || Files.exists(dir.resolve(ElectionFolder.MANIFEST))) {
+    if (isDefined(dir)) {
       throw new IllegalArgumentException(
           dir + " holds an election already. A changed definition needs a new folder.");
     }
     PendingFile.replace(dir.resolve(DEFINITION), definition.encode());
     return new SetUp(dir, definition, progress);
+  }
+
+  public static boolean isDefined(Path dir) {
+    return Files.exists(dir.resolve(DEFINITION))
+        || Files.exists(dir.resolve(ElectionFolder.MANIFEST));
   }
 
   public static SetUp open(Path dir, Progress progress) throws IOException {
@@ -337,7 +341,12 @@ public final class SetUp {
   }
 
   private Path manifestSignature(int j) {
-    return dir.resolve("signatures/manifest-" + j);
+    return dir.resolve(signatureName(j));
+  }
+
+  /** Where an authority's signature on the manifest is, within the folder. */
+  public static String signatureName(int authority) {
+    return "signatures/manifest-" + authority;
   }
 
   private static void writeSignature(String kind, Path file, byte[] signature) throws IOException {

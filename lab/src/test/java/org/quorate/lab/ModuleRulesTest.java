@@ -40,7 +40,7 @@ class ModuleRulesTest {
   private static final String BOARD = ELECTION + " boardclient";
   private static final String REGISTER = BOARD + " memberlist registrar";
   private static final String OFFICE = REGISTER + " voter audit mail setup operations results";
-  private static final String ROLES = OFFICE + " desk replica authority";
+  private static final String ROLES = OFFICE + " desk replica authority host";
 
   /** No role uses another's insides, and nothing uses the lab. */
   private static final Map<String, String> MAY_USE =
@@ -63,6 +63,7 @@ class ModuleRulesTest {
           Map.entry("replica", BOARD + " consensus"),
           Map.entry("authority", BOARD),
           Map.entry("audit", BOARD),
+          Map.entry("host", BOARD + " replica authority audit"),
           Map.entry("desk", OFFICE),
           Map.entry("cli", ROLES),
           Map.entry("lab", ROLES + " consensus cli"));

@@ -26,6 +26,8 @@ public record NodeFault(Kind kind, String cause) {
     KEY_FILE_CHANGED(State.READY),
     /** One of a counter's shards does not answer it, or runs another release or election. */
     SHARD_MISSING(State.READY),
+    /** At a standing service, one of its votes has a fault. The others are served. */
+    VOTE_IN_TROUBLE(State.READY),
     /** It is warming up or catching up. */
     CATCHING_UP(State.STARTING),
     /** A board that has started as a whole waits for authorities to show their saved heads. */

@@ -51,8 +51,13 @@ public final class OperatorPort extends ForwardingNetwork {
             options,
             request ->
                 request.path().equals(Routes.METRICS) ? NOT_FOUND.now() : handler.handle(request));
-    ports.add(new Port(options, handler));
+    observe(options, handler);
     return listener;
+  }
+
+  /** Serves this handler's metrics and health, as those of a port with these options. */
+  public void observe(ListenOptions options, Handler handler) {
+    ports.add(new Port(options, handler));
   }
 
   private void serve(HttpExchange exchange) throws IOException {

@@ -13,7 +13,7 @@ public final class Routes implements Handler {
   /** Load balancers ask it by GET, HEAD or OPTIONS, and each gives the same status. */
   public static final String HEALTH = "/health";
 
-  static final String METRICS = "/metrics";
+  public static final String METRICS = "/metrics";
 
   private static final String STATUS = "/status";
 

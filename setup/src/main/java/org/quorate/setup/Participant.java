@@ -137,7 +137,7 @@ public final class Participant {
           Optional<Manifest> held = finished(election, hash);
           manifest = held.isPresent() ? held.get() : takePart(client, hash, work.resolve(hash));
           if (members != null) {
-            installSecret(hash, manifest.definition(), members);
+            installSecret(election, secret, manifest.definition(), members, operator);
           }
           client.reportDone(hash);
         } catch (Stale e) {
@@ -258,7 +258,7 @@ public final class Participant {
   }
 
   /** Each definition has a secret of its own, which gets the plain name once it is signed. */
-  private static Path pendingSecret(Path secret, String hash) {
+  static Path pendingSecret(Path secret, String hash) {
     return SetUpFiles.beside(secret, "." + hash.substring(0, 16));
   }
 
@@ -274,13 +274,15 @@ public final class Participant {
         : Optional.empty();
   }
 
-  private static Optional<Manifest> finished(Path election, String hash) throws IOException {
+  static Optional<Manifest> finished(Path election, String hash) throws IOException {
     return SetUpFiles.finished(election)
         .filter(m -> DefinitionSummary.fingerprint(m.definition()).equals(hash));
   }
 
-  private void installSecret(String hash, Definition definition, MemberList list)
+  static void installSecret(
+      Path election, Path secret, Definition definition, MemberList list, Operator operator)
       throws IOException {
+    String hash = DefinitionSummary.fingerprint(definition);
     String pending = pendingSecret(secret, hash).toString();
     if (Files.exists(secret) && Files.exists(Path.of(pending))) {
       RegisterFiles.lockLike(secret, Path.of(pending));

@@ -53,7 +53,7 @@ final class SetUpApi {
   private SetUpApi() {}
 
   static String signature(int authority) {
-    return "signatures/manifest-" + authority;
+    return SetUp.signatureName(authority);
   }
 
   /** What one of two registrars sends to the other, in this order. */

@@ -58,6 +58,7 @@ final class SetUpState {
     this.say = say;
     text = ElectionFile.text(file);
     sketch = ElectionFile.read(file, text, standIns, new byte[SALT_BYTES]);
+    ElectionFile.requireNoHosts(file, text);
     List<Seat> wanted = new ArrayList<>();
     for (int j = 1; j <= sketch.authorities().size(); j++) {
       Definition.Authority a = sketch.authority(j);

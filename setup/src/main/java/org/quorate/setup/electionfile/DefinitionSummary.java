@@ -18,8 +18,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.quorate.election.Card;
 import org.quorate.election.DisplayText;
+import org.quorate.election.NewThreshold;
 import org.quorate.election.SafeText;
 import org.quorate.election.Zones;
+import org.quorate.election.standing.VoteRequest;
 import org.quorate.memberlist.SectionNames;
 import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.Definition;
@@ -46,6 +48,15 @@ public final class DefinitionSummary {
   /** {@code deadline} is the one in force, which the authorities may have moved. */
   public static String of(Definition definition, Instant deadline, Instant now) {
     return of(definition, deadline, now, new StandIns());
+  }
+
+  /** A vote that hosts are asked for, whose nodes have no keys yet. */
+  public static String of(VoteRequest request, Instant now) {
+    Definition preview = request.preview();
+    StandIns standIns = new StandIns();
+    preview.authorities().forEach(authority -> standIns.add(Card.of(authority)));
+    preview.replicas().forEach(replica -> standIns.add(Card.of(replica)));
+    return of(preview, preview.closes(), now, standIns);
   }
 
   /** Where sections and weights come from. That there are no weights is said too. */
@@ -297,7 +308,7 @@ public final class DefinitionSummary {
     SectionNames.twins(d.sections()).ifPresent(twins -> lines.add("Warning: " + twins));
     lines.add("");
     warnOfFewMembers(d);
-    int needed = ElectionFile.replicasNeeded(d.threshold());
+    int needed = NewThreshold.replicasNeeded(d.threshold());
     if (d.replicas().size() < needed) {
       lines.add(
           "Warning: with fewer than %d replicas, ballot secrecy also rests on the board not forking."

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quorate.base.Malformed;
+import org.quorate.base.Require;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.BrowserAddress;
 import org.quorate.election.Card;
@@ -22,6 +23,7 @@ import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.SafeText;
 import org.quorate.election.SmallFile;
 import org.quorate.election.WorkerAddresses;
+import org.quorate.election.standing.Organisation;
 import org.quorate.group.Entropy;
 import org.quorate.group.VerifyingKey;
 import org.quorate.memberlist.SectionNames;
@@ -87,12 +89,13 @@ public final class ElectionFile {
           "allow_fewer_replicas",
           "officer_card",
           "invite_officer",
+          HostedParties.ERASE_AFTER,
           "authority",
           "replica");
   private static final Set<String> AUTHORITY =
-      Set.of("name", "card", "address", "servers", "counter", "replica");
+      Set.of("name", "card", "address", "servers", "counter", "replica", HostedParties.HOST);
   private static final Set<String> REPLICA =
-      Set.of("name", "card", "address", "peer_address", "workers", "sequencer");
+      Set.of("name", "card", "address", "peer_address", "workers", "sequencer", HostedParties.HOST);
   private static final Set<String> WORKER = Set.of("address", "peer_address");
 
   /** Where the card comes from when the file names none. Numbers count from 1 within a role. */
@@ -122,7 +125,26 @@ public final class ElectionFile {
               "%s %d has no card. Name its file, or collect the cards with `quorate election coordinate`."
                   .formatted(role, number));
         };
-    return read(file, text(file), none, Entropy.bytes(32));
+    String text = text(file);
+    requireNoHosts(file, text);
+    return read(file, text, none, Entropy.bytes(32));
+  }
+
+  /** Empty unless the organisations are standing services. */
+  public static Optional<HostedParties> hosts(Path file, String text) throws IOException {
+    return parse(file, text, ElectionFile::hosts);
+  }
+
+  private static Optional<HostedParties> hosts(TomlTable top) {
+    return HostedParties.of(
+        top, top.tables("authority", AUTHORITY), top.tables("replica", REPLICA));
+  }
+
+  /** For a set-up in which each party runs its own commands. */
+  public static void requireNoHosts(Path file, String text) throws IOException {
+    Require.that(
+        hosts(file, text).isEmpty(),
+        file + " names standing services. Set it up with `quorate election ask`.");
   }
 
   public static String text(Path file) throws IOException {
@@ -206,25 +228,29 @@ public final class ElectionFile {
         : TOML_HINT;
   }
 
-  /** With this many replicas, no group too small to read a ballot can fork the board. */
-  static int replicasNeeded(int threshold) {
-    return 3 * (threshold - 1) + 1;
-  }
-
   @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
   private Definition definition(byte[] salt) throws IOException {
     if (top.number("version") != VERSION) {
       throw top.wrong("version", "must be " + VERSION + " for this release of Quorate.");
     }
+    HostedParties hosts = hosts(top).orElse(null);
     List<Definition.Authority> authorities = new ArrayList<>();
     for (TomlTable table : top.tables("authority", AUTHORITY)) {
       Card card = card(table, "card", "authority", authorities.size() + 1);
-      authorities.add(card.asAuthority(table.text("name"), authorityAddresses(table)));
+      Organisation host = hosts == null ? null : hosts.authorities().get(authorities.size());
+      authorities.add(
+          host == null
+              ? card.asAuthority(table.text("name"), authorityAddresses(table))
+              : card.asAuthority(host.name(), host.authorityIn(HostedParties.NO_VOTE)));
     }
     List<Definition.Replica> replicas = new ArrayList<>();
     for (TomlTable table : top.tables("replica", REPLICA)) {
       Card card = card(table, "card", "replica", replicas.size() + 1);
-      replicas.add(card.asReplica(table.text("name"), replicaAddresses(table)));
+      Organisation host = hosts == null ? null : hosts.replicas().get(replicas.size());
+      replicas.add(
+          host == null
+              ? card.asReplica(table.text("name"), replicaAddresses(table))
+              : card.asReplica(host.name(), host.replicaIn(HostedParties.NO_VOTE)));
     }
     BallotPaper paper = new BallotPaper(top);
     List<String> questions = paper.own().questions();
@@ -371,7 +397,7 @@ public final class ElectionFile {
   }
 
   private void requireEnoughReplicas(Definition definition) {
-    int needed = replicasNeeded(definition.threshold());
+    int needed = NewThreshold.replicasNeeded(definition.threshold());
     // allow_fewer_replicas lets an election run on a smaller board. What that saves was not
     // measured. Off, since a group too small to read ballots could then fork the board and read
     // one. Set it for a rehearsal, or if all signers accept that. No journal entry covers it; see

@@ -14,6 +14,11 @@ public final class StandIns implements ElectionFile.Cards {
     return made.computeIfAbsent(role + number, _ -> Keyring.generate(role).card());
   }
 
+  /** Counts as one a card that was made elsewhere. */
+  void add(Card card) {
+    made.put(card.fingerprint(), card);
+  }
+
   public boolean made(Card card) {
     return made.containsValue(card);
   }

@@ -1,0 +1,2 @@
+/** What an organiser and the organisations' standing services say to each other. */
+package org.quorate.election.standing;

@@ -1,0 +1,373 @@
+package org.quorate.host;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Json;
+import org.quorate.base.Require;
+import org.quorate.boardclient.reading.Outcome;
+import org.quorate.election.SafeText;
+import org.quorate.election.SetUp;
+import org.quorate.election.standing.HostAnswer;
+import org.quorate.election.standing.Organisation;
+import org.quorate.election.standing.OrganiserCall;
+import org.quorate.election.standing.VoteRequest;
+import org.quorate.host.VoteFolder.State;
+import org.quorate.net.Cancel;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One vote at a running host. Whatever happens to it only asks for a review, which compares its
+ * folder and the time with what runs, and mends the difference. So a restart is one more review.
+ * Thread-safe.
+ */
+final class HostedVote implements AutoCloseable {
+  static final String WAKE_PATH = "/standing/1/wake/";
+
+  private static final Logger LOG = LoggerFactory.getLogger(HostedVote.class);
+
+  /** Between reviews while it is awake, each of which tells the partners. */
+  private static final Duration WHILE_AWAKE = Duration.ofSeconds(2);
+
+  /** So that a clock that is set, or a machine that was suspended, is noticed. */
+  private static final Duration LONGEST_SLEEP = Duration.ofMinutes(10);
+
+  private static final Duration AFTER_A_FAULT = Duration.ofSeconds(30);
+  private static final Duration WEIGH_EVERY = Duration.ofSeconds(10);
+
+  final VoteRequest request;
+  private final Premises premises;
+  private final VoteFolder folder;
+  private final VoteSetUp setUp;
+  private final SleepRule sleep;
+  private final AtomicBoolean reviewIsDue = new AtomicBoolean();
+
+  /** Held for a review, and for a step of the set-up. It guards the fields below. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private final Map<String, HostedNode> nodes = new LinkedHashMap<>();
+  private Cancel timer = () -> {};
+  private Instant weighedAt = Instant.MIN;
+  private Optional<String> overQuota = Optional.empty();
+  private boolean closed;
+
+  private volatile State state;
+  private volatile List<String> troubles;
+  private volatile boolean awake;
+
+  /** Whether the partners were last told to stay awake, so that a request needs no review. */
+  private volatile boolean isTelling;
+
+  HostedVote(Premises premises, VoteFolder folder) throws IOException {
+    this.premises = premises;
+    this.folder = folder;
+    request = folder.request();
+    state = folder.state();
+    troubles = folder.troubles();
+    setUp = new VoteSetUp(folder, request, premises.folder().signing);
+    sleep =
+        new SleepRule(
+            premises.settings().lease(),
+            request.sketch().closes(),
+            request.erases(),
+            ByteBuffer.wrap(request.id()).getLong());
+  }
+
+  State state() {
+    return state;
+  }
+
+  boolean isAwake() {
+    return awake;
+  }
+
+  boolean hasTrouble() {
+    return !troubles.isEmpty();
+  }
+
+  /** Blocks for the step. Empty if it is busy with another. */
+  Optional<HostAnswer> answer(OrganiserCall call, Permission permission)
+      throws IOException, InterruptedException {
+    if (!lock.tryLock(1, TimeUnit.SECONDS)) {
+      return Optional.empty();
+    }
+    try {
+      return closed ? Optional.empty() : Optional.of(takeStep(call, permission));
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private HostAnswer takeStep(OrganiserCall call, Permission permission) throws IOException {
+    state = folder.state();
+    Require.that(
+        state != State.ABANDONED
+            && (folder.isSetUp()
+                || premises.now().isBefore(request.sketch().closes())
+                || SetUp.isDefined(folder.election)),
+        "the closing time has passed.");
+    if (state == State.ASKED) {
+      Optional<String> objection = permission.objection(request, folder.self);
+      if (objection.isPresent()) {
+        return HostAnswer.only(HostAnswer.Stage.ASKED, objection.get());
+      }
+      folder.decide(true);
+      state = folder.state();
+      LOG.info("the standing rule agrees to vote {}", folder.shortId());
+    }
+    if (state == State.DECLINED) {
+      return HostAnswer.only(HostAnswer.Stage.DECLINED, "");
+    }
+    HostAnswer answer = setUp.answer(call);
+    if (state == State.SETTING_UP && folder.isSetUp()) {
+      LOG.info("vote {} is set up", folder.shortId());
+      state = folder.state();
+      // Its addresses answer before the organiser hears of it.
+      var _ = openNodes();
+      demand();
+    }
+    return answer;
+  }
+
+  private void demand() {
+    sleep.demand(premises.now());
+    if (!isTelling) {
+      reviewSoon();
+    }
+  }
+
+  /** Returns false unless the caller is one of this vote's organisations. */
+  boolean wakeFor(@Nullable Pin caller, Duration time) {
+    if (request.organisations().stream().noneMatch(one -> one.pin().equals(caller))) {
+      return false;
+    }
+    sleep.partnerWants(premises.now(), time);
+    if (!awake) {
+      reviewSoon();
+    }
+    return true;
+  }
+
+  private void reviewSoon() {
+    if (reviewIsDue.compareAndSet(false, true)) {
+      premises.work().execute(this::review);
+    }
+  }
+
+  /** Gives its nodes their addresses. All else follows in the background. */
+  void open() {
+    lock.lock();
+    try {
+      if (folder.isSetUp()) {
+        var _ = openNodes();
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.debug("the review will report this", e);
+    } finally {
+      lock.unlock();
+      reviewSoon();
+    }
+  }
+
+  private void review() {
+    lock.lock();
+    try {
+      reviewIsDue.set(false);
+      if (!closed) {
+        timer.cancel();
+        timer = premises.network().after(mendOrReport(), this::reviewSoon);
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Returns the time until the next review. */
+  private Duration mendOrReport() {
+    List<String> found = new ArrayList<>();
+    Duration next;
+    try {
+      next = mend(premises.now(), found);
+    } catch (IOException | RuntimeException e) {
+      found.add(Objects.toString(e.getMessage(), e.toString()));
+      nodes.values().forEach(HostedNode::refuse);
+      next = AFTER_A_FAULT;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      next = AFTER_A_FAULT;
+    }
+    List<String> lines = found.stream().map(SafeText::blanked).toList();
+    if (!lines.equals(troubles)) {
+      troubles = lines;
+      lines.forEach(line -> LOG.warn("vote {}: {}", folder.shortId(), line));
+      try {
+        folder.noteTroubles(lines);
+      } catch (IOException e) {
+        LOG.warn("cannot note the troubles of vote {}: {}", folder.shortId(), e.toString());
+      }
+    }
+    return next;
+  }
+
+  private Duration mend(Instant now, List<String> found) throws IOException, InterruptedException {
+    state = folder.state();
+    eraseIfDue(now, found);
+    Duration asleep = Collections.min(List.of(sleep.untilNext(now), LONGEST_SLEEP));
+    if (!folder.isSetUp()) {
+      return asleep;
+    }
+    found.addAll(openNodes());
+    // First, so that a request which comes during this review asks for another.
+    isTelling = false;
+    awake = sleep.isAwake(now, awaitsCount());
+    Duration own = sleep.own(now, awaitsCount());
+    isTelling = own.compareTo(WHILE_AWAKE) > 0;
+    if (own.isPositive()) {
+      tellPartners(own);
+    }
+    if (awake && now.isAfter(weighedAt.plus(WEIGH_EVERY))) {
+      weighedAt = now;
+      overQuota = weigh();
+    }
+    overQuota.ifPresent(found::add);
+    for (var entry : nodes.entrySet()) {
+      HostedNode node = entry.getValue();
+      if (!awake) {
+        node.sleep();
+      } else if (overQuota.isPresent()) {
+        node.refuse();
+      } else {
+        node.keepRunning(now);
+      }
+      node.trouble(now).ifPresent(what -> found.add("its " + entry.getKey() + ": " + what));
+    }
+    if (awaitsCount() && hasFinalResult()) {
+      folder.noteCounted();
+      state = folder.state();
+      // Others may still need this counter and this replica.
+      demand();
+    }
+    return awake ? WHILE_AWAKE : asleep;
+  }
+
+  private boolean isAuthority() {
+    return request.authorities().contains(folder.self);
+  }
+
+  private boolean awaitsCount() {
+    return isAuthority() && state == State.RUNNING;
+  }
+
+  /** Gives each node its addresses, and returns why one could not have them. */
+  private List<String> openNodes() throws IOException {
+    List<String> roles = new ArrayList<>();
+    if (request.replicas().contains(folder.self)) {
+      roles.add("replica");
+    }
+    if (isAuthority() && state != State.ERASED) {
+      roles.add("authority");
+    }
+    roles.removeAll(nodes.keySet());
+    List<String> faults = new ArrayList<>();
+    if (!roles.isEmpty()) {
+      VoteNodes parts = new VoteNodes(premises, folder, this::demand, this::reviewSoon);
+      for (String role : roles) {
+        try {
+          nodes.put(role, role.equals("replica") ? parts.replica() : parts.authority());
+        } catch (IOException | IllegalArgumentException e) {
+          faults.add("its " + role + " cannot start: " + e.getMessage());
+        }
+      }
+    }
+    return faults;
+  }
+
+  private void tellPartners(Duration time) {
+    byte[] body = new ByteWriter().u32(time.toMillis()).bytes();
+    for (Organisation partner : request.organisations()) {
+      if (!partner.equals(folder.self)) {
+        var _ =
+            premises
+                .network()
+                .send(partner.endpoint(), Request.post(WAKE_PATH + folder.id(), body), WHILE_AWAKE);
+      }
+    }
+  }
+
+  /** An organiser who has since been forbidden has no limit, since her votes were agreed to. */
+  private Optional<String> weigh() throws IOException {
+    int most =
+        premises
+            .folder()
+            .permission(request.organiser().key())
+            .map(Permission::mostDiskMb)
+            .orElse(Integer.MAX_VALUE);
+    return folder.bytes() > most * 1_000_000L
+        ? Optional.of(
+            "it takes over %d MB, so its nodes have stopped. Raise --most-disk with `quorate host allow`."
+                .formatted(most))
+        : Optional.empty();
+  }
+
+  private boolean hasFinalResult() {
+    HostedNode authority = nodes.get("authority");
+    return authority != null
+        && authority
+            .ask("/result")
+            .filter(answer -> answer.status() == 200)
+            .map(answer -> Json.read(answer.body(), Outcome.class))
+            .filter(outcome -> outcome.state() == Outcome.State.FINAL)
+            .isPresent();
+  }
+
+  private void eraseIfDue(Instant now, List<String> found) throws IOException {
+    if (now.isBefore(request.erases()) || state == State.ERASED || state == State.ABANDONED) {
+      return;
+    }
+    if (awaitsCount()) {
+      found.add("erasing is overdue, since its counter has no final result");
+      return;
+    }
+    HostedNode authority = nodes.remove("authority");
+    if (authority != null) {
+      authority.close();
+    }
+    try {
+      folder.erase();
+      LOG.info("vote {} has no secrets here any more", folder.shortId());
+    } catch (IllegalStateException noResult) {
+      // The counter's folder has lost what it showed, so it counts again.
+      folder.forgetCounted();
+      demand();
+    }
+    state = folder.state();
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      timer.cancel();
+      List.copyOf(nodes.values()).reversed().forEach(HostedNode::close);
+    } finally {
+      lock.unlock();
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package org.quorate.host;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.Futures;
+import org.quorate.election.BrowserAddress;
+import org.quorate.net.Handler;
+import org.quorate.net.ListenOptions;
+import org.quorate.net.Listener;
+import org.quorate.net.Pin;
+import org.quorate.net.Request;
+import org.quorate.net.Response;
+import org.quorate.net.Routes;
+import org.quorate.net.SharedPort;
+import org.quorate.protocol.lights.Light;
+
+/**
+ * One of a hosted node's addresses. It outlasts the node's runs, so that a member's request can
+ * wake the vote, and wait here until the node listens. Thread-safe.
+ */
+final class NodePort implements AutoCloseable {
+  static final Response NOT_RUNNING =
+      Response.busy(Duration.ofMillis(500), "this vote's node is not running just now");
+
+  /** Machines ask for these all day. */
+  private static final Set<String> WAKE_NOTHING = Set.of(Routes.HEALTH, Light.PATH);
+
+  private record Serving(ListenOptions options, Handler handler) {
+    /** A request may have been read before the node's own limits were known. */
+    CompletableFuture<Response> handle(Request request, boolean isFromNode) {
+      int most =
+          Math.max(options.maxBodyBytes(), options.longerBodies().getOrDefault(request.path(), 0));
+      return !isFromNode && request.body().length > most
+          ? Response.text(413, "the body is over " + most + " bytes").now()
+          : handler.handle(request);
+    }
+  }
+
+  private record Held(Request request, CompletableFuture<Response> answer) {}
+
+  private final SharedPort.Guest guest;
+  private final Set<Pin> nodes;
+  private final Runnable demand;
+  private final BooleanSupplier canStart;
+  private final int port;
+
+  /** The transport bounds how many requests may await their answers. */
+  private final List<Held> held = new ArrayList<>();
+
+  private volatile @Nullable Serving serving;
+
+  /**
+   * @param nodes the keys of the vote's nodes, whose requests wake nothing
+   * @param demand hears of each request that is not a machine's
+   */
+  NodePort(
+      SharedPort shared,
+      ListenOptions untilItListens,
+      Set<Pin> nodes,
+      Runnable demand,
+      BooleanSupplier canStart) {
+    this.nodes = nodes;
+    this.demand = demand;
+    this.canStart = canStart;
+    String origin = BrowserAddress.origin(untilItListens.address());
+    port = Integer.parseInt(origin.substring(origin.lastIndexOf(':') + 1));
+    guest = shared.add(untilItListens, this::handle);
+  }
+
+  private CompletableFuture<Response> handle(Request request) {
+    if (request.path().equals(Routes.METRICS)) {
+      // They describe the whole process, and so the other votes too.
+      return Response.text(404, "a hosted node shows no metrics").now();
+    }
+    Pin caller = request.caller().pin();
+    boolean isFromNode = caller != null && nodes.contains(caller);
+    boolean wakes = !isFromNode && !WAKE_NOTHING.contains(request.path());
+    if (wakes) {
+      demand.run();
+    }
+    Serving now = serving;
+    if (now == null) {
+      synchronized (this) {
+        now = serving;
+        if (now == null) {
+          if (!wakes || !canStart.getAsBoolean()) {
+            return NOT_RUNNING.now();
+          }
+          held.add(new Held(request, new CompletableFuture<>()));
+          return held.getLast().answer();
+        }
+      }
+    }
+    return now.handle(request, isFromNode);
+  }
+
+  Listener serve(ListenOptions options, Handler handler) {
+    guest.update(options);
+    Serving now = new Serving(options, handler);
+    for (Held one : replace(now)) {
+      Futures.then(
+          CompletableFuture.completedFuture(one.request())
+              .thenCompose(request -> now.handle(request, false)),
+          (answer, failure) -> {
+            var _ =
+                answer != null
+                    ? one.answer().complete(answer)
+                    : one.answer().completeExceptionally(failure);
+          });
+    }
+    return new Listener() {
+      @Override
+      public int port() {
+        return port;
+      }
+
+      @Override
+      public void close() {
+        serving = null;
+      }
+    };
+  }
+
+  private synchronized List<Held> replace(@Nullable Serving now) {
+    serving = now;
+    List<Held> all = List.copyOf(held);
+    held.clear();
+    return all;
+  }
+
+  /** Call it once the node has stopped, and {@code canStart} says that it will not start soon. */
+  void refuseHeld() {
+    replace(null).forEach(one -> one.answer().complete(NOT_RUNNING));
+  }
+
+  /** The running node's own answer, which wakes nothing. */
+  Optional<Response> ask(String path) {
+    Serving now = serving;
+    return now == null
+        ? Optional.empty()
+        : Optional.of(Futures.join(now.handler().handle(Request.get(path)), Duration.ofSeconds(5)));
+  }
+
+  @Override
+  public void close() {
+    guest.close();
+    refuseHeld();
+  }
+}

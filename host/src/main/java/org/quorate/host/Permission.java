@@ -1,0 +1,139 @@
+package org.quorate.host;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
+import org.quorate.base.Require;
+import org.quorate.election.NewThreshold;
+import org.quorate.election.standing.Organisation;
+import org.quorate.election.standing.Organiser;
+import org.quorate.election.standing.VoteRequest;
+import org.quorate.protocol.definition.Definition;
+import org.quorate.tlog.Sha256;
+
+/**
+ * What an operator lets one organiser ask for. A request past these limits is refused unseen. One
+ * within them waits for the operator, unless it fits her standing rule.
+ *
+ * @param mostMembers in one vote, with its spare codes
+ * @param mostVotes that have not come to their day of erasing
+ * @param mostDays from the request to its day of erasing
+ * @param mostDiskMb what one vote's folder may take. Past it, that vote's nodes stop
+ */
+public record Permission(
+    Organiser organiser,
+    int mostMembers,
+    int mostVotes,
+    int mostDays,
+    int mostDiskMb,
+    Optional<Rule> rule) {
+  private static final int VERSION = 1;
+  private static final int MAX_PARTNERS = 1024;
+
+  /**
+   * Agrees in advance to votes among these organisations.
+   *
+   * @param leastThreshold fewer authorities than this must not be able to read ballots
+   */
+  public record Rule(List<Organisation> partners, int leastThreshold) {
+    public Rule {
+      partners = partners.stream().distinct().toList();
+      Require.that(partners.size() <= MAX_PARTNERS, "a rule has too many partners.");
+      Require.that(leastThreshold >= 1, "the least threshold must be 1 or more.");
+    }
+
+    /** Its threshold is a majority of all that could be authorities. */
+    public static Rule among(Organisation self, List<Organisation> partners) {
+      long authorities =
+          Stream.concat(Stream.of(self), partners.stream())
+              .distinct()
+              .filter(Organisation::isAuthority)
+              .count();
+      return new Rule(partners, (int) authorities / 2 + 1);
+    }
+  }
+
+  public Permission {
+    Require.that(
+        mostMembers > 0 && mostVotes > 0 && mostDays > 0 && mostDiskMb > 0,
+        "each limit must be 1 or more.");
+  }
+
+  /** {@code others} is how many of this organiser's votes count already. */
+  void requireWithin(VoteRequest request, long others, Instant now) {
+    Definition sketch = request.sketch();
+    Require.that(
+        request.organiser().equals(organiser), "this organiser is known here by another name.");
+    Require.that(sketch.closes().isAfter(now), "the closing time has passed.");
+    Require.that(
+        sketch.members() + sketch.spares() <= mostMembers,
+        "it hosts votes of up to " + mostMembers + " members and spare codes for this organiser.");
+    Require.that(
+        !request.erases().isAfter(now.plus(Duration.ofDays(mostDays))),
+        "it keeps a vote's secrets for up to " + mostDays + " days from the request.");
+    Require.that(
+        others < mostVotes, "it hosts up to " + mostVotes + " votes at once for this organiser.");
+  }
+
+  /** Why the request needs the operator's own word. Empty if her rule agrees to it. */
+  Optional<String> objection(VoteRequest request, Organisation self) {
+    if (rule.isEmpty()) {
+      return Optional.of("it has no standing rule for this organiser");
+    }
+    for (Organisation one : request.organisations()) {
+      if (!one.equals(self) && !rule.get().partners().contains(one)) {
+        return Optional.of("its rule does not list this line of " + one.name());
+      }
+    }
+    int threshold = request.sketch().threshold();
+    if (threshold < rule.get().leastThreshold()) {
+      return Optional.of("its rule needs a threshold of " + rule.get().leastThreshold());
+    }
+    int needed = NewThreshold.replicasNeeded(threshold);
+    return request.replicas().size() < needed
+        ? Optional.of("a rule needs " + needed + " replicas for this threshold")
+        : Optional.empty();
+  }
+
+  byte[] encode() {
+    ByteWriter out = new ByteWriter().u8(VERSION).text(organiser.line());
+    out.u32(mostMembers).u32(mostVotes).u32(mostDays).u32(mostDiskMb).flag(rule.isPresent());
+    rule.ifPresent(
+        it ->
+            out.countedList(it.partners(), (one, to) -> to.text(one.line()))
+                .u32(it.leastThreshold()));
+    byte[] body = out.bytes();
+    return new ByteWriter().raw(Sha256.of(body)).raw(body).bytes();
+  }
+
+  static Permission decode(byte[] bytes) {
+    Permission read =
+        ByteReader.whole(
+            "organiser's permission",
+            bytes,
+            in -> {
+              var _ = in.bytes32();
+              in.version(VERSION);
+              return new Permission(
+                  Organiser.parse(in.text()),
+                  in.u32(),
+                  in.u32(),
+                  in.u32(),
+                  in.u32(),
+                  in.flag() ? Optional.of(readRule(in)) : Optional.empty());
+            });
+    Require.that(
+        Arrays.equals(read.encode(), bytes),
+        "an organiser's permission is damaged. Give it again with `quorate host allow`.");
+    return read;
+  }
+
+  private static Rule readRule(ByteReader in) {
+    return new Rule(in.countedList(MAX_PARTNERS, one -> Organisation.parse(one.text())), in.u32());
+  }
+}

@@ -1,0 +1,23 @@
+package org.quorate.host;
+
+import java.time.Instant;
+import java.util.concurrent.Executor;
+import org.quorate.net.HttpNetwork;
+import org.quorate.net.SharedPort;
+
+/**
+ * What all of a host's votes share.
+ *
+ * @param network proves the organisation's own key
+ * @param work for what may block
+ */
+record Premises(
+    HostFolder folder,
+    StandingService.Settings settings,
+    HttpNetwork network,
+    SharedPort port,
+    Executor work) {
+  Instant now() {
+    return settings.clock().instant();
+  }
+}
