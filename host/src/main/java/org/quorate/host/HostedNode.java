@@ -36,6 +36,11 @@ final class HostedNode implements AutoCloseable {
 
   private static final Duration LONGEST_PAUSE = Duration.ofMinutes(1);
 
+  private static final Duration LOOK_EVERY = Duration.ofMillis(25);
+
+  /** Five seconds' worth. A node that is not ready by then says why for itself. */
+  private static final int LOOKS = 200;
+
   interface Starter {
     AutoCloseable start(Network network, Consumer<Throwable> onFatal) throws IOException;
   }
@@ -59,6 +64,19 @@ final class HostedNode implements AutoCloseable {
         onFailure.run();
       } else {
         LOG.debug("{} failed as it was ending", name, cause);
+      }
+    }
+
+    /** So that to whoever woke it, waking is a short wait and not a failure. */
+    void openWhenReady(int looksLeft) {
+      if (looksLeft > 0 && ask(Routes.HEALTH).filter(health -> health.status() == 200).isEmpty()) {
+        network.after(LOOK_EVERY, () -> openWhenReady(looksLeft - 1));
+        return;
+      }
+      synchronized (this) {
+        if (!isEnding) {
+          ports.values().forEach(NodePort::open);
+        }
       }
     }
 
@@ -106,6 +124,7 @@ final class HostedNode implements AutoCloseable {
             try {
               next.node = starter.start(next.network, next::fail);
               fault = "";
+              next.openWhenReady(LOOKS);
             } catch (IOException e) {
               next.fail(e);
             }
@@ -137,14 +156,15 @@ final class HostedNode implements AutoCloseable {
   void refuse() {
     canStart = false;
     stop();
-    ports.values().forEach(NodePort::refuseHeld);
   }
 
   private void stop() {
     Run ending = run;
     run = null;
     if (ending != null) {
-      ending.isEnding = true;
+      synchronized (ending) {
+        ending.isEnding = true;
+      }
       try (Network _ = ending.network;
           AutoCloseable _ = ending.node) {
         LOG.debug("{} stops", name);
@@ -152,6 +172,7 @@ final class HostedNode implements AutoCloseable {
         LOG.warn("{} did not stop cleanly", name, e);
       }
     }
+    ports.values().forEach(NodePort::shut);
   }
 
   /** The answer at its public port, if it runs. */

@@ -22,7 +22,7 @@ import org.quorate.protocol.lights.Light;
 
 /**
  * One of a hosted node's addresses. It outlasts the node's runs, so that a member's request can
- * wake the vote, and wait here until the node listens. Thread-safe.
+ * wake the vote, and wait here until the node is ready. Thread-safe.
  */
 final class NodePort implements AutoCloseable {
   static final Response NOT_RUNNING =
@@ -54,6 +54,7 @@ final class NodePort implements AutoCloseable {
   private final List<Held> held = new ArrayList<>();
 
   private volatile @Nullable Serving serving;
+  private volatile boolean isOpen;
 
   /**
    * @param nodes the keys of the vote's nodes, whose requests wake nothing
@@ -84,36 +85,26 @@ final class NodePort implements AutoCloseable {
     if (wakes) {
       demand.run();
     }
-    Serving now = serving;
-    if (now == null) {
+    if (wakes && !isOpen) {
       synchronized (this) {
-        now = serving;
-        if (now == null) {
-          if (!wakes || !canStart.getAsBoolean()) {
-            return NOT_RUNNING.now();
-          }
+        if (!isOpen && canStart.getAsBoolean()) {
           held.add(new Held(request, new CompletableFuture<>()));
           return held.getLast().answer();
         }
       }
     }
-    return now.handle(request, isFromNode);
+    return pass(request, isFromNode);
   }
 
+  private CompletableFuture<Response> pass(Request request, boolean isFromNode) {
+    Serving now = serving;
+    return now == null ? NOT_RUNNING.now() : now.handle(request, isFromNode);
+  }
+
+  /** Nodes reach it from now on, and others once it is {@link #open}. */
   Listener serve(ListenOptions options, Handler handler) {
     guest.update(options);
-    Serving now = new Serving(options, handler);
-    for (Held one : replace(now)) {
-      Futures.then(
-          CompletableFuture.completedFuture(one.request())
-              .thenCompose(request -> now.handle(request, false)),
-          (answer, failure) -> {
-            var _ =
-                answer != null
-                    ? one.answer().complete(answer)
-                    : one.answer().completeExceptionally(failure);
-          });
-    }
+    serving = new Serving(options, handler);
     return new Listener() {
       @Override
       public int port() {
@@ -122,21 +113,43 @@ final class NodePort implements AutoCloseable {
 
       @Override
       public void close() {
+        isOpen = false;
         serving = null;
       }
     };
   }
 
-  private synchronized List<Held> replace(@Nullable Serving now) {
-    serving = now;
-    List<Held> all = List.copyOf(held);
-    held.clear();
-    return all;
+  /** Gives the held requests to the node, and all later ones. */
+  void open() {
+    release(true);
   }
 
-  /** Call it once the node has stopped, and {@code canStart} says that it will not start soon. */
-  void refuseHeld() {
-    replace(null).forEach(one -> one.answer().complete(NOT_RUNNING));
+  /** Call it once the node has stopped. It holds requests again, unless the node cannot start. */
+  void shut() {
+    isOpen = false;
+    serving = null;
+    if (!canStart.getAsBoolean()) {
+      release(false);
+    }
+  }
+
+  private void release(boolean opens) {
+    List<Held> all;
+    synchronized (this) {
+      isOpen = opens;
+      all = List.copyOf(held);
+      held.clear();
+    }
+    for (Held one : all) {
+      Futures.then(
+          CompletableFuture.completedFuture(one.request()).thenCompose(it -> pass(it, false)),
+          (answer, failure) -> {
+            var _ =
+                answer != null
+                    ? one.answer().complete(answer)
+                    : one.answer().completeExceptionally(failure);
+          });
+    }
   }
 
   /** The running node's own answer, which wakes nothing. */
@@ -150,6 +163,6 @@ final class NodePort implements AutoCloseable {
   @Override
   public void close() {
     guest.close();
-    refuseHeld();
+    shut();
   }
 }
