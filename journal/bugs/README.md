@@ -680,3 +680,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2103](B2103.md) | A failed test says twice that the device is offline | fixed |
 | [B2120](B2120.md) | Sites that freeze in turn hold up every other site's members | fixed |
 | [B2140](B2140.md) | Ballots that are echoed on new connections go on being spread twice | fixed |
+| [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |

@@ -52,8 +52,33 @@ public final class CounterWitnesses {
   /** Those with a question open. */
   private final Set<Endpoint> asked = ConcurrentHashMap.newKeySet();
 
-  /** Those that have answered or been waited out since the last gap. Null if there was none. */
-  private volatile @Nullable Set<Endpoint> settled;
+  /** The time since this counter may last have missed a log. */
+  private final class SinceGap {
+    /** Those that have answered, or that a step has waited out. */
+    final Set<Endpoint> settled = ConcurrentHashMap.newKeySet();
+
+    /** For how long it has been asking the others. */
+    final AskingTime asking = new AskingTime();
+  }
+
+  /** The time for which questions have been open. Each stays open for a {@link #TIMEOUT}. */
+  private final class AskingTime {
+    private @Nullable Long askedAt;
+    private long waited;
+
+    void asksNow() {
+      long now = nanos.getAsLong();
+      waited += askedAt == null ? 0 : Math.min(now - askedAt, TIMEOUT.toNanos());
+      askedAt = now;
+    }
+
+    boolean isUp() {
+      return waited >= patience.toNanos();
+    }
+  }
+
+  /** Null if there was none. */
+  private volatile @Nullable SinceGap gap;
 
   CounterWitnesses(
       Authority self,
@@ -81,7 +106,7 @@ public final class CounterWitnesses {
    * may call it.
    */
   void noteGap() {
-    settled = ConcurrentHashMap.newKeySet();
+    gap = new SinceGap();
   }
 
   /** It has read the board. A long time since it last did, as in a paused process, is a gap. */
@@ -95,6 +120,10 @@ public final class CounterWitnesses {
 
   /** Asks every counter, and each worker not heard since the last gap. It does not wait. */
   void askAround() {
+    SinceGap since = gap;
+    if (since != null) {
+      since.asking.asksNow();
+    }
     Stream.concat(counters.stream(), unheard(all()).stream())
         .forEach(node -> askUnlessAsked(node, () -> {}));
   }
@@ -116,9 +145,17 @@ public final class CounterWitnesses {
         () -> counters.stream().filter(node -> !heard.contains(node)).toList(), heard::add);
   }
 
-  /** For every counter and worker that has not been heard since the last gap. */
+  /**
+   * For every counter and worker that has not been heard since the last gap, unless {@link
+   * #askAround} has given them their time since then.
+   */
   Wait waitForAll() {
-    return new Wait(() -> unheard(all()), _ -> {});
+    return new Wait(
+        () -> {
+          SinceGap since = gap;
+          return since != null && since.asking.isUp() ? List.of() : unheard(all());
+        },
+        _ -> {});
   }
 
   /**
@@ -128,8 +165,7 @@ public final class CounterWitnesses {
   public final class Wait {
     private final Supplier<List<Endpoint>> silent;
     private final Consumer<Endpoint> onAnswer;
-    private @Nullable Long askedAt;
-    private long waited;
+    private final AskingTime asking = new AskingTime();
 
     private Wait(Supplier<List<Endpoint>> silent, Consumer<Endpoint> onAnswer) {
       this.silent = silent;
@@ -142,17 +178,15 @@ public final class CounterWitnesses {
       if (left.isEmpty()) {
         return true;
       }
-      long now = nanos.getAsLong();
-      waited += askedAt == null ? 0 : Math.min(now - askedAt, TIMEOUT.toNanos());
-      askedAt = now;
-      if (waited < patience.toNanos()) {
+      asking.asksNow();
+      if (!asking.isUp()) {
         left.forEach(node -> askUnlessAsked(node, () -> onAnswer.accept(node)));
         return false;
       }
       LOG.warn("going on without an answer from {}", left.stream().map(Endpoint::address).toList());
-      Set<Endpoint> done = settled;
-      if (done != null) {
-        done.addAll(left);
+      SinceGap since = gap;
+      if (since != null) {
+        since.settled.addAll(left);
       }
       return true;
     }
@@ -168,20 +202,22 @@ public final class CounterWitnesses {
   }
 
   private List<Endpoint> unheard(List<Endpoint> nodes) {
-    Set<Endpoint> done = settled;
-    return done == null ? List.of() : nodes.stream().filter(node -> !done.contains(node)).toList();
+    SinceGap since = gap;
+    return since == null
+        ? List.of()
+        : nodes.stream().filter(node -> !since.settled.contains(node)).toList();
   }
 
   private void askUnlessAsked(Endpoint node, Runnable onAnswer) {
     if (asked.add(node)) {
-      Set<Endpoint> since = settled;
+      SinceGap since = gap;
       Futures.then(
           ask(node, TIMEOUT),
           (_, failure) -> {
             if (failure == null) {
               onAnswer.run();
               if (since != null) {
-                since.add(node);
+                since.settled.add(node);
               }
             }
             asked.remove(node);

@@ -73,6 +73,30 @@ class CounterWitnessesTest extends OneFolder {
     assertEquals(20, secondsUntilOver(wait, false));
   }
 
+  private void askAroundFor(int seconds) {
+    for (int second = 0; second <= seconds; second += 10) {
+      now = now.plusSeconds(second == 0 ? 0 : 10);
+      witnesses.askAround();
+    }
+  }
+
+  /** B2260. */
+  @Test
+  void thoseWhoWereAskedInVainSinceTheGapAreNotWaitedForAgainAtTheClose() {
+    witnesses.noteGap();
+    askAroundFor(30);
+    assertEquals(0, secondsUntilOver(witnesses.waitForAll(), false));
+  }
+
+  @Test
+  void silenceBeforeTheLatestGapDoesNotCount() {
+    witnesses.noteGap();
+    askAroundFor(60);
+    witnesses.noteGap();
+    askAroundFor(20);
+    assertEquals(30, secondsUntilOver(witnesses.waitForAll(), false));
+  }
+
   @Test
   void aCounterThatWasPausedHasHadAGap() {
     for (int round = 0; round < 10; round++) {
