@@ -23,6 +23,7 @@ import org.quorate.authority.counting.CounterFiles;
 import org.quorate.authority.counting.CountingBacklog;
 import org.quorate.authority.counting.Dispatcher;
 import org.quorate.authority.counting.LocalCounting;
+import org.quorate.authority.counting.Recheck;
 import org.quorate.authority.counting.Shard;
 import org.quorate.authority.counting.ShardWatch;
 import org.quorate.authority.identity.Authority;
@@ -532,7 +533,7 @@ public final class AuthorityNode implements AutoCloseable {
     HeadTracker heads = newTracker();
     LocalCounting local = newCounting();
     metrics.gauge(
-        "quorate.tally.vouched", "Ballots that its own replica had verified", local::skipped);
+        "quorate.tally.vouched", "Ballots that its own replica vouched for", local::skipped);
     if (casting == null) {
       // A counter that is behind has not reached the close entry, and needs the servers most.
       repeat(CHORES_EVERY, new CloseWatch(self, network, hours)::poll);
@@ -554,6 +555,7 @@ public final class AuthorityNode implements AutoCloseable {
             CountingBacklog.limit(self.parameters(), config.threads()),
             () -> demand(casting, cpu),
             System::nanoTime),
+        new Recheck(self, local, counterFiles, config.clock()),
         counterFiles,
         config.patience());
   }

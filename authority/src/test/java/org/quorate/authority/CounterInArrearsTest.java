@@ -17,6 +17,7 @@ import org.quorate.authority.counting.CounterFiles;
 import org.quorate.authority.counting.CountingBacklog;
 import org.quorate.authority.counting.Dispatcher;
 import org.quorate.authority.counting.LocalCounting;
+import org.quorate.authority.counting.Recheck;
 import org.quorate.authority.identity.Authority;
 import org.quorate.base.DataFolder;
 import org.quorate.boardclient.reading.HeadTracker;
@@ -46,6 +47,7 @@ class CounterInArrearsTest extends CounterHarness {
                 return CountingBacklog.Demand.ALL;
               },
               () -> 0);
+      CounterFiles files = new CounterFiles(self, data, null, fatal::add);
       try (Counter counter =
           new Counter(
               self,
@@ -54,7 +56,8 @@ class CounterInArrearsTest extends CounterHarness {
               new HeadTracker(record, self.manifest(), _ -> {}),
               new Dispatcher(self, network, local, List.of(), List::of, _ -> 1),
               arrears,
-              new CounterFiles(self, data, null, fatal::add),
+              new Recheck(self, local, files, clock),
+              files,
               Duration.ZERO)) {
         counter.start();
         eventually("the first ballots", () -> counter.status().size() == 6);

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -383,10 +384,14 @@ class CounterTest extends CounterHarness {
   }
 
   private long vouched(int authority) {
+    return gauge(authority, "quorate_tally_vouched");
+  }
+
+  private long gauge(int authority, String name) {
     return get(authority, "/metrics")
         .text()
         .lines()
-        .filter(line -> line.startsWith("quorate_tally_vouched "))
+        .filter(line -> line.startsWith(name + " "))
         .mapToLong(line -> (long) Double.parseDouble(line.substring(line.indexOf(' '))))
         .sum();
   }
@@ -416,6 +421,52 @@ class CounterTest extends CounterHarness {
     network.handlers.put(workerAddress(1), own);
     start(1);
     eventually("a halt", () -> status(1).state() == Health.State.HALTED);
+  }
+
+  /** Each look then finds that the log has stood still for a long time. */
+  private void letQuietMinutesPassUntil(String what, BooleanSupplier condition) {
+    eventually(
+        what,
+        () -> {
+          clock.now = clock.now.plusSeconds(1);
+          return condition.getAsBoolean();
+        });
+  }
+
+  @Test
+  void whatItSkippedIsVerifiedOnceTheBoardIsQuietAndOnlyOnce() throws IOException {
+    useBoard(boardWith(40));
+    board.vouchedFor = ballots.subList(0, 40);
+    start(1);
+    awaitSize(1, 41);
+    assertEquals(40, vouched(1));
+    assertEquals(41, gauge(1, "quorate_tally_unrechecked"));
+    letQuietMinutesPassUntil("the recheck", () -> gauge(1, "quorate_tally_unrechecked") == 0);
+
+    stop(1);
+    start(1);
+    eventually("a first look", () -> status(1).size() == 41);
+    eventually("its saved mark", () -> gauge(1, "quorate_tally_unrechecked") == 0);
+  }
+
+  @Test
+  void anInvalidBallotThatItSkippedHaltsItAfterARestartAndNoRestartLetsItOpen() throws IOException {
+    byte[] invalid = spoiled(ballots.get(20));
+    useBoard(boardWith(20).append(invalid));
+    board.vouchedFor = List.of(invalid);
+    start(1);
+    awaitSize(1, 22);
+    eventually("a checkpoint", () -> Files.exists(file(1, "sums")));
+    stop(1);
+    start(1);
+    letQuietMinutesPassUntil("a halt", () -> halted(1));
+
+    stop(1);
+    board.append(fixture.officersClose());
+    start(1);
+    awaitHalt(1);
+    assertEquals(List.of(), board.postedOpenings);
+    assertFalse(Files.exists(file(1, "opening")));
   }
 
   @Test

@@ -76,6 +76,7 @@ public final class Counter implements AutoCloseable {
   private final HeadTracker heads;
   private final Dispatcher dispatcher;
   private final CountingBacklog arrears;
+  private final Recheck recheck;
   private final CounterFiles counterFiles;
   private final HeadComparer headComparer;
   private final Opener opener;
@@ -146,6 +147,7 @@ public final class Counter implements AutoCloseable {
       HeadTracker heads,
       Dispatcher dispatcher,
       CountingBacklog arrears,
+      Recheck recheck,
       CounterFiles counterFiles,
       Duration patience) {
     CountRoom.COUNTER.require(self.definition());
@@ -154,6 +156,7 @@ public final class Counter implements AutoCloseable {
     this.heads = heads;
     this.dispatcher = dispatcher;
     this.arrears = arrears;
+    this.recheck = recheck;
     this.counterFiles = counterFiles;
     headComparer = new HeadComparer(self.manifest().policy(), heads);
     later = new LaterDeadlines(self, counterFiles);
@@ -211,6 +214,10 @@ public final class Counter implements AutoCloseable {
         "quorate.tally.lag",
         "Certified entries not verified yet",
         () -> heads.latest().map(CertifiedLog::size).orElse(0L) - status.size());
+    metrics.gauge(
+        "quorate.tally.unrechecked",
+        "Counted entries that may rest on its own replica's word",
+        () -> recheck.owed(status.size()));
     metrics.gauge(
         "quorate.close.overdue.seconds",
         "How long the grace period has been over with no close in the log",
@@ -374,8 +381,10 @@ public final class Counter implements AutoCloseable {
     if (comparisons.isDue()) {
       witnesses.askAround();
     }
-    deadline.advance(ledger, log);
-    opener.advance(ledger);
+    if (recheck.advance(log, ledger.size())) {
+      deadline.advance(ledger, log);
+      opener.advance(ledger);
+    }
     publishStatus();
     checkpointIfDue();
     if (isFinal(outcome) || !Objects.equals(closeDue, savedCloseDue)) {

@@ -267,6 +267,14 @@ public final class CounterFiles {
         .max(Comparator.comparingLong(kept -> kept.head().size()));
   }
 
+  void saveRechecked(Recheck.Mark mark) {
+    write(file("rechecked"), mark.encode());
+  }
+
+  Optional<Recheck.Mark> loadRechecked() {
+    return read(file("rechecked"), Recheck.Mark::decode);
+  }
+
   void saveEvidence(byte[] evidence) {
     write(evidenceFile(), evidence);
   }

@@ -19,9 +19,8 @@ import org.quorate.net.Response;
 import org.quorate.tlog.Hash;
 
 /**
- * Asks the replica that the definition gives to this same organisation which ballots it has
- * verified. The links are pinned to that replica's key. Silence only means more work here.
- * Thread-safe.
+ * Asks the replica that the definition gives to this same organisation which ballots it vouches
+ * for. The links are pinned to that replica's key. Silence only means more work here. Thread-safe.
  */
 final class OwnReplica {
   /** It is near, and the answer is small. */
@@ -43,15 +42,27 @@ final class OwnReplica {
     this.replica = self.definition().ownReplica(self.number());
   }
 
-  /** The leaf hashes, within a range of the log, that it vouches for. The future never fails. */
+  /**
+   * The leaf hashes, within a range of the log, that it vouches for. The future never fails. On a
+   * healthy board any one worker knows nearly all of them, so the others are asked only for a rest.
+   */
   CompletableFuture<Set<Hash>> verified(long from, long to) {
     Set<Hash> leaves = ConcurrentHashMap.newKeySet();
-    List<CompletableFuture<Void>> answers = new ArrayList<>();
     long now = System.nanoTime();
-    List<Endpoint> workers = replica == 0 ? List.of() : books.get().publicPorts(replica);
-    for (Endpoint worker : workers) {
-      if (to - from >= (long) ENTRIES_PER_QUESTION * workers.size()
-          && now - restsUntil.getOrDefault(worker, now) >= 0) {
+    List<Endpoint> workers =
+        (replica == 0 ? List.<Endpoint>of() : books.get().publicPorts(replica))
+            .stream().filter(worker -> now - restsUntil.getOrDefault(worker, now) >= 0).toList();
+    int first = Math.min(1, workers.size());
+    return askIfWorthIt(workers.subList(0, first), from, to, leaves)
+        .thenCompose(_ -> askIfWorthIt(workers.subList(first, workers.size()), from, to, leaves))
+        .thenApply(_ -> leaves);
+  }
+
+  private CompletableFuture<Void> askIfWorthIt(
+      List<Endpoint> workers, long from, long to, Set<Hash> leaves) {
+    List<CompletableFuture<Void>> answers = new ArrayList<>();
+    if (to - from - leaves.size() >= (long) ENTRIES_PER_QUESTION * workers.size()) {
+      for (Endpoint worker : workers) {
         answers.add(
             network
                 .send(worker, Request.get("/verified/" + from + "/" + to), TIMEOUT)
@@ -59,8 +70,7 @@ final class OwnReplica {
                 .exceptionally(_ -> rest(worker)));
       }
     }
-    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> leaves);
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
   }
 
   private static List<Hash> read(Response answer, long most) {

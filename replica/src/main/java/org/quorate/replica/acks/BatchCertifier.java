@@ -20,6 +20,7 @@ import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Item;
+import org.quorate.replica.sequencer.OwnReplicas;
 
 /**
  * Carries one worker's own batches to certificates, and repeats each step until the log has decided
@@ -29,6 +30,9 @@ import org.quorate.replica.sequencer.Item;
  * Nobody is waited for: once an answer is late, another replica is asked to verify, and other
  * workers of that replica to store, in {@link Waves}, and later batches are planned without the
  * late one.
+ *
+ * <p>While enough {@link OwnReplicas} are quick, the verifiers are chosen among them, which spares
+ * every counter the work. An origin that is not one of them then signs only that it has stored.
  *
  * <p>A crash forgets everything. Nobody holds a receipt for these batches, and voters post again.
  *
@@ -118,6 +122,9 @@ public final class BatchCertifier<B> {
     @Nullable Certificate certificate;
     long wakeAt;
 
+    /** Whether the origin's ack is one of the verified ones. */
+    boolean originVerifies = true;
+
     Flight(B batch, BatchHeader header, List<Integer> replicas, long now) {
       this.batch = batch;
       this.header = header;
@@ -130,6 +137,7 @@ public final class BatchCertifier<B> {
 
   private final int self;
   private final Membership members;
+  private final OwnReplicas own;
   private final AckChecker checker;
 
   private final VerifierTurns turns;
@@ -145,6 +153,11 @@ public final class BatchCertifier<B> {
 
   /** Takes how many workers each replica has, replica 1 first. */
   public BatchCertifier(int self, List<Integer> workerCounts, AckChecker checker) {
+    this(self, workerCounts, OwnReplicas.NONE, checker);
+  }
+
+  public BatchCertifier(int self, List<Integer> workerCounts, OwnReplicas own, AckChecker checker) {
+    this.own = own;
     this.self = self;
     this.checker = checker;
     members = new Membership(workerCounts.size());
@@ -156,9 +169,9 @@ public final class BatchCertifier<B> {
   /** Takes in workers that replicas have added. */
   public void resize(List<Integer> workerCounts) {
     for (int replica = 1; replica <= members.size(); replica++) {
-      List<WorkerRecord> own = records.get(replica - 1);
-      while (own.size() < (replica == self ? 1 : workerCounts.get(replica - 1))) {
-        own.add(new WorkerRecord());
+      List<WorkerRecord> workers = records.get(replica - 1);
+      while (workers.size() < (replica == self ? 1 : workerCounts.get(replica - 1))) {
+        workers.add(new WorkerRecord());
       }
     }
   }
@@ -188,12 +201,13 @@ public final class BatchCertifier<B> {
   /** The same. Origins that give one common turn ask the same replicas to verify. */
   public Actions<B> start(B batch, BatchHeader header, OptionalLong commonTurn, long now) {
     List<Integer> replicas = new ArrayList<>(turns.next());
+    List<Integer> preferred = preferred();
     commonTurn.ifPresent(
-        turn ->
-            replicas.sort(
-                Comparator.comparingInt(peer -> Math.floorMod(peer - turn, members.size()))));
+        turn -> replicas.sort(Comparator.comparingInt(peer -> placeAt(turn, peer, preferred))));
+    replicas.sort(Comparator.comparing(peer -> !preferred.contains(peer)));
     replicas.addFirst(self);
     Flight<B> flight = new Flight<>(batch, header, replicas, now);
+    flight.originVerifies = !flight.ballots || preferred.isEmpty() || preferred.contains(self);
     flights.add(flight);
     ask(flight, now);
     for (int replica : members.others(self)) {
@@ -204,6 +218,26 @@ public final class BatchCertifier<B> {
       }
     }
     return actions(flight.wakeAt);
+  }
+
+  /**
+   * The quick own replicas, if a certificate's verifiers can vouch for a batch and none need verify
+   * over two batches in three. Otherwise none, since every receipt would wait for the same few.
+   */
+  private List<Integer> preferred() {
+    int verifiers = members.faults() + 1;
+    List<Integer> quick =
+        own.replicas().stream()
+            .filter(r -> r == self || records.get(r - 1).stream().anyMatch(WorkerRecord::isQuick))
+            .toList();
+    return own.threshold() <= verifiers && 2 * quick.size() >= 3 * verifiers ? quick : List.of();
+  }
+
+  /** A turn goes round the preferred among themselves, so that they share the work evenly. */
+  private int placeAt(long turn, int peer, List<Integer> preferred) {
+    return preferred.contains(peer)
+        ? Math.floorMod(preferred.indexOf(peer) - turn, preferred.size())
+        : Math.floorMod(peer - turn, members.size());
   }
 
   /** Takes a signature, unchecked, or null for a refusal, a failure or a time-out. */
@@ -296,7 +330,7 @@ public final class BatchCertifier<B> {
     others.sort(Comparator.comparingInt(replica -> rank(flight, replica)));
     for (int replica : others) {
       boolean verify = verifiers <= members.faults() && mayVerify(flight, replica);
-      verify |= replica == self || !flight.ballots;
+      verify = replica == self ? flight.originVerifies : verify || !flight.ballots;
       int worker = freeWorker(flight, replica, verify);
       if (worker >= 0 && (verify || !counts(flight, replica, false))) {
         if (verify) {
@@ -344,7 +378,7 @@ public final class BatchCertifier<B> {
   }
 
   private void askToStore(Flight<B> flight, int replica, int worker, long now) {
-    boolean trial = record(replica, worker).takesTrial(now, patience.lateMs());
+    boolean trial = replica != self && record(replica, worker).takesTrial(now, patience.lateMs());
     send(flight, replica, worker, trial, now).isTrial = trial;
   }
 

@@ -48,6 +48,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.replica.sequencer.Committee;
+import org.quorate.replica.sequencer.OwnReplicas;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.worker.Ordering;
 import org.quorate.replica.worker.PeerPorts;
@@ -299,7 +300,10 @@ public final class ReplicaNode implements AutoCloseable {
     return new Replica(
         config.election(),
         config.keys(),
-        new Committee(config.election().manifest().id(), keys),
+        new Committee(
+            config.election().manifest().id(),
+            keys,
+            OwnReplicas.of(config.election().definition())),
         new PeerPorts(definition, config.keys().numberIn(definition), network),
         config.clock(),
         config.threads(),

@@ -29,10 +29,16 @@ public final class Committee {
   private final byte[] electionId;
   private final List<VerifyingKey> keys;
   private final Membership members;
+  private final OwnReplicas own;
   private volatile long restoredRound;
 
   /** Takes the keys in order, replica 1 first. */
   public Committee(byte[] electionId, List<VerifyingKey> keys) {
+    this(electionId, keys, OwnReplicas.NONE);
+  }
+
+  public Committee(byte[] electionId, List<VerifyingKey> keys, OwnReplicas own) {
+    this.own = own;
     this.electionId = electionId.clone();
     this.keys = keys.stream().map(VerifyingKey::precomputed).toList();
     members = new Membership(keys.size());
@@ -50,6 +56,10 @@ public final class Committee {
 
   public Membership members() {
     return members;
+  }
+
+  public OwnReplicas own() {
+    return own;
   }
 
   public int faults() {

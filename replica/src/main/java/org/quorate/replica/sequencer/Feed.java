@@ -26,24 +26,44 @@ public record Feed(
   private static final int VERSION = 2;
   private static final int MAX_NOTE_BYTES = 64 << 10;
 
-  /** Entries that one batch added: at least one. */
-  public record Batch(Digest digest, int origin, int lane, List<Entry> entries) {
+  /**
+   * Entries that one batch added: at least one.
+   *
+   * @param isVouched whether it is among the sequencer's {@link VouchedBatches}. Only a feed says
+   *     so
+   */
+  public record Batch(Digest digest, int origin, int lane, List<Entry> entries, boolean isVouched) {
+    /** Added to the origin's number. */
+    private static final int VOUCHED = 0x80;
+
+    public Batch(Digest digest, int origin, int lane, List<Entry> entries) {
+      this(digest, origin, lane, entries, false);
+    }
+
+    Batch vouched(boolean flag) {
+      return new Batch(digest, origin, lane, entries, flag);
+    }
+
     Batch slice(int from, int to) {
       return to - from == entries.size()
           ? this
-          : new Batch(digest, origin, lane, entries.subList(from, to));
+          : new Batch(digest, origin, lane, entries.subList(from, to), isVouched);
     }
 
     void write(ByteWriter out) {
-      out.raw(digest.bytes()).u8(origin).u16(lane).countedList(entries, Entry::write);
+      out.raw(digest.bytes()).u8(origin + (isVouched ? VOUCHED : 0));
+      out.u16(lane).countedList(entries, Entry::write);
     }
 
     static Batch read(ByteReader in) {
+      Digest digest = Digest.of(in.bytes32());
+      int origin = in.u8();
       return new Batch(
-          Digest.of(in.bytes32()),
-          in.u8(),
+          digest,
+          origin % VOUCHED,
           in.u16(),
-          in.countedList(BatchHeader.MAX_ITEMS, Entry::read));
+          in.countedList(BatchHeader.MAX_ITEMS, Entry::read),
+          origin >= VOUCHED);
     }
   }
 

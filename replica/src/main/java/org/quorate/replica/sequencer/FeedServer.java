@@ -29,11 +29,13 @@ final class FeedServer {
   }
 
   private final SequencerCore core;
+  private final VouchedBatches vouched;
   private final List<Poll> polls = new ArrayList<>();
   private volatile SequencerCore.View view;
   private boolean closed;
 
-  FeedServer(SequencerCore core) {
+  FeedServer(SequencerCore core, VouchedBatches vouched) {
+    this.vouched = vouched;
     this.core = core;
     view = core.view();
   }
@@ -109,7 +111,8 @@ final class FeedServer {
               ? List.of()
               : read.computeIfAbsent(
                   poll.from(),
-                  from -> core.batches(from, Math.min(now.size(), from + MAX_ENTRIES)));
+                  from ->
+                      vouched.mark(core.batches(from, Math.min(now.size(), from + MAX_ENTRIES))));
       if (batches.isEmpty() && poll.from() < now.size()) {
         poll.feed().completeExceptionally(new IllegalStateException("these entries await repair"));
         continue;

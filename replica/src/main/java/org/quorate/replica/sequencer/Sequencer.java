@@ -71,7 +71,7 @@ public final class Sequencer implements AutoCloseable {
     }
 
     /** For one run, which gets an incarnation of its own. */
-    SequencerCore.Setup setup() {
+    SequencerCore.Setup setup(VouchedBatches vouched) {
       long incarnation = new SecureRandom().nextLong(1, Long.MAX_VALUE / 2);
       return new SequencerCore.Setup(
           new Simplex.Config(self, committee.members(), committee.votes(key), timing, incarnation),
@@ -80,7 +80,7 @@ public final class Sequencer implements AutoCloseable {
           clock,
           permit,
           witnesses,
-          committee::verifiesAll,
+          vouched::verifiesAll,
           committee::checkAcks,
           committee::restoredTo,
           heads,
@@ -122,6 +122,7 @@ public final class Sequencer implements AutoCloseable {
   private Sequencer(
       Config config,
       SequencerCore core,
+      VouchedBatches vouched,
       DiskWatch disk,
       Outbox outbox,
       StretchOutbox stretchOutbox,
@@ -135,7 +136,7 @@ public final class Sequencer implements AutoCloseable {
     inbox = new Inbox(members.size());
     stretchInbox = new Inbox(members.size());
     understoodUntil = new AtomicLongArray(members.size() + 1);
-    feeds = new FeedServer(core);
+    feeds = new FeedServer(core, vouched);
     chores.add(new RepeatedTask("sequencer-mark-" + self, MARK_EVERY, core::raiseMark, this::fail));
     chores.add(RepeatedTask.scrub("sequencer-scrub-" + self, core::scrub, this::fail));
     threads =
@@ -188,8 +189,10 @@ public final class Sequencer implements AutoCloseable {
       Consumer<Throwable> onFatal)
       throws IOException {
     try {
-      SequencerCore core = new SequencerCore(config.setup(), disk);
-      Sequencer sequencer = new Sequencer(config, core, watch, outbox, stretchOutbox, onFatal);
+      VouchedBatches vouched = new VouchedBatches(config.committee());
+      SequencerCore core = new SequencerCore(config.setup(vouched), disk);
+      Sequencer sequencer =
+          new Sequencer(config, core, vouched, watch, outbox, stretchOutbox, onFatal);
       sequencer.threads.forEach(Thread::start);
       return sequencer;
     } catch (UncheckedIOException e) {

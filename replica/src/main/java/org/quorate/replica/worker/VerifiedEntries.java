@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +15,10 @@ import org.quorate.replica.sequencer.Item;
 import org.quorate.tlog.Hash;
 
 /**
- * The logged ballots whose proofs this very worker has checked since it started. It tells the
- * counter of its own organisation, which then need not check them again. To have stored, signed for
- * or logged a ballot is not enough, since that rests on other organisations' word.
+ * The logged ballots whose proofs this very worker has checked since it started, or that its
+ * sequencer says are vouched for. It tells the counter of its own organisation, which then need not
+ * check them again. To have stored, signed for or logged a ballot is not enough, since that rests
+ * on the word of too few organisations.
  */
 final class VerifiedEntries {
   /** Followed by {@code from/to}. The answer is the leaf hashes of those in that range. */
@@ -24,12 +26,17 @@ final class VerifiedEntries {
 
   private static final int MAX_RANGE = 4096;
 
+  /** How long an answer waits for a worker that is behind the counter, as a resting one is. */
+  private static final Duration CATCH_UP = Duration.ofMillis(100);
+
   private final LogIndex log;
+  private final Waiters waiters;
   private final Predicate<Item> verified;
   private final Optional<Pin> ownAuthority;
   private final BitSet positions = new BitSet();
 
-  VerifiedEntries(Replica replica, LogIndex log, Predicate<Item> verified) {
+  VerifiedEntries(Replica replica, LogIndex log, Waiters waiters, Predicate<Item> verified) {
+    this.waiters = waiters;
     this.log = log;
     this.verified = verified;
     Definition definition = replica.election().definition();
@@ -44,7 +51,8 @@ final class VerifiedEntries {
   synchronized void committed(Feed.Batch batch) {
     if (ownAuthority.isPresent()) {
       for (Feed.Entry entry : batch.entries()) {
-        if (entry.item().kind() == Item.Kind.BALLOT && verified.test(entry.item())) {
+        if (entry.item().kind() == Item.Kind.BALLOT
+            && (batch.isVouched() || verified.test(entry.item()))) {
           positions.set((int) log.decidedAt(entry.item()));
         }
       }
@@ -59,12 +67,17 @@ final class VerifiedEntries {
     if (range[1] < range[0] || range[1] - range[0] > MAX_RANGE || range[1] > Integer.MAX_VALUE) {
       throw new IllegalArgumentException("name at most " + MAX_RANGE + " positions");
     }
+    return waiters
+        .awaitAtMost(CATCH_UP, () -> Math.max(0, range[1] - 1))
+        .thenApply(_ -> leaves(range[0], range[1]));
+  }
+
+  private Response leaves(long from, long to) {
     BitSet within;
     synchronized (this) {
-      within = positions.get((int) range[0], (int) range[1]);
+      within = positions.get((int) from, (int) to);
     }
     return Response.ok(
-            Hash.join(within.stream().mapToObj(at -> log.tree().leaf(range[0] + at)).toList()))
-        .now();
+        Hash.join(within.stream().mapToObj(at -> log.tree().leaf(from + at)).toList()));
   }
 }

@@ -109,7 +109,9 @@ class AfterRestoreTest {
           witnesses.show("authority-1", new TreeHead(size, root), new byte[1]);
           board.witnesses = () -> witnesses;
           try (var core =
-              new SequencerCore(board.config(1).setup(), new FolderDisk(board.data(1)))) {
+              new SequencerCore(
+                  board.config(1).setup(new VouchedBatches(board.committee)),
+                  new FolderDisk(board.data(1)))) {
             core.turn(0, (_, _) -> {});
             assertEquals(root.equals(tree.root()), core.view().ready(), "at size " + size);
           }

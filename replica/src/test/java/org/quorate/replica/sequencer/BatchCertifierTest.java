@@ -15,6 +15,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.base.testing.Outage;
 import org.quorate.base.testing.Outage.State;
@@ -269,6 +270,55 @@ class BatchCertifierTest {
     }
     for (int replica = down + 1; replica <= 9; replica++) {
       assertEquals(3.0 * BATCHES / (9 - down), verified[replica], 3, "replica " + replica);
+    }
+  }
+
+  /** How often each of ten replicas is among a certificate's verifiers, and then how many vouch. */
+  private static int[] verifiersWithOwnReplicas(int origin, int down, boolean commonTurns) {
+    OwnReplicas own = new OwnReplicas(List.of(1, 2, 3, 4, 5, 6, 7), 4);
+    var certifier =
+        new BatchCertifier<BatchHeader>(
+            origin, Collections.nCopies(10, 1), own, FakeKeys::checkAcks);
+    int[] counts = new int[12];
+    for (int batch = 0; batch < BATCHES; batch++) {
+      long now = 16L * batch;
+      BatchHeader header = new BatchHeader(origin, 0, LocalBoard.ballots(batch, batch + 1));
+      OptionalLong turn = commonTurns ? OptionalLong.of(batch) : OptionalLong.empty();
+      Queue<Ask<BatchHeader>> asks =
+          new ArrayDeque<>(certifier.start(header, header, turn, now).asks());
+      for (Ask<BatchHeader> ask; (ask = asks.poll()) != null; ) {
+        byte[] signature = FakeKeys.ack(ask.replica(), header.digest(), ask.verify()).signature();
+        var actions = certifier.answered(ask, ask.replica() <= down ? null : signature, now);
+        asks.addAll(actions.asks());
+        for (Certificate made : actions.certificates()) {
+          made.acks().forEach(ack -> counts[ack.replica()] += ack.verified() ? 1 : 0);
+          counts[11] += own.vouchFor(made) ? 1 : 0;
+        }
+      }
+      certifier.drop(_ -> true);
+    }
+    return counts;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 0, false", "7, 1, false", "10, 0, false", "10, 1, false", "10, 0, true"})
+  void whileSixOwnReplicasAreQuickTheyShareTheVerifyingAndVouch(
+      int origin, int down, boolean commonTurns) {
+    int[] counts = verifiersWithOwnReplicas(origin, down, commonTurns);
+    assertEquals(BATCHES, counts[11], down);
+    double share = origin == 7 ? 3.0 / (6 - down) : 4.0 / (7 - down);
+    for (int replica = down + 1; replica <= 6; replica++) {
+      assertEquals(share * BATCHES, counts[replica], 4, "replica " + replica);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void withFewerQuickOwnReplicasAllThatAreUpShareTheVerifying(int down) {
+    int[] counts = verifiersWithOwnReplicas(10, down, false);
+    assertEquals(BATCHES, counts[10], 2);
+    for (int replica = down + 1; replica <= 9; replica++) {
+      assertEquals(3.0 * BATCHES / (9 - down), counts[replica], 4, "replica " + replica);
     }
   }
 }

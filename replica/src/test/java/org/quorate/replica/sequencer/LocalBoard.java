@@ -50,11 +50,15 @@ final class LocalBoard implements AutoCloseable {
   private final Map<Integer, Sequencer> running = new ConcurrentHashMap<>();
 
   LocalBoard(int size, Path folder) {
+    this(size, folder, OwnReplicas.NONE);
+  }
+
+  LocalBoard(int size, Path folder, OwnReplicas own) {
     this.folder = folder;
     keys = Stream.generate(SigningKey::generate).limit(size).toList();
     headKeys = Stream.generate(Ed25519SecretKey::generate).limit(2L * size).toList();
     committee =
-        new Committee(MANIFEST.bytes(), keys.stream().map(SigningKey::verifyingKey).toList());
+        new Committee(MANIFEST.bytes(), keys.stream().map(SigningKey::verifyingKey).toList(), own);
     policy =
         Policy.of(
             "quorate/test",

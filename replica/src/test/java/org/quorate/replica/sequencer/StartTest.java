@@ -63,7 +63,9 @@ class StartTest {
     for (int r : replicas) {
       running.put(
           r,
-          new SequencerCore(board.config(r).setup(), disks.computeIfAbsent(r, _ -> new SimDisk())));
+          new SequencerCore(
+              board.config(r).setup(new VouchedBatches(board.committee)),
+              disks.computeIfAbsent(r, _ -> new SimDisk())));
     }
   }
 
