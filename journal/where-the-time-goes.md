@@ -1,0 +1,7 @@
+# Where the time goes at the peak
+
+## The questions
+
+One machine of 32 cores is full at about 1,200 members a second, so it cannot show the brief's load.
+
+- Run A: **does the new front door hold through the rough evening that collapsed 0.6.0, at 9,000 a second on 128 cores? Where does the time go, before the board's changes?**
