@@ -1,11 +1,11 @@
 import java.nio.file.Path;
 import java.util.List;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.organiser.electionfile.ElectionFile;
-import org.quorate.organiser.electionfile.PagePreview;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Languages;
 import org.quorate.protocol.definition.Wording;
+import org.quorate.setup.electionfile.ElectionFile;
+import org.quorate.setup.electionfile.PagePreview;
 
 /**
  * Takes a folder with an election.toml. It writes preview.html there, sets up an election with the

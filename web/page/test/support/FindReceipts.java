@@ -3,7 +3,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
-import org.quorate.client.terminal.Pasted;
+import org.quorate.voter.terminal.Pasted;
 
 /** For each line of a file, a text in base64, prints the receipt that the command finds, or "-". */
 final class FindReceipts {

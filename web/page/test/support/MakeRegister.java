@@ -6,9 +6,9 @@ import org.quorate.election.Progress;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.election.SetUp;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.organiser.members.MemberList;
-import org.quorate.organiser.registrar.Registrar;
+import org.quorate.memberlist.MemberList;
 import org.quorate.protocol.definition.Term;
+import org.quorate.registrar.issue.Registrar;
 
 /**
  * Takes a folder with a members.csv of two members, and the addresses of two authorities and a replica. It

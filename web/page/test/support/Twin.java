@@ -4,11 +4,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import org.quorate.client.addresses.AddressBook;
-import org.quorate.client.casting.Visit;
-import org.quorate.client.casting.VotingClient;
-import org.quorate.client.member.Observer;
-import org.quorate.client.member.Standing;
+import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
@@ -19,8 +15,12 @@ import org.quorate.net.Listener;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.definition.Manifest;
+import org.quorate.protocol.roll.Credential;
+import org.quorate.voter.casting.Visit;
+import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.member.Observer;
+import org.quorate.voter.member.Standing;
 
 /**
  * Plays one of a drill's voters at home on a slow link: she arrives, reviews, changes her answers,

@@ -8,10 +8,10 @@ import org.quorate.election.NotYetNote;
 import org.quorate.election.Progress;
 import org.quorate.election.SetUp;
 import org.quorate.lab.fixture.LocalElection;
-import org.quorate.organiser.members.MemberList;
-import org.quorate.organiser.registrar.Registrar;
+import org.quorate.memberlist.MemberList;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Term;
+import org.quorate.registrar.issue.Registrar;
 
 /**
  * Sets the election that MakeElection.java made in this folder up again, with two registrars. It

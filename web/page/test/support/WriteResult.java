@@ -1,8 +1,8 @@
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.quorate.base.Json;
-import org.quorate.organiser.result.ElectionResult;
-import org.quorate.organiser.result.ResultFiles;
+import org.quorate.results.ElectionResult;
+import org.quorate.results.ResultFiles;
 
 /** Writes the result's files beside a result.json. */
 final class WriteResult {

@@ -45,7 +45,7 @@ final class SimLoader extends ClassLoader {
   /** The other modules keep no time and start no thread for a node, and are shared. */
   private static final Pattern OWN =
       Pattern.compile(
-          "org\\.quorate\\.(replica(?!\\.whole\\.SimElection)|client|authority|audit|organiser\\.operators"
+          "org\\.quorate\\.(replica(?!\\.whole\\.SimElection)|boardclient|voter|authority|audit|operations"
               + "|base(?!\\.(ByteReader|ByteWriter|Content|Malformed|Overloaded|AwaitingRepair)))\\..*");
 
   private static final ClassDesc JDK = ClassDesc.of(SimJdk.class.getName());
