@@ -36,6 +36,7 @@
   </dependencies>
   <build>
     <resources>
+      <resource><directory>src/main/resources</directory></resource>
       <!-- The members' pages. The bundle there is committed, so this build needs no Node.js. -->
       <resource>
         <directory>../web/page/static</directory>

@@ -20,7 +20,8 @@ public final class NewDoor {
 
   /** Nodes, ports and clients ask once, as they are built. */
   public static boolean isOn() {
-    return ON.equals(System.getProperty(PROPERTY, System.getenv().getOrDefault("QUORATE_DOOR", ON)));
+    return ON.equals(
+        System.getProperty(PROPERTY, System.getenv().getOrDefault("QUORATE_DOOR", ON)));
   }
 
   /** Turns it on for this process, and for the drills' processes that this one starts. */
