@@ -287,22 +287,35 @@ public final class ElectionFile {
         Definition.defaultPacking(Definition.VERSION, questions, members, terms));
   }
 
-  // With `replica =`, a counter skips the proofs that this replica verified: 40% of them with ten
-  // replicas, so 45 microseconds a ballot in place of 70, as worked out from timed parts. Off,
-  // since the authority then trusts that replica. Set it only where one organisation runs both. See
-  // journal/counting-cost.md.
+  /**
+   * An authority's own replica is the one that it names, or else the one that has its name, if
+   * nothing else has. With {@code replica = false} it has none. Each authority sees the result in
+   * the summary that it signs.
+   */
   private Terms ownReplicas(List<Definition.Replica> replicas) {
     List<String> names = replicas.stream().map(Definition.Replica::name).toList();
+    List<TomlTable> tables = top.tables("authority", AUTHORITY);
     List<Integer> own = new ArrayList<>();
-    for (TomlTable table : top.tables("authority", AUTHORITY)) {
-      int replica = table.has("replica") ? names.indexOf(table.text("replica")) + 1 : 0;
-      if (table.has("replica") && Collections.frequency(names, table.text("replica")) != 1) {
-        throw table.wrong("replica", "must be the name of exactly one [[replica]].");
+    for (TomlTable table : tables) {
+      boolean named = table.has("replica") && !table.isFalse("replica");
+      int replica = named ? names.indexOf(table.text("replica")) + 1 : 0;
+      if (named && Collections.frequency(names, table.text("replica")) != 1) {
+        throw table.wrong("replica", "must be the name of exactly one [[replica]], or false.");
       }
       if (replica > 0 && own.contains(replica)) {
         throw table.wrong("replica", "is already another authority's own.");
       }
       own.add(replica);
+    }
+    List<String> authorities = tables.stream().map(table -> table.text("name")).toList();
+    for (int j = 0; j < tables.size(); j++) {
+      String name = authorities.get(j);
+      if (!tables.get(j).has("replica")
+          && Collections.frequency(authorities, name) == 1
+          && Collections.frequency(names, name) == 1
+          && !own.contains(names.indexOf(name) + 1)) {
+        own.set(j, names.indexOf(name) + 1);
+      }
     }
     return own.stream().allMatch(replica -> replica == 0)
         ? Terms.NONE

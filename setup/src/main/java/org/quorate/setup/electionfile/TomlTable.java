@@ -43,6 +43,10 @@ final class TomlTable {
     return get(name, TomlTable::isText, "text in quotes").asString().strip();
   }
 
+  boolean isFalse(String name) {
+    return has(name) && table.get(name).isBoolean() && !table.get(name).asBoolean();
+  }
+
   List<String> texts(String name) {
     JsonNode list =
         get(name, listOf(TomlTable::isText), "a list of texts, as in [\"one\", \"two\"]");

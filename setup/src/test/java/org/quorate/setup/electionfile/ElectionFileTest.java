@@ -116,6 +116,15 @@ class ElectionFileTest {
   }
 
   @Test
+  void aReplicaWithAnAuthoritysNameIsItsOwnUnlessTheFileSaysOtherwise() throws IOException {
+    String file = FILE.replace("\"East\"", "\"South\"");
+    assertEquals(List.of(0, 1), List.of(read(file).ownReplica(1), read(file).ownReplica(2)));
+    assertEquals(0, read(file.replace("\"a2\"", "\"a2\"\nreplica = false")).ownReplica(2));
+    Definition claimed = read(file.replace("\"a1\"", "\"a1\"\nreplica = \"South\""));
+    assertEquals(List.of(1, 0), List.of(claimed.ownReplica(1), claimed.ownReplica(2)));
+  }
+
+  @Test
   void timesAreInTheNamedZoneOnBothSidesOfAClockChange() throws IOException {
     Definition definition = read("\uFEFF" + FILE.replace("\n", "\r\n"));
     assertEquals(Instant.parse("2030-03-30T09:00:00Z"), definition.opens());
