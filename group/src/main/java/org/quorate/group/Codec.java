@@ -25,12 +25,18 @@ final class Codec<E> {
 
   /** Decodes concatenated encodings, giving null for each one that is not canonical. */
   @Nullable Point[] decode(byte[] packed) {
+    return decode(packed, null);
+  }
+
+  /** The same, with {@code roots} as in {@link Point#decodeAll(List, byte[])}. */
+  @Nullable Point[] decode(byte[] packed, byte @Nullable [] roots) {
     @Nullable Point[] points = new Point[packed.length / Point.BYTES];
     run(
         points.length,
-        (ristretto, first, count) -> ristretto.startDecoding(packed, first * Point.BYTES, count),
+        (ristretto, first, count) ->
+            ristretto.startDecoding(packed, roots, first * Point.BYTES, count),
         (ristretto, first, count) -> {
-          int valid = ristretto.finishDecoding();
+          int valid = ristretto.finishDecoding(roots, first * Point.BYTES);
           for (int lane = 0; lane < count; lane++) {
             if ((valid >>> lane & 1) == 1) {
               int at = (first + lane) * Point.BYTES;
@@ -63,10 +69,15 @@ final class Codec<E> {
       start.run(left, first, leftCount);
       if (rightCount > 0) {
         start.run(right, first + lanes, rightCount);
-        powers.raise(List.of(left.power, right.power));
+      }
+      boolean raisesRight = rightCount > 0 && !right.hasRoot;
+      if (!left.hasRoot) {
+        powers.raise(raisesRight ? List.of(left.power, right.power) : List.of(left.power));
+      } else if (raisesRight) {
+        powers.raise(List.of(right.power));
+      }
+      if (rightCount > 0) {
         finish.run(right, first + lanes, rightCount);
-      } else {
-        powers.raise(List.of(left.power));
       }
       finish.run(left, first, leftCount);
     }

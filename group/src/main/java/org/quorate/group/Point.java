@@ -85,11 +85,21 @@ public final class Point {
     if (packed.length % BYTES != 0) {
       throw new Malformed(packed.length + " bytes are not a whole number of points");
     }
-    return Group.backendFor(packed.length / BYTES).scratch().codec.decode(packed);
+    return decodePacked(packed, null);
   }
 
   /** Decodes each encoding, giving null for those of the wrong length or not canonical. */
   public static @Nullable Point[] decodeAll(List<byte[]> encodings) {
+    return decodeAll(encodings, null);
+  }
+
+  /**
+   * The same, for public points whose square roots another decoder may have found. Each is checked,
+   * so no content of {@code roots} changes the result. True ones save four fifths of the time.
+   *
+   * @param roots 32 bytes for each encoding, or null. Afterwards it holds each valid point's root
+   */
+  public static @Nullable Point[] decodeAll(List<byte[]> encodings, byte @Nullable [] roots) {
     byte[] packed = new byte[Math.multiplyExact(encodings.size(), BYTES)];
     int at = 0;
     for (byte[] encoding : encodings) {
@@ -100,7 +110,12 @@ public final class Point {
       }
       at += BYTES;
     }
-    return decodeAll(packed);
+    return decodePacked(packed, roots);
+  }
+
+  static @Nullable Point[] decodePacked(byte[] packed, byte @Nullable [] roots) {
+    Lengths.same(packed.length, roots == null ? packed.length : roots.length);
+    return Group.backendFor(packed.length / BYTES).scratch().codec.decode(packed, roots);
   }
 
   /**

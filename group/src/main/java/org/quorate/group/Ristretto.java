@@ -1,19 +1,23 @@
 package org.quorate.group;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decoding, encoding and the one-way map of RFC 9496, section 4, on every lane at once and in
  * constant time. Names follow the RFC. A mask has one bit per lane. Scratch space for one thread.
  *
  * <p>Decoding and encoding come in two halves. Between them, {@link Powers#raise} must be applied
- * to {@link #power}.
+ * to {@link #power}, unless it {@link #hasRoot}.
  */
 final class Ristretto<E> {
   /** The points being decoded, encoded or mapped. */
   final Extended<E> point;
 
   final E power;
+
+  /** Whether every lane was given its root, which has been checked. */
+  boolean hasRoot;
 
   private final Backend<E> constants;
   private final Field<E> field;
@@ -45,8 +49,10 @@ final class Ristretto<E> {
     scratch = field.create();
   }
 
-  /** Starts on {@code count} encodings, the first at {@code offset}. */
-  void startDecoding(byte[] packed, int offset, int count) {
+  /**
+   * Starts on {@code count} encodings and any roots given for them, the first at {@code offset}.
+   */
+  void startDecoding(byte[] packed, byte @Nullable [] roots, int offset, int count) {
     signs.used = count;
     E s = point.x;
     canonical = 0;
@@ -64,12 +70,34 @@ final class Ristretto<E> {
     field.multiply(v, v, constants.d);
     field.combine(v, -1, v, -1, w);
     field.multiply(w, w, v);
-    startRoot(constants.one, w);
+    hasRoot = roots != null && takeRoots(roots, offset);
+    if (!hasRoot) {
+      startRoot(constants.one, w);
+    }
   }
 
-  /** Leaves the results in {@link #point}, with Z = 1, and returns the mask of the valid ones. */
-  int finishDecoding() {
-    int valid = canonical & finishRoot(constants.one, w);
+  /** Whether w root^2 = 1 in every lane. Only the two true roots pass, and both decode alike. */
+  private boolean takeRoots(byte[] roots, int offset) {
+    for (int lane = 0; lane < signs.used; lane++) {
+      Limbs.decode(limbs, roots, offset + lane * Point.BYTES);
+      field.put(root, lane, limbs, 0);
+    }
+    field.square(check, root);
+    field.multiply(check, check, w);
+    field.subtract(check, check, constants.one);
+    return Integer.bitCount(signs.zeros(check)) == signs.used;
+  }
+
+  /**
+   * Leaves the results in {@link #point}, with Z = 1, and returns the mask of the valid ones. Roots
+   * that it had to compute replace the given ones.
+   */
+  int finishDecoding(byte @Nullable [] roots, int offset) {
+    int valid = hasRoot ? canonical : canonical & finishRoot(constants.one, w);
+    for (int lane = 0; roots != null && !hasRoot && lane < signs.used; lane++) {
+      System.arraycopy(
+          signs.encode(root, lane), 0, roots, offset + lane * Point.BYTES, Point.BYTES);
+    }
     field.multiply(u2, u2, root); // den_x
     field.multiply(v, v, root);
     field.multiply(v, v, u2); // den_y
@@ -85,6 +113,7 @@ final class Ristretto<E> {
   /** Starts on at most one point per lane. */
   void startEncoding(List<Point> points) {
     signs.used = points.size();
+    hasRoot = false;
     for (int lane = 0; lane < signs.used; lane++) {
       point.put(lane, points.get(lane).coordinates);
     }

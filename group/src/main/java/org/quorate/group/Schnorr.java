@@ -63,6 +63,11 @@ public final class Schnorr {
 
   /** Decodes and hashes each claim, giving null for those whose signature is malformed. */
   public static @Nullable Equation[] prepareAll(List<Claim> claims) {
+    return prepareAll(claims, null);
+  }
+
+  /** The same, with the roots of each R as in {@link Point#decodeAll(List, byte[])}. */
+  public static @Nullable Equation[] prepareAll(List<Claim> claims, byte @Nullable [] roots) {
     byte[] packed = new byte[Math.multiplyExact(claims.size(), Point.BYTES)];
     for (int i = 0; i < claims.size(); i++) {
       byte[] signature = claims.get(i).signature;
@@ -70,7 +75,7 @@ public final class Schnorr {
         System.arraycopy(signature, 0, packed, i * Point.BYTES, Point.BYTES);
       }
     }
-    @Nullable Point[] commitments = Point.decodeAll(packed);
+    @Nullable Point[] commitments = Point.decodePacked(packed, roots);
     @Nullable Equation[] equations = new Equation[claims.size()];
     for (int i = 0; i < equations.length; i++) {
       Claim claim = claims.get(i);

@@ -17,8 +17,10 @@ import cafe.cryptography.curve25519.RistrettoElement;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -66,8 +68,45 @@ class PointTest {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     inputs.forEach(packed::writeBytes);
 
-    Point[] points = backend.scratch().codec.decode(packed.toByteArray());
+    assertDecoded(inputs, backend.scratch().codec.decode(packed.toByteArray()));
+    byte[] roots = Oracle.bytes(random, packed.size());
+    for (int pass = 0; pass < 2; pass++) {
+      assertDecoded(inputs, backend.scratch().codec.decode(packed.toByteArray(), roots));
+    }
+    // Alone, an encoding that has a root but fails a later check is decoded from the given root.
+    for (int i = 0; i < inputs.size(); i++) {
+      byte[] own = Arrays.copyOfRange(roots, 32 * i, 32 * i + 32);
+      assertDecoded(inputs.subList(i, i + 1), backend.scratch().codec.decode(inputs.get(i), own));
+    }
+  }
 
+  @ParameterizedTest
+  @MethodSource("org.quorate.group.Oracle#backends")
+  void eitherTrueRootIsTakenAndAnyOtherIsReplaced(Backend<?> backend) {
+    List<byte[]> inputs = Stream.generate(() -> Oracle.point(random).encode()).limit(37).toList();
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    inputs.forEach(all::writeBytes);
+    byte[] packed = all.toByteArray();
+    byte[] roots = new byte[packed.length];
+    assertDecoded(inputs, backend.scratch().codec.decode(packed, roots));
+    BigInteger i = BigInteger.TWO.modPow(Oracle.P.shiftRight(2), Oracle.P);
+    for (int at = 0; at < packed.length; at += 32) {
+      byte[] bigEndian = new byte[32];
+      for (int b = 0; b < 32; b++) {
+        bigEndian[b] = roots[at + 31 - b];
+      }
+      for (BigInteger factor : List.of(BigInteger.ONE.negate(), i, BigInteger.ZERO)) {
+        BigInteger root = new BigInteger(1, bigEndian).multiply(factor).mod(Oracle.P);
+        byte[] given = roots.clone();
+        System.arraycopy(Oracle.littleEndian(root, 32), 0, given, at, 32);
+        byte[] expected = factor.signum() < 0 ? given.clone() : roots;
+        assertDecoded(inputs, backend.scratch().codec.decode(packed, given));
+        assertArrayEquals(expected, given);
+      }
+    }
+  }
+
+  private static void assertDecoded(List<byte[]> inputs, Point[] points) {
     for (int i = 0; i < points.length; i++) {
       RistrettoElement expected = decodedByOracle(inputs.get(i));
       if (expected == null) {

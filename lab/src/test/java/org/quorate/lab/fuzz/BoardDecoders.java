@@ -29,6 +29,8 @@ import org.quorate.consensus.ReplicaSignature;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.protocol.ballot.BallotRoots;
+import org.quorate.protocol.batch.Roots;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
@@ -164,6 +166,12 @@ final class BoardDecoders extends Samples {
         "batch",
         batch,
         each -> Batch.of(each.header().origin(), each.header().lane(), each.entries()).encode(),
+        Batch::decode);
+    BallotRoots roots = new BallotRoots(new Roots(noise(64)), new Roots(noise(32)));
+    canonical(
+        "batch-with-roots",
+        batch.withRoots(batch.entries().stream().map(_ -> roots).toList()),
+        Batch::encodeForVerifier,
         Batch::decode);
     canonical(
         "digests",

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Schnorr;
@@ -36,8 +39,9 @@ public final class BallotVerifier {
    */
   private static final int SCREENED_PER_WASTED = 64;
 
-  private record Decoded(
-      MemberMessage.Message<Ballot> sent, Point memberKey, BallotChecks.Statement statement) {}
+  private record Sent(MemberMessage.Message<Ballot> message, @Nullable BallotRoots roots) {}
+
+  private record Decoded(Sent sent, Point memberKey, BallotChecks.Statement statement) {}
 
   /** The signatures are the seal, each fresh slot's, and hers unless it has been checked. */
   private record Prepared(
@@ -78,15 +82,22 @@ public final class BallotVerifier {
    * of kind {@link Refusal#UNAUTHENTICATED} was cheap to find, and may come from anyone.
    */
   public List<Result<VerifiedBallot>> verify(List<byte[]> entries) {
+    return verify(entries, _ -> null);
+  }
+
+  /** The same, using each entry's roots where they are true, and filling them in where not. */
+  public List<Result<VerifiedBallot>> verify(
+      List<byte[]> entries, IntFunction<@Nullable BallotRoots> roots) {
     List<Result<VerifiedBallot>> verdicts = new ArrayList<>(entries.size());
     for (int from = 0; from < entries.size(); from += MAX_BALLOTS_AT_ONCE) {
       int to = Math.min(entries.size(), from + MAX_BALLOTS_AT_ONCE);
-      verdicts.addAll(verifyRun(StagedBatch.of(entries.subList(from, to)).each(this::parse)));
+      StagedBatch<Integer> run = StagedBatch.of(IntStream.range(from, to).boxed().toList());
+      verdicts.addAll(verifyRun(run.each(i -> new Sent(parse(entries.get(i)), roots.apply(i)))));
     }
     return verdicts;
   }
 
-  private List<Result<VerifiedBallot>> verifyRun(StagedBatch<MemberMessage.Message<Ballot>> run) {
+  private List<Result<VerifiedBallot>> verifyRun(StagedBatch<Sent> run) {
     int size = run.left().size();
     if (toScreen.getAndUpdate(left -> Math.max(0, left - size)) == 0) {
       StagedBatch<Prepared> all = prepare(run, true);
@@ -104,22 +115,27 @@ public final class BallotVerifier {
   /**
    * Checks the members' signatures alone, so that a flood from outsiders costs no more than that.
    */
-  private StagedBatch<MemberMessage.Message<Ballot>> screen(
-      StagedBatch<MemberMessage.Message<Ballot>> run) {
+  private StagedBatch<Sent> screen(StagedBatch<Sent> run) {
     return MemberMessage.check(
             manifest,
             files,
             Label.BALLOT,
-            run.each(sent -> new MemberMessage.Message<>(sent.member(), sent.bytes(), sent)),
+            run.each(
+                sent ->
+                    new MemberMessage.Message<>(sent.message.member(), sent.message.bytes(), sent)),
             () -> Refusal.UNAUTHENTICATED.because("the member's signature is wrong"))
         .each(MemberMessage.Checked::item);
   }
 
-  private StagedBatch<Prepared> prepare(
-      StagedBatch<MemberMessage.Message<Ballot>> run, boolean withHerSignature) {
-    return run.decode(this::points, this::decoded)
+  private StagedBatch<Prepared> prepare(StagedBatch<Sent> run, boolean withHerSignature) {
+    return run.pooled(
+            sent -> points(sent.message),
+            sent -> sent.roots == null ? null : sent.roots.points(),
+            StagedBatch::decodeAll,
+            (sent, points) -> decoded(sent, points.stream().map(Result::value).toList()))
         .pooled(
             decoded -> claims(decoded, withHerSignature),
+            decoded -> decoded.sent.roots == null ? null : decoded.sent.roots.nonces(),
             MemberMessage::prepare,
             BallotVerifier::prepared);
   }
@@ -145,7 +161,7 @@ public final class BallotVerifier {
     return points;
   }
 
-  private Decoded decoded(MemberMessage.Message<Ballot> sent, List<Point> points) {
+  private Decoded decoded(Sent sent, List<Point> points) {
     int own = points.size() - 2;
     if (points.get(own).isIdentity()) {
       throw Refusal.INVALID.because("the session id is the identity");
@@ -154,7 +170,7 @@ public final class BallotVerifier {
       throw Refusal.MALFORMED.because("the member's key is the identity");
     }
     return new Decoded(
-        sent, points.getLast(), checks.statement(sent.content(), points.subList(0, own)));
+        sent, points.getLast(), checks.statement(sent.message.content(), points.subList(0, own)));
   }
 
   private List<Schnorr.Claim> claims(Decoded decoded, boolean withHers) {
@@ -167,7 +183,8 @@ public final class BallotVerifier {
       }
     }
     if (withHers) {
-      claims.add(decoded.sent.claim(manifest, Label.BALLOT, VerifyingKey.of(decoded.memberKey)));
+      claims.add(
+          decoded.sent.message.claim(manifest, Label.BALLOT, VerifyingKey.of(decoded.memberKey)));
     }
     return claims;
   }

@@ -80,15 +80,33 @@ public final class StagedBatch<T> {
       Function<T, List<I>> inputs,
       Function<List<I>, List<O>> compute,
       BiFunction<T, List<O>, U> then) {
+    return pooled(inputs, _ -> null, (pool, _) -> compute.apply(pool), then);
+  }
+
+  /** A pooled stage that decodes one point for each input, and may be given their roots. */
+  public interface Decoding<I, O> {
+    List<O> apply(List<I> inputs, byte @Nullable [] roots);
+  }
+
+  /**
+   * The same, where items may have {@link Roots}. Those are used, and hold true ones afterwards.
+   */
+  public <I, O, U> StagedBatch<U> pooled(
+      Function<T, List<I>> inputs,
+      Function<T, @Nullable Roots> roots,
+      Decoding<I, O> compute,
+      BiFunction<T, List<O>, U> then) {
     return together(
         left -> {
           List<I> pool = new ArrayList<>();
+          List<@Nullable Roots> each = new ArrayList<>(left.size());
           int[] ends = new int[left.size()];
           for (int i = 0; i < ends.length; i++) {
             pool.addAll(inputs.apply(left.get(i)));
+            each.add(roots.apply(left.get(i)));
             ends[i] = pool.size();
           }
-          return slices(compute.apply(pool), ends);
+          return slices(Roots.pooled(each, ends, joined -> compute.apply(pool, joined)), ends);
         },
         then);
   }
@@ -98,14 +116,14 @@ public final class StagedBatch<T> {
       Function<T, List<byte[]>> encoded, BiFunction<T, List<Point>, U> then) {
     return pooled(
         encoded,
-        StagedBatch::decodeAll,
+        all -> decodeAll(all, null),
         (item, points) -> then.apply(item, points.stream().map(Result::value).toList()));
   }
 
   /** Decodes points, and refuses each one that is not canonical. */
-  static List<Result<Point>> decodeAll(List<byte[]> encoded) {
+  public static List<Result<Point>> decodeAll(List<byte[]> encoded, byte @Nullable [] roots) {
     List<Result<Point>> points = new ArrayList<>(encoded.size());
-    for (@Nullable Point point : Point.decodeAll(encoded)) {
+    for (@Nullable Point point : Point.decodeAll(encoded, roots)) {
       points.add(
           point == null
               ? Result.refused(Refusal.MALFORMED, "a point is not canonical")

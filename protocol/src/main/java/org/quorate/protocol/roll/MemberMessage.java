@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.group.Schnorr;
 import org.quorate.group.SigningKey;
 import org.quorate.group.VerifyingKey;
@@ -84,8 +85,14 @@ public final class MemberMessage {
 
   /** Hashes the claims and decodes their points, and refuses each one that is malformed. */
   public static List<Result<Schnorr.Equation>> prepare(List<Schnorr.Claim> claims) {
+    return prepare(claims, null);
+  }
+
+  /** The same, with roots as in {@link Schnorr#prepareAll(List, byte[])}. */
+  public static List<Result<Schnorr.Equation>> prepare(
+      List<Schnorr.Claim> claims, byte @Nullable [] roots) {
     List<Result<Schnorr.Equation>> equations = new ArrayList<>(claims.size());
-    for (Schnorr.Equation equation : Schnorr.prepareAll(claims)) {
+    for (Schnorr.Equation equation : Schnorr.prepareAll(claims, roots)) {
       equations.add(
           equation == null
               ? Result.refused(Refusal.MALFORMED, "a signature is malformed")

@@ -1,5 +1,6 @@
 package org.quorate.protocol.escrow;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -23,9 +24,11 @@ import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.lab.fixture.memory.Answers;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.protocol.ballot.BallotRoots;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.ballot.VerifiedBallot;
 import org.quorate.protocol.batch.Result;
+import org.quorate.protocol.batch.Roots;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Sharing;
@@ -66,6 +69,37 @@ class EscrowVerificationTest {
       Result<VerifiedBallot> verdict = verify(EVERY_KIND, league.entry());
       assertEquals(legal, verdict.ok());
       assertTrue(legal || verdict.cause().contains("too many"));
+    }
+  }
+
+  @Test
+  void rootsAreFilledInAndNoneThatAreGivenChangeAVerdict() {
+    byte[] good = ENTRY;
+    byte[] bad = good.clone();
+    bad[bad.length - 20] ^= 1;
+    var scheme = BallotScheme.of(MANIFEST);
+    BallotRoots found = BallotRoots.unknown();
+    assertTrue(scheme.verifier(ELECTION).verify(List.of(good), _ -> found).getFirst().ok());
+    byte[] points = found.points().bytes();
+    byte[] nonces = found.nonces().bytes();
+    assertEquals(32 * 8, nonces.length, "six fresh slots, the seal and hers");
+
+    Random random = new Random(3);
+    for (int trial = 0; trial < 40; trial++) {
+      byte[] spoiled = points.clone();
+      spoiled[random.nextInt(spoiled.length)] ^= (byte) (trial == 0 ? 0 : 1 << random.nextInt(7));
+      byte[] cut = Arrays.copyOf(nonces, trial == 0 ? nonces.length : random.nextInt(400));
+      BallotRoots given = new BallotRoots(new Roots(spoiled), new Roots(cut));
+      assertTrue(scheme.verifier(ELECTION).verify(List.of(good), _ -> given).getFirst().ok());
+      assertArrayEquals(points, given.points().bytes());
+      assertArrayEquals(nonces, given.nonces().bytes());
+      List<Result<VerifiedBallot>> mixed =
+          scheme
+              .verifier(ELECTION)
+              .verify(
+                  List.of(bad, new byte[3], good, good),
+                  i -> i == 2 ? null : new BallotRoots(new Roots(spoiled), new Roots(cut)));
+      assertEquals(List.of(false, false, true, true), mixed.stream().map(Result::ok).toList());
     }
   }
 

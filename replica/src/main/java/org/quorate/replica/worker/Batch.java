@@ -2,8 +2,12 @@ package org.quorate.replica.worker;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.quorate.base.ByteReader;
+import org.quorate.base.ByteWriter;
 import org.quorate.base.Malformed;
 import org.quorate.consensus.Digest;
+import org.quorate.protocol.ballot.BallotRoots;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Item;
 
@@ -18,13 +22,27 @@ public final class Batch {
   static final int MAX_BYTES = 1 << 20;
 
   private static final byte VERSION = 1;
+
+  /**
+   * In place of the version: each entry's roots follow, and then the batch. It is never stored so.
+   */
+  private static final byte WITH_ROOTS = (byte) 0x81;
+
   private static final int PREFIX_BYTES = 5;
 
   private final BatchHeader header;
   private final List<byte[]> entries;
   private final byte[] encoded;
 
+  /** One for each entry, or none. They are no part of the digest. */
+  private final List<BallotRoots> roots;
+
   private Batch(BatchHeader header, List<byte[]> entries, byte[] encoded) {
+    this(header, entries, encoded, List.of());
+  }
+
+  private Batch(BatchHeader header, List<byte[]> entries, byte[] encoded, List<BallotRoots> roots) {
+    this.roots = roots;
     this.header = header;
     this.entries = entries;
     this.encoded = encoded;
@@ -37,7 +55,25 @@ public final class Batch {
     return new Batch(header(origin, lane, entries), entries, out.array());
   }
 
+  /** Reads what {@link #encode} or {@link #encodeForVerifier} gave. */
   public static Batch decode(byte[] encoded) {
+    if (encoded.length == 0 || encoded[0] != WITH_ROOTS) {
+      return decodePlain(encoded);
+    }
+    return ByteReader.whole(
+        encoded,
+        in -> {
+          var _ = in.u8();
+          List<BallotRoots> roots = in.countedList(MAX_ENTRIES, BallotRoots::read);
+          Batch batch = decodePlain(in.raw(in.remaining()));
+          if (roots.size() != batch.entries.size()) {
+            throw new Malformed("a batch has roots for some entries only");
+          }
+          return batch.withRoots(roots);
+        });
+  }
+
+  private static Batch decodePlain(byte[] encoded) {
     if (encoded.length < PREFIX_BYTES || encoded.length > MAX_BYTES || encoded[0] != VERSION) {
       throw new Malformed("not a batch of a known version and size");
     }
@@ -76,6 +112,25 @@ public final class Batch {
 
   public List<byte[]> entries() {
     return entries;
+  }
+
+  public Batch withRoots(List<BallotRoots> each) {
+    return new Batch(header, entries, encoded, each);
+  }
+
+  /** What came with this entry, if anything did. */
+  @Nullable BallotRoots roots(int index) {
+    return roots.isEmpty() ? null : roots.get(index);
+  }
+
+  /** With its roots, if it has any and they fit. */
+  public byte[] encodeForVerifier() {
+    if (roots.isEmpty()) {
+      return encoded;
+    }
+    ByteWriter out = new ByteWriter(2 * encoded.length).u8(Byte.toUnsignedInt(WITH_ROOTS));
+    byte[] longer = out.countedList(roots, BallotRoots::write).raw(encoded).bytes();
+    return longer.length <= MAX_BYTES ? longer : encoded;
   }
 
   /** The version, the origin and the lane, then the list of entries. Do not modify. */

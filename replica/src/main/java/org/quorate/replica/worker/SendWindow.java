@@ -39,6 +39,7 @@ final class SendWindow<B> {
   /** The most that one span has carried since a certificate was last slow, and when. */
   private Carried best = new Carried(0, 0);
 
+  private boolean lastWasQuick;
   private long underWay;
   private long spanMs = SPAN_MS;
 
@@ -76,6 +77,7 @@ final class SendWindow<B> {
 
   void certified(long bytes, long tookMs, long now) {
     underWay -= bytes;
+    lastWasQuick = tookMs <= spanMs / 4;
     // Batches that share a link end together, so each counts for its share of one span.
     recent.add(new Carried(bytes * spanMs / Math.max(spanMs, tookMs), now));
     recentBytes += recent.getLast().bytes();
@@ -90,6 +92,11 @@ final class SendWindow<B> {
   /** They need no certificate any more. */
   void dropped(long bytes) {
     underWay -= bytes;
+  }
+
+  /** Whether the links have shown that bytes which only save CPU would hold nobody up. */
+  boolean hasRoomToSpare() {
+    return lastWasQuick && waiting.isEmpty();
   }
 
   /** Whether one more would probably be verified only to be given back. */

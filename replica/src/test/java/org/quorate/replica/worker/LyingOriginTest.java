@@ -1,6 +1,7 @@
 package org.quorate.replica.worker;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -19,6 +20,8 @@ import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
+import org.quorate.protocol.ballot.BallotRoots;
+import org.quorate.protocol.batch.Roots;
 import org.quorate.protocol.encoding.Format;
 
 /** What a lying replica gets for its batches. Each test has a pair of replicas to itself. */
@@ -63,6 +66,14 @@ class LyingOriginTest {
     board.cast(List.of(ballot), 1, 3);
     assertEquals(200, status(PeerProtocol.VERIFY, 4, 3, board.ballot(12)));
     assertEquals(422, status(PeerProtocol.VERIFY, 4, 3, forged(ballot)));
+  }
+
+  @Test
+  void falseRootsDoNotKeepAValidBallotFromItsAck() throws IOException {
+    BallotRoots roots = new BallotRoots(new Roots(board.ballot(15)), new Roots(new byte[5]));
+    Batch batch = Batch.of(2, 0, List.of(board.ballot(14))).withRoots(List.of(roots));
+    assertNotEquals(batch.encode().length, batch.encodeForVerifier().length);
+    assertEquals(200, board.spread(PeerProtocol.VERIFY, batch, 4).status());
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -30,6 +31,17 @@ class SendWindowTest {
 
   private List<Integer> rounds(int count, long msEach, long msForAll) {
     return IntStream.range(0, count).mapToObj(_ -> round(msEach, msForAll)).toList();
+  }
+
+  @Test
+  void onlyALinkThatHasProvedQuickAndHasNoBacklogHasRoomToSpare() {
+    List<Boolean> spare = new ArrayList<>(List.of(window.hasRoomToSpare()));
+    for (int[] ballotsAndMs : new int[][] {{2, 100}, {2, 600}, {100, 100}}) {
+      add(ballotsAndMs[0]);
+      round(0, ballotsAndMs[1]);
+      spare.add(window.hasRoomToSpare());
+    }
+    assertEquals(List.of(false, true, false, false), spare);
   }
 
   @Test

@@ -190,7 +190,7 @@ public final class TestBoard implements AutoCloseable {
   }
 
   Response spread(Network origin, String route, Batch batch, int replica) {
-    Request request = Request.post(route, batch.encode());
+    Request request = Request.post(route, batch.encodeForVerifier());
     return origin.send(book.peerPorts(replica).getFirst(), request, PATIENCE).join();
   }
 

@@ -45,7 +45,7 @@ final class Traffic {
     requests.merge(path.replaceAll("^/(peer|own)/1|/[0-9/]+$", ""), 1, Integer::sum);
     int ballots =
         path.equals(PeerProtocol.VERIFY)
-            ? Batch.entriesOf(request.body()).size()
+            ? Batch.decode(request.body()).entries().size()
             : path.equals("/ballots") ? 1 : 0;
     verified.merge(replicas.getOrDefault(to.pin(), 0), ballots, Integer::sum);
   }

@@ -1,6 +1,5 @@
 package org.quorate.replica.worker;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -46,9 +45,7 @@ final class WatchedNetwork implements Network {
       return CompletableFuture.failedFuture(new Unreachable("cut off", true));
     }
     if (Set.of(PeerProtocol.VERIFY, PeerProtocol.STORE).contains(request.path())) {
-      entriesSpread.addAndGet(
-          PeerProtocol.split(ByteBuffer.wrap(request.body()).position(5), Batch.MAX_ENTRIES)
-              .size());
+      entriesSpread.addAndGet(Batch.decode(request.body()).entries().size());
     }
     return lateMs == 0
         ? wire.send(to, request, timeout)
