@@ -21,6 +21,8 @@ import org.quorate.lab.drill.load.GeneratorPool;
 import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.time.MachineTrace;
+import org.quorate.lab.drill.time.Tracer;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.PlannedDeadline;
 import org.quorate.lab.drill.workload.Workload;
@@ -119,6 +121,7 @@ public final class LocalDrill {
       Instant due = start.plusMillis(Math.round(deadline.atS() * 1000));
       rig.cluster().setClocks(Duration.between(due, rig.manifest().definition().closes()));
     }
+    List<Tracer> tracers = rig.trace(generators, start);
     try (FaultPlayer faults =
             new FaultPlayer(workload.faults(), rig.cluster(), clock, rig.probe()::leader, say);
         Background<Boolean> _ =
@@ -130,7 +133,9 @@ public final class LocalDrill {
             new Background<>("load", () -> generators.play(start, say))) {
       var officerKey = rig.election().officerKeys().signing();
       return new Judge(workload, rig.manifest(), officerKey, rig.network(), clock, say)
-          .run(new ThisMachine(rig, load, faults, meter), out, notes);
+          .run(new ThisMachine(rig, load, faults, meter, tracers), out, notes);
+    } finally {
+      tracers.forEach(Tracer::close);
     }
   }
 
@@ -138,7 +143,8 @@ public final class LocalDrill {
       LocalRig rig,
       Background<List<LoadSummary.WithHistory>> load,
       FaultPlayer faults,
-      UsageMeter meter)
+      UsageMeter meter,
+      List<Tracer> tracers)
       implements Stage {
 
     @Override
@@ -161,6 +167,12 @@ public final class LocalDrill {
     public List<Usage> usage() {
       meter.add(rig.samples());
       return meter.usage();
+    }
+
+    @Override
+    public List<MachineTrace.WithSteps> traces() {
+      tracers.forEach(Tracer::close);
+      return tracers.stream().map(Tracer::trace).toList();
     }
 
     @Override

@@ -6,7 +6,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.Progress;
 import org.quorate.lab.drill.cluster.Cluster;
@@ -16,6 +19,9 @@ import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.lab.drill.judge.Probe;
 import org.quorate.lab.drill.lights.LightSite;
 import org.quorate.lab.drill.load.GeneratorPool;
+import org.quorate.lab.drill.report.Histogram;
+import org.quorate.lab.drill.time.Milestones;
+import org.quorate.lab.drill.time.Tracer;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
@@ -36,6 +42,8 @@ public final class LocalRig implements AutoCloseable {
   private final Layout layout;
   private final Cluster cluster;
   private final Network network = HttpNetwork.client(1);
+  private final Milestones milestones = new Milestones();
+  private final Cores serverCores;
   private final Cores voterCores;
   private final Path logs;
   private LocalElection election;
@@ -43,11 +51,12 @@ public final class LocalRig implements AutoCloseable {
   private @Nullable LightSite site;
 
   private LocalRig(
-      PortBlock ports, Layout layout, Cluster cluster, Cores voterCores, Path logs, Path setUp) {
+      PortBlock ports, Layout layout, Cluster cluster, Cores.Split cores, Path logs, Path setUp) {
     this.ports = ports;
     this.layout = layout;
     this.cluster = cluster;
-    this.voterCores = voterCores;
+    this.serverCores = cores.servers();
+    this.voterCores = cores.voters();
     this.logs = logs;
     this.setUp = setUp;
     this.election = LocalElection.open(setUp);
@@ -71,7 +80,7 @@ public final class LocalRig implements AutoCloseable {
               work.resolve(DATA),
               logs,
               cores.servers());
-      return new LocalRig(ports, layout, cluster, cores.voters(), logs, work.resolve(SET_UP));
+      return new LocalRig(ports, layout, cluster, cores, logs, work.resolve(SET_UP));
     } catch (IOException | RuntimeException e) {
       ports.close();
       throw e;
@@ -81,8 +90,10 @@ public final class LocalRig implements AutoCloseable {
   /** Makes another election in {@code work}, and has the same JVMs serve that one instead. */
   void moveOn(Workload workload, List<String> questions, Path work, Progress progress)
       throws IOException {
+    milestones.reach(Milestones.Phase.WARM_UP);
     setUp = work.resolve(SET_UP);
     election = layout.createElection(workload, questions, setUp, progress);
+    milestones.reach(Milestones.Phase.SET_UP);
     cluster.moveTo(workload, setUp, work.resolve(DATA));
   }
 
@@ -147,6 +158,28 @@ public final class LocalRig implements AutoCloseable {
     List<Sample> all = new ArrayList<>(cluster.samples());
     all.addAll(site == null ? List.of() : site.samples());
     return all;
+  }
+
+  /** Traces this machine, or apart the cores of the servers and those of the voters. */
+  List<Tracer> trace(GeneratorPool generators, Instant start) {
+    milestones.reach(Milestones.Phase.READY);
+    Probe probe = probe();
+    Supplier<Map<String, Map<String, Histogram>>> steps = () -> probe.steps(_ -> true);
+    Supplier<List<Sample>> all =
+        () -> Stream.concat(samples().stream(), generators.samples().stream()).toList();
+    Supplier<List<Sample>> voters =
+        () ->
+            Stream.concat(
+                    Objects.requireNonNull(site).samples().stream(), generators.samples().stream())
+                .toList();
+    return (serverCores.equals(Cores.ANY)
+            ? Stream.of(new Tracer.Machine("here", Cores.ANY, milestones, logs, all, steps))
+            : Stream.of(
+                new Tracer.Machine(
+                    "servers", serverCores, milestones, logs, cluster::samples, steps),
+                new Tracer.Machine("voters", voterCores, milestones, logs, voters, Map::of)))
+        .map(machine -> new Tracer(machine, start))
+        .toList();
   }
 
   @Override

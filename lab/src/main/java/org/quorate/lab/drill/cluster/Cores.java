@@ -36,13 +36,7 @@ public record Cores(List<Integer> numbers) {
   }
 
   static Split split(String status, int forServers) {
-    List<Integer> all =
-        status
-            .lines()
-            .filter(line -> line.startsWith(ALLOWED))
-            .flatMap(line -> Stream.of(line.substring(ALLOWED.length()).strip().split(",", -1)))
-            .flatMap(Cores::range)
-            .toList();
+    List<Integer> all = allowed(status);
     int rest = all.size() - forServers;
     if (rest < 1) {
       throw new IllegalArgumentException(
@@ -50,6 +44,24 @@ public record Cores(List<Integer> numbers) {
               .formatted(forServers, all.size()));
     }
     return new Split(new Cores(all.subList(rest, all.size())), new Cores(all.subList(0, rest)));
+  }
+
+  /** These cores, or with no limit all that this process may use. */
+  public List<Integer> orAllowed() {
+    try {
+      return numbers.isEmpty() ? allowed(Files.readString(Path.of("/proc/self/status"))) : numbers;
+    } catch (IOException notLinux) {
+      return IntStream.range(0, Runtime.getRuntime().availableProcessors()).boxed().toList();
+    }
+  }
+
+  private static List<Integer> allowed(String status) {
+    return status
+        .lines()
+        .filter(line -> line.startsWith(ALLOWED))
+        .flatMap(line -> Stream.of(line.substring(ALLOWED.length()).strip().split(",", -1)))
+        .flatMap(Cores::range)
+        .toList();
   }
 
   private static Stream<Integer> range(String text) {

@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.quorate.lab.drill.time.Pauses;
 
 /** The JVM options of a drill's process: those that the launcher would give it on this machine. */
 public record Jvm(List<String> options) {
@@ -46,6 +48,11 @@ public record Jvm(List<String> options) {
       throw new IOException("the launcher gave no options for the nodes: " + lines);
     }
     return new Jvm(lines.stream().filter(line -> line.startsWith("-")).toList());
+  }
+
+  /** The same, for a process that notes its pauses beside this log. */
+  public Jvm pausesBeside(Path log) {
+    return new Jvm(Stream.concat(options.stream(), Stream.of(Pauses.option(log))).toList());
   }
 
   /** The command that runs a main class. */

@@ -53,7 +53,9 @@ public final class NodeProcess {
     this.election = election;
     this.data = data;
     this.log = log;
-    this.command = jvm.command(DrillNode.class, List.of(Json.MAPPER.writeValueAsString(spec)));
+    this.command =
+        jvm.pausesBeside(log)
+            .command(DrillNode.class, List.of(Json.MAPPER.writeValueAsString(spec)));
   }
 
   public NodeSpec spec() {

@@ -17,8 +17,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
 import org.quorate.boardclient.reading.RecordSource;
+import org.quorate.lab.drill.time.MachineTrace;
+import org.quorate.lab.drill.time.Tracer;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
 import org.quorate.net.HttpNetwork;
@@ -37,6 +40,7 @@ final class FileSharing implements AutoCloseable {
   private static final int CHUNK_BYTES = 8 << 20;
   private static final Duration CHUNK_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration TRACE_TIMEOUT = Duration.ofSeconds(20);
   static final Duration POLL = Duration.ofMillis(500);
 
   /** Long enough for the set-up of tens of millions of members. */
@@ -44,6 +48,7 @@ final class FileSharing implements AutoCloseable {
 
   private final PlanFolder folder;
   private final HttpNetwork network;
+  private volatile @Nullable Tracer tracer;
 
   FileSharing(PlanFolder folder) {
     this.folder = folder;
@@ -54,9 +59,31 @@ final class FileSharing implements AutoCloseable {
     return network;
   }
 
+  /** Traces this machine from that start until this is closed, and shows the trace. */
+  void trace(Tracer.Machine machine, Instant start) {
+    tracer = new Tracer(machine, start);
+  }
+
+  private Response ownTrace() {
+    Tracer own = tracer;
+    return own == null ? Response.text(404, "not yet") : Response.json(own.trace());
+  }
+
+  /** The trace that is shown at that address, if there is one. */
+  CompletableFuture<Optional<MachineTrace.WithSteps>> traceAt(String address) {
+    Request request = Request.get("/trace").allowingAnswerOf(Request.LONGEST_ANSWER);
+    return network
+        .send(endpoint(address), request, TRACE_TIMEOUT)
+        .thenApply(reply -> Optional.of(Json.read(reply.body(), MachineTrace.WithSteps.class)))
+        .exceptionally(_ -> Optional.empty());
+  }
+
   /** Shows the notice, and those of the files that exist. Their paths are relative to data. */
   void show(String address, Supplier<HostStatus> notice, Path data, List<Path> files) {
-    Routes routes = new Routes().get("/notice", _ -> Response.json(notice.get()).now());
+    Routes routes =
+        new Routes()
+            .get("/notice", _ -> Response.json(notice.get()).now())
+            .get("/trace", _ -> CompletableFuture.supplyAsync(this::ownTrace));
     for (Path file : files) {
       Path local = data.resolve(file);
       routes.get(
@@ -182,6 +209,7 @@ final class FileSharing implements AutoCloseable {
 
   @Override
   public void close() {
+    Optional.ofNullable(tracer).ifPresent(Tracer::close);
     network.close();
   }
 }

@@ -30,6 +30,7 @@ import org.quorate.lab.drill.judge.Stage;
 import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.time.MachineTrace;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.WorkloadFile;
 import org.quorate.protocol.definition.Manifest;
@@ -190,6 +191,17 @@ public final class FleetCheck implements Stage {
             .flatMap(notice -> notice.lights().stream());
     return Usage.byProcess(
         Stream.concat(hosts.values().stream().flatMap(notice -> notice.usage().stream()), lights));
+  }
+
+  @Override
+  public List<MachineTrace.WithSteps> traces() {
+    var asked =
+        Stream.concat(
+                plan.nodeHosts().stream().map(Host::nodesAddress),
+                plan.loadHosts().stream().map(Host::loadAddress))
+            .map(exchange::traceAt)
+            .toList();
+    return asked.stream().flatMap(trace -> trace.join().stream()).toList();
   }
 
   @Override

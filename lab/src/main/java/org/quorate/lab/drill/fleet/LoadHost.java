@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -20,11 +21,16 @@ import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.cluster.Cores;
+import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.lab.drill.cluster.UsageMeter;
 import org.quorate.lab.drill.judge.Probe;
 import org.quorate.lab.drill.lights.LightSite;
 import org.quorate.lab.drill.load.LoadGenerator;
 import org.quorate.lab.drill.load.LoadSummary;
+import org.quorate.lab.drill.time.Milestones;
+import org.quorate.lab.drill.time.Milestones.Phase;
+import org.quorate.lab.drill.time.Pauses;
+import org.quorate.lab.drill.time.Tracer;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.lights.LightParts;
 
@@ -42,6 +48,7 @@ public final class LoadHost {
   private final Host host;
   private final Path data;
   private final FileSharing exchange;
+  private final Milestones milestones;
   private final PrintStream out;
   private final UsageMeter lightsMeter = new UsageMeter();
   private volatile boolean warm;
@@ -49,7 +56,14 @@ public final class LoadHost {
   private volatile @Nullable Long startMs;
   private volatile @Nullable LoadGenerator playing;
 
-  private LoadHost(Plan plan, Host host, Path data, FileSharing exchange, PrintStream out) {
+  private LoadHost(
+      Plan plan,
+      Host host,
+      Path data,
+      FileSharing exchange,
+      Milestones milestones,
+      PrintStream out) {
+    this.milestones = milestones;
     this.plan = plan;
     this.host = host;
     this.data = data;
@@ -74,14 +88,17 @@ public final class LoadHost {
     if (Files.exists(own.resolve(historyFile(folder.plan(), host)))) {
       throw new IOException("this share has been played; run `quorate drill plan` for a new run");
     }
+    Milestones milestones = new Milestones();
+    Pauses.note(own, LoadGenerator.name(host.loadShare()));
     if (folder.plan().warmUp()) {
       PlanFolder rehearsal = folder.rehearsal();
       try (FileSharing exchange = new FileSharing(rehearsal)) {
-        new LoadHost(rehearsal.plan(), host, own, exchange, out).rehearse();
+        new LoadHost(rehearsal.plan(), host, own, exchange, milestones, out).rehearse();
+        milestones.reach(Phase.WARM_UP);
       }
     }
     try (FileSharing exchange = new FileSharing(folder)) {
-      new LoadHost(folder.plan(), host, own, exchange, out).run(startAt);
+      new LoadHost(folder.plan(), host, own, exchange, milestones, out).run(startAt);
     }
   }
 
@@ -112,6 +129,7 @@ public final class LoadHost {
   private void run(@Nullable Instant startAt) throws IOException, InterruptedException {
     Path run = data.resolve(plan.run());
     LoadSummary.WithHistory result = play(joinSetUp(), startAt);
+    milestones.reach(Phase.VOTERS);
     Files.createDirectories(run);
     result.write(data.resolve(summaryFile(plan, host)), data.resolve(historyFile(plan, host)));
     finished = true;
@@ -140,6 +158,7 @@ public final class LoadHost {
       throws IOException, InterruptedException {
     Path seed = exchange.fetchFromSetUp(data, exchange.election().credentialSeedFile());
     CredentialSeed credentials = CredentialSeed.read(seed, manifest.definition());
+    milestones.reach(plan.isRehearsal() ? Phase.WARM_UP_SET_UP : Phase.SET_UP);
     Host source = plan.lightSiteFor(host);
     RecordSource lights =
         source.equals(host)
@@ -163,12 +182,19 @@ public final class LoadHost {
       playing = generator;
       generator.warmUp();
       warm = true;
+      if (!plan.isRehearsal()) {
+        milestones.reach(Phase.READY);
+      }
       Instant start =
           host.loadShare() > 1
               ? exchange.awaitStart(plan.announcerFor(host))
               : startAt != null ? startAt : onceAllAreReady(manifest);
       startMs = start.toEpochMilli();
       out.println("Voting starts at " + start);
+      exchange.trace(
+          new Tracer.Machine(
+              host.name(), Cores.ANY, milestones, data, () -> samples(site), Map::of),
+          start);
       LoadClock clock = new LoadClock(start);
       try (Background<Boolean> _ =
           site == null ? null : new Background<>("lights", () -> measure(site, start))) {
@@ -177,6 +203,12 @@ public final class LoadHost {
         return generator.run(clock, new Narrator(clock, out::println));
       }
     }
+  }
+
+  private List<Sample> samples(@Nullable LightSite site) {
+    List<Sample> all = new ArrayList<>(site == null ? List.of() : site.samples());
+    all.add(LoadGenerator.sample(host.loadShare(), ProcessHandle.current()));
+    return all;
   }
 
   /** Tells the site the start, and samples it until interrupted. */

@@ -4,8 +4,11 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.drill.Background;
@@ -16,11 +19,16 @@ import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.drill.cluster.FaultPlayer;
 import org.quorate.lab.drill.cluster.NodeSpec;
 import org.quorate.lab.drill.cluster.UsageMeter;
+import org.quorate.lab.drill.judge.Probe;
+import org.quorate.lab.drill.time.Milestones;
+import org.quorate.lab.drill.time.Milestones.Phase;
+import org.quorate.lab.drill.time.Tracer;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Target;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.Definition;
+import org.quorate.protocol.definition.Manifest;
 
 /** Runs one machine's nodes, and plays on them the faults that the plan gives them. */
 public final class NodeHost {
@@ -57,6 +65,7 @@ public final class NodeHost {
         try (FileSharing exchange = new FileSharing(rehearsal)) {
           new NodeHost(rehearsal.plan(), host, data, exchange, out)
               .run(jvms, rehearsal.plan().leftAtS());
+          jvms.milestones.reach(Phase.WARM_UP);
         }
       }
       try (FileSharing exchange = new FileSharing(folder)) {
@@ -69,6 +78,7 @@ public final class NodeHost {
   private static final class NodeJvms implements AutoCloseable {
     private final List<NodeSpec> nodes;
     private final Path logs;
+    private final Milestones milestones = new Milestones();
     private @Nullable Cluster cluster;
 
     NodeJvms(List<NodeSpec> nodes, Path logs) {
@@ -104,12 +114,40 @@ public final class NodeHost {
     Path election = data.resolve(plan.election());
     obtainElection(election, setUp);
     // Once here, or every node would index the roll and the tables at the same time.
-    out.println("Election " + LocalElection.open(election).folder().manifest().idHex());
+    Manifest manifest = LocalElection.open(election).folder().manifest();
+    out.println("Election " + manifest.idHex());
+    jvms.milestones.reach(plan.isRehearsal() ? Phase.WARM_UP_SET_UP : Phase.SET_UP);
     Cluster cluster =
         jvms.serve(plan.workload(), election, data.resolve(plan.run()).resolve(NODES_DATA));
     running = cluster;
     out.println("Started " + host.nodes().stream().map(NodeSpec::name).toList());
-    play(cluster, new LoadClock(exchange.awaitStart(plan.announcerFor(host))), untilS);
+    Probe probe = new Probe(manifest, exchange.network());
+    Set<String> own = host.nodes().stream().map(NodeSpec::address).collect(Collectors.toSet());
+    try (Background<Boolean> _ =
+        plan.isRehearsal()
+            ? null
+            : new Background<>("ready", () -> markReady(probe, own, jvms.milestones))) {
+      Instant start = exchange.awaitStart(plan.announcerFor(host));
+      exchange.trace(
+          new Tracer.Machine(
+              host.name(),
+              Cores.ANY,
+              jvms.milestones,
+              jvms.logs,
+              cluster::samples,
+              () -> probe.steps(own::contains)),
+          start);
+      play(cluster, new LoadClock(start), untilS);
+    }
+  }
+
+  private static boolean markReady(Probe probe, Set<String> own, Milestones milestones)
+      throws InterruptedException {
+    while (!probe.notReady(own::contains).isEmpty()) {
+      Thread.sleep(FileSharing.POLL);
+    }
+    milestones.reach(Phase.READY);
+    return true;
   }
 
   private void play(Cluster cluster, LoadClock clock, double untilS) throws InterruptedException {

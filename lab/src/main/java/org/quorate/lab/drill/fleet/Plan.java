@@ -21,6 +21,7 @@ public record Plan(
   /** A throwaway election's voters have this long to finish. */
   private static final double DRAIN_S = 4;
 
+  private static final String REHEARSAL = "-warm-up";
   private static final int HOSTS_PER_ANNOUNCER = 32;
 
   public Plan {
@@ -33,11 +34,15 @@ public record Plan(
   Plan rehearsal() {
     return new Plan(
         version,
-        run + "-warm-up",
+        run + REHEARSAL,
         run + "-throwaway",
         DressRehearsal.onSeparateMachines(workload),
         hosts,
         false);
+  }
+
+  boolean isRehearsal() {
+    return run.endsWith(REHEARSAL);
   }
 
   /** When every host leaves a throwaway election, so that none need tell the others. */

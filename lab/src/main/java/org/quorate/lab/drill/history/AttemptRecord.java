@@ -20,7 +20,8 @@ public record AttemptRecord(
     int castMs,
     int endedMs,
     Outcome outcome,
-    @Nullable Long position) {
+    @Nullable Long position,
+    @Nullable Spent spent) {
 
   /** What the member tried. */
   public enum Kind {
@@ -64,6 +65,18 @@ public record AttemptRecord(
     if ((outcome == Outcome.RECEIPT) != (position != null)) {
       throw new IllegalArgumentException("a receipt has a position, and nothing else has one");
     }
+  }
+
+  public AttemptRecord(
+      int member,
+      Kind kind,
+      String answers,
+      int arrivedMs,
+      int castMs,
+      int endedMs,
+      Outcome outcome,
+      @Nullable Long position) {
+    this(member, kind, answers, arrivedMs, castMs, endedMs, outcome, position, null);
   }
 
   public boolean hasReceipt() {

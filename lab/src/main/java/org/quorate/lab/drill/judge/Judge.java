@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quorate.audit.Mirror;
 import org.quorate.boardclient.reading.Outcome;
 import org.quorate.boardclient.reading.PublicRecord;
@@ -35,6 +36,8 @@ import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.Reports;
 import org.quorate.lab.drill.report.TimedStep;
 import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.time.Breakdown;
+import org.quorate.lab.drill.time.MachineTrace;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.net.Network;
@@ -75,7 +78,9 @@ public record Judge(
       published = awaitCount(officer, Checker.dueToOpen(faults));
     }
     List<Usage> usage = new ArrayList<>(stage.usage());
-    List<Map<String, Histogram>> steps = new ArrayList<>(new Probe(manifest, network).steps());
+    List<Map<String, Histogram>> steps =
+        new ArrayList<>(new Probe(manifest, network).steps(_ -> true).values());
+    List<MachineTrace.WithSteps> traces = stage.traces();
     List<LoadSummary> loads = new ArrayList<>();
     List<AttemptRecord> history = new ArrayList<>();
     Set<SeenHead> heads = new HashSet<>(watcher.heads());
@@ -94,7 +99,7 @@ public record Judge(
       history.addAll(load.history());
       heads.addAll(load.summary().heads());
       usage.add(load.summary().usage());
-      steps.add(load.summary().steps());
+      steps.addAll(load.summary().steps().values());
     }
     history.sort(Comparator.comparingInt(AttemptRecord::arrivedMs));
     HistoryFile.write(out.resolve("history.jsonl"), history);
@@ -120,6 +125,13 @@ public record Judge(
             officer.closeToTallyS(),
             counters(loads),
             TimedStep.join(steps),
+            new Breakdown.Timings(
+                traces.stream().map(MachineTrace.WithSteps::machine).toList(),
+                Stream.concat(
+                        traces.stream().map(MachineTrace.WithSteps::steps),
+                        loads.stream().map(LoadSummary::steps))
+                    .toList(),
+                officer.talliedS()),
             notes(loads, history, notes));
     Reports.write(report, out);
     return report;

@@ -2,7 +2,9 @@ package org.quorate.lab.drill.judge;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
@@ -25,6 +27,7 @@ final class Officer {
   private final Network network;
   private final LoadClock clock;
   private final CompletableFuture<Integer> talliedMs = new CompletableFuture<>();
+  private final Map<String, Double> talliedS = new ConcurrentHashMap<>();
   private volatile int orderedMs = Integer.MAX_VALUE;
 
   Officer(Manifest manifest, SigningKey key, Network network, LoadClock clock) {
@@ -52,21 +55,31 @@ final class Officer {
     awaitTally(say);
   }
 
+  /** Asks each counter until it has the tally, or until this thread is interrupted. */
   private void awaitTally(Consumer<String> say) throws InterruptedException {
     Probe probe = new Probe(manifest, network);
-    while (!talliedMs.isDone()) {
-      for (var question : probe.askResults().values()) {
-        Futures.then(
-            question,
-            (answer, _) -> {
-              if (answer != null && answer.map(Outcome::yes).isPresent()) {
-                talliedMs.complete(clock.millis());
-              }
-            });
-      }
+    while (talliedS.size() < manifest.definition().authorities().size()) {
+      probe
+          .askResults()
+          .forEach(
+              (j, question) ->
+                  Futures.then(
+                      question,
+                      (answer, _) -> {
+                        if (answer != null && answer.map(Outcome::yes).isPresent()) {
+                          talliedS.putIfAbsent("counter " + j, clock.seconds());
+                          if (talliedMs.complete(clock.millis())) {
+                            say.accept("the tally is published");
+                          }
+                        }
+                      }));
       Thread.sleep(RESULT_POLL_MS);
     }
-    say.accept("the tally is published");
+  }
+
+  /** When each counter was first seen to publish the tally. */
+  Map<String, Double> talliedS() {
+    return Map.copyOf(talliedS);
   }
 
   private boolean isClosed(Consumer<String> say) {

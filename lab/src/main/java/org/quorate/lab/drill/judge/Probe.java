@@ -66,17 +66,19 @@ public final class Probe {
     return askCounters("/result", body -> Json.read(body, Outcome.class));
   }
 
-  /** What each worker has timed since it last started. */
-  List<Map<String, Histogram>> steps() {
+  /** What each of these workers has timed since it last started, by its address. */
+  public Map<String, Map<String, Histogram>> steps(Predicate<String> among) {
     Map<String, CompletableFuture<Optional<Map<String, Histogram>>>> asked = new TreeMap<>();
     for (int r = 1; r <= definition.replicas().size(); r++) {
       for (Endpoint worker : new AddressBook(definition).publicPorts(r)) {
-        asked.put(
-            worker.address(),
-            ask(worker, "/metrics", body -> TimedStep.inMetrics(new String(body, UTF_8))));
+        if (among.test(worker.address())) {
+          asked.put(
+              worker.address(),
+              ask(worker, "/metrics", body -> TimedStep.inMetrics(new String(body, UTF_8))));
+        }
       }
     }
-    return List.copyOf(answers(asked).values());
+    return answers(asked);
   }
 
   /** The leader of the latest round that the first f + 1 replicas to answer know of. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.quorate.lab.drill.load.LoadSummary;
 import org.quorate.lab.drill.report.Usage;
+import org.quorate.lab.drill.time.MachineTrace;
 import org.quorate.lab.drill.workload.Fault;
 
 /** Where a drill plays: on this machine, or on separate ones. */
@@ -19,6 +20,9 @@ public interface Stage {
 
   /** What the nodes have used since the load began. */
   List<Usage> usage();
+
+  /** What each machine that answers has done since then. */
+  List<MachineTrace.WithSteps> traces();
 
   /** A line for each node that stopped although no fault stopped it. */
   List<String> crashes();

@@ -38,7 +38,9 @@ public final class LightSite implements AutoCloseable {
         NewDoor.isOn()
             ? new ProcessBuilder(
                     cores.confine(
-                        Jvm.forGenerators(SHARE, cores).command(LightSiteMain.class, List.of())))
+                        Jvm.forGenerators(SHARE, cores)
+                            .pausesBeside(log)
+                            .command(LightSiteMain.class, List.of())))
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile())
                 .start()

@@ -17,6 +17,7 @@ import org.quorate.boardclient.lights.LightFeed;
 import org.quorate.boardclient.lights.LightGatherer;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.distance.Distance;
+import org.quorate.lab.drill.time.Pauses;
 import org.quorate.lab.drill.workload.LightFault;
 import org.quorate.net.HttpNetwork;
 import org.quorate.net.Network;
@@ -40,6 +41,7 @@ public final class LightSiteMain {
   private LightSiteMain() {}
 
   public static void main(String[] args) {
+    Pauses.noteIfAsked();
     BufferedReader in = new BufferedReader(new InputStreamReader(System.in, UTF_8));
     try (HttpNetwork sockets = HttpNetwork.client(1)) {
       for (String line = in.readLine(); line != null; ) {

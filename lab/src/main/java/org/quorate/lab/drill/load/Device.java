@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.load;
 
+import org.jspecify.annotations.Nullable;
 import org.quorate.net.Network;
 import org.quorate.voter.casting.VotingClient;
 
@@ -11,6 +12,11 @@ interface Device {
   VotingClient client();
 
   Network network();
+
+  /** A booth's requests are not told apart by voter. */
+  default @Nullable RequestLog requests() {
+    return null;
+  }
 
   /** The client of a second device of hers. */
   default VotingClient another() {

@@ -18,6 +18,7 @@ import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.Narrator;
 import org.quorate.lab.drill.lights.LightSite;
+import org.quorate.lab.drill.time.Pauses;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.protocol.definition.Manifest;
@@ -53,6 +54,7 @@ public final class GeneratorMain {
   private GeneratorMain() {}
 
   public static void main(String[] args) {
+    Pauses.noteIfAsked();
     BlockingQueue<String> lines = new LinkedBlockingQueue<>();
     Thread.ofPlatform().name("orders").start(() -> listen(lines));
     try {

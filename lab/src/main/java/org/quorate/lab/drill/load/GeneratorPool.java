@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Futures;
 import org.quorate.base.Json;
@@ -20,6 +21,7 @@ import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.drill.cluster.Jvm;
+import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.lab.drill.workload.Workload;
 
 /**
@@ -62,12 +64,13 @@ public final class GeneratorPool implements AutoCloseable {
 
   /** Starts the processes, each with a log in {@code logs}, and returns at once. */
   public static GeneratorPool start(int count, Cores cores, Path logs) throws IOException {
-    List<String> command =
-        cores.confine(Jvm.forGenerators(count, cores).command(GeneratorMain.class, List.of()));
+    Jvm jvm = Jvm.forGenerators(count, cores);
     GeneratorPool generators = new GeneratorPool();
     try {
       for (int share = 1; share <= count; share++) {
-        generators.children.add(new Child(command, logs.resolve("load-" + share + ".log")));
+        Path log = logs.resolve(LoadGenerator.name(share) + ".log");
+        List<String> command = jvm.pausesBeside(log).command(GeneratorMain.class, List.of());
+        generators.children.add(new Child(cores.confine(command), log));
       }
       return generators;
     } catch (IOException e) {
@@ -112,6 +115,12 @@ public final class GeneratorPool implements AutoCloseable {
       }
       return seen;
     }
+  }
+
+  public List<Sample> samples() {
+    return IntStream.range(0, children.size())
+        .mapToObj(i -> LoadGenerator.sample(i + 1, children.get(i).process.toHandle()))
+        .toList();
   }
 
   private boolean keepTelling(Instant start, Consumer<String> say) throws InterruptedException {

@@ -18,6 +18,7 @@ import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.AttemptRecord.Kind;
 import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.history.SeenHead;
+import org.quorate.lab.drill.history.Spent;
 import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.Receipt;
@@ -56,8 +57,10 @@ final class HistoryRecorder {
     private final Arrival arrival;
     private final Kind kind;
     private final String answers;
+    private final @Nullable RequestLog requests;
 
-    private Pending(Arrival arrival, Kind kind, String answers) {
+    private Pending(Arrival arrival, Kind kind, String answers, @Nullable RequestLog requests) {
+      this.requests = requests;
       this.arrival = arrival;
       this.kind = kind;
       this.answers = answers;
@@ -86,9 +89,10 @@ final class HistoryRecorder {
         int now = clock.millis();
         int arrivedMs = (int) (arrival.atMicros() / 1000);
         int castMs = (int) (arrival.castMicros() / 1000);
+        Spent spent = requests == null || kind != Kind.FIRST ? null : requests.between(castMs, now);
         ended.add(
             new AttemptRecord(
-                arrival.member(), kind, answers, arrivedMs, castMs, now, outcome, position));
+                arrival.member(), kind, answers, arrivedMs, castMs, now, outcome, position, spent));
         lastEndedMs = now;
         waiting.decrementAndGet();
       }
@@ -104,8 +108,8 @@ final class HistoryRecorder {
     }
   }
 
-  Pending begin(Arrival arrival, Kind kind, String answers) {
-    Pending attempt = new Pending(arrival, kind, answers);
+  Pending begin(Arrival arrival, Kind kind, String answers, @Nullable RequestLog requests) {
+    Pending attempt = new Pending(arrival, kind, answers, requests);
     waiting.incrementAndGet();
     pending.add(attempt);
     return attempt;

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import org.quorate.base.Futures;
+import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.distance.Distance;
 import org.quorate.lab.drill.report.Counters;
 import org.quorate.lab.drill.workload.Schedule;
@@ -29,6 +30,7 @@ final class Homes {
   private final Wire resting;
   private final VotingClient shared;
   private final Workload workload;
+  private final LoadClock clock;
   private final StepTimes steps;
   private final CachingHost lights;
   private final long earlierHandshakes;
@@ -43,6 +45,7 @@ final class Homes {
       HttpNetwork network,
       VotingClient shared,
       Workload workload,
+      LoadClock clock,
       StepTimes steps,
       CachingHost lights,
       Duration realRoundTrip,
@@ -51,6 +54,7 @@ final class Homes {
     this.network = network;
     this.shared = shared;
     this.workload = workload;
+    this.clock = clock;
     this.steps = steps;
     this.lights = lights;
     earlierHandshakes = network.crowdHandshakes();
@@ -84,6 +88,7 @@ final class Homes {
     private final boolean checksAll;
     private final Wire wire;
     private final Duration roundTrip;
+    private final RequestLog log = new RequestLog(clock::millis);
     private ClientScope own;
     private VotingClient client;
     private int made;
@@ -100,7 +105,7 @@ final class Homes {
       roundTrip = realRoundTrip.plus(added);
       own = network.withOwnConnections(wire);
       OptionalInt sealer = Schedule.firstSealer(workload, member);
-      client = asPage(shared.atHome(steps.timingAtHome(own), roundTrip, new Standing(sealer)));
+      client = asPage(shared.atHome(timed(), roundTrip, new Standing(sealer)));
       sealer.ifPresent(client::preferSealer);
     }
 
@@ -125,7 +130,7 @@ final class Homes {
     public synchronized void reload() {
       hangUp();
       own = network.withOwnConnections(wire);
-      client = asPage(client.reloaded(steps.timingAtHome(own)));
+      client = asPage(client.reloaded(timed()));
     }
 
     synchronized void leave() {
@@ -135,6 +140,15 @@ final class Homes {
           connections.accept(made);
         }
       }
+    }
+
+    @Override
+    public RequestLog requests() {
+      return log;
+    }
+
+    private Network timed() {
+      return log.over(steps.timingAtHome(own));
     }
 
     private VotingClient asPage(VotingClient hers) {

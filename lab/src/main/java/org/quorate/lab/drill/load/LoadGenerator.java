@@ -124,7 +124,7 @@ public final class LoadGenerator implements AutoCloseable {
   public LoadSummary.WithHistory run(LoadClock clock, Consumer<String> say)
       throws InterruptedException {
     clock.sleepUntil(-1);
-    Shortages shortages = new Shortages("load-" + share);
+    Shortages shortages = new Shortages(name(share));
     try (Background<Boolean> _ = new Background<>("shortages", shortages::watch);
         Background<Boolean> _ =
             new Background<>("warmed", () -> meter.markWarmed(clock, workload, this::sample))) {
@@ -144,7 +144,7 @@ public final class LoadGenerator implements AutoCloseable {
     var registrar = new AmendingRegistrar(new BoardQuery(manifest, network), credentials);
     Visitors visitors =
         new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
-    StepTimes steps = new StepTimes();
+    StepTimes steps = new StepTimes(clock::millis);
     CachingHost host = new CachingHost(lights == null ? SiteLights.NONE : SiteLights.of(lights));
     List<Device.Booth> boothDevices =
         booths.stream()
@@ -155,7 +155,8 @@ public final class LoadGenerator implements AutoCloseable {
                         own))
             .toList();
     Homes homes =
-        new Homes(network, client, workload, steps, host, roundTrip, workload.peakPerS() / shares);
+        new Homes(
+            network, client, workload, clock, steps, host, roundTrip, workload.peakPerS() / shares);
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
     meter.add(sample());
@@ -194,7 +195,7 @@ public final class LoadGenerator implements AutoCloseable {
             recorder.heads(),
             recorder.receipts(),
             counters,
-            steps.histograms(),
+            steps.bySecond(),
             meter.usage().getFirst(),
             maxLagMs,
             shortages.found()),
@@ -238,7 +239,15 @@ public final class LoadGenerator implements AutoCloseable {
   }
 
   private List<Sample> sample() {
-    return List.of(Sample.of(Usage.VOTERS, "load-" + share, ProcessHandle.current()));
+    return List.of(sample(share, ProcessHandle.current()));
+  }
+
+  public static Sample sample(int share, ProcessHandle generator) {
+    return Sample.of(Usage.VOTERS, name(share), generator);
+  }
+
+  public static String name(int share) {
+    return "load-" + share;
   }
 
   @Override

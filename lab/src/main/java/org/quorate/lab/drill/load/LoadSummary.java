@@ -20,7 +20,7 @@ import org.quorate.lab.drill.report.Usage;
  * @param heads the certified heads in its voters' receipts
  * @param receipts some of the receipts as the voters got them, by position
  * @param counters the client's own counts of sessions, retries and the like
- * @param steps how long its voters' requests took
+ * @param steps how long its voters' requests took, by the second in which they ended
  * @param maxLagMs the most by which it started a voter late; that time counts as her wait
  * @param shortages what it ran short of, in words; its figures then say little about the servers
  */
@@ -29,7 +29,7 @@ public record LoadSummary(
     Set<SeenHead> heads,
     Map<Long, String> receipts,
     Map<String, Long> counters,
-    Map<String, Histogram> steps,
+    Map<Integer, Map<String, Histogram>> steps,
     Usage usage,
     int maxLagMs,
     List<String> shortages) {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.quorate.lab.drill.time.Pauses;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -70,10 +71,7 @@ final class Shortages {
 
   private static Reading read() {
     long collectingMs =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .filter(collector -> !collector.getName().matches(".*(Concurrent|Cycles).*"))
-            .mapToLong(collector -> collector.getCollectionTime())
-            .sum();
+        Pauses.collectors().stream().mapToLong(collector -> collector.getCollectionTime()).sum();
     if (!(ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean os)) {
       return new Reading(0, 0, collectingMs);
     }

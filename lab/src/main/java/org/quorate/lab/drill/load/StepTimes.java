@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.quorate.base.Futures;
@@ -21,7 +22,15 @@ import org.quorate.net.Response;
 
 /** Times the members' requests that succeed, each with any connecting that it needed. */
 final class StepTimes {
-  private final Map<TimedStep, AtomicLongArray> counts = new ConcurrentHashMap<>();
+  private record Key(int second, TimedStep step) {}
+
+  private final Map<Key, AtomicLongArray> counts = new ConcurrentHashMap<>();
+  private final IntSupplier clock;
+
+  /** The clock gives the load's milliseconds. */
+  StepTimes(IntSupplier clock) {
+    this.clock = clock;
+  }
 
   Network timing(Network own) {
     return timing(own, _ -> true);
@@ -58,18 +67,21 @@ final class StepTimes {
 
   private void add(TimedStep step, double millis) {
     counts
-        .computeIfAbsent(step, _ -> new AtomicLongArray(Metrics.TIMER_BUCKETS_MS.size() + 1))
+        .computeIfAbsent(
+            new Key(Math.floorDiv(clock.getAsInt(), 1000), step),
+            _ -> new AtomicLongArray(Metrics.TIMER_BUCKETS_MS.size() + 1))
         .incrementAndGet(Histogram.bucketOf(millis));
   }
 
-  Map<String, Histogram> histograms() {
-    Map<String, Histogram> all = new TreeMap<>();
+  Map<Integer, Map<String, Histogram>> bySecond() {
+    Map<Integer, Map<String, Histogram>> all = new TreeMap<>();
     counts.forEach(
-        (step, buckets) ->
-            all.put(
-                step.toString(),
-                new Histogram(
-                    IntStream.range(0, buckets.length()).mapToObj(buckets::get).toList())));
+        (key, buckets) ->
+            all.computeIfAbsent(key.second(), _ -> new TreeMap<>())
+                .put(
+                    key.step().toString(),
+                    new Histogram(
+                        IntStream.range(0, buckets.length()).mapToObj(buckets::get).toList())));
     return all;
   }
 }

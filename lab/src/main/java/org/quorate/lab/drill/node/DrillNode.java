@@ -10,6 +10,7 @@ import org.quorate.base.Fatal;
 import org.quorate.base.Json;
 import org.quorate.group.Group;
 import org.quorate.lab.drill.cluster.NodeSpec;
+import org.quorate.lab.drill.time.Pauses;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -28,6 +29,7 @@ public final class DrillNode {
   public static void main(String[] args) {
     Fatal.stopIfAThreadDies();
     Group.warmUpInBackground();
+    Pauses.noteIfAsked();
     try {
       new DrillNode().run(Json.read(args[0].getBytes(UTF_8), NodeSpec.class));
     } catch (Exception e) {

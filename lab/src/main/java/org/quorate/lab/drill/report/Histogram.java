@@ -23,6 +23,15 @@ public record Histogram(List<Long> counts) {
             .toList());
   }
 
+  /** What was added to the earlier counts. Counts that fell have begun again, and are all new. */
+  public Histogram since(Histogram earlier) {
+    List<Long> added =
+        IntStream.range(0, counts.size())
+            .mapToObj(i -> counts.get(i) - earlier.counts.get(i))
+            .toList();
+    return added.stream().anyMatch(count -> count < 0) ? this : new Histogram(added);
+  }
+
   long total() {
     return counts.stream().mapToLong(Long::longValue).sum();
   }

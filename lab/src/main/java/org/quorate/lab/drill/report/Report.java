@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quorate.lab.drill.check.PromiseVerdict;
+import org.quorate.lab.drill.time.Breakdown;
 import org.quorate.lab.drill.workload.Fault;
 
 /** The contents of report.json; docs/drills.md explains each field. */
@@ -37,7 +38,8 @@ public record Report(
     List<Integer> accusedReplicas,
     Map<String, Long> clientCounters,
     List<String> notes,
-    List<Second> seconds) {
+    List<Second> seconds,
+    Breakdown time) {
 
   static final int VERSION = 1;
 

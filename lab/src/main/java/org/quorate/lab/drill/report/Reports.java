@@ -31,6 +31,7 @@ import org.quorate.lab.drill.report.Report.RoleUsage;
 import org.quorate.lab.drill.report.Report.Second;
 import org.quorate.lab.drill.report.Timeline.Period;
 import org.quorate.lab.drill.report.Timeline.Span;
+import org.quorate.lab.drill.time.Breakdown;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Schedule;
 import org.quorate.lab.drill.workload.Workload;
@@ -54,6 +55,7 @@ public final class Reports {
       @Nullable Double closeToTallyS,
       Map<String, Long> clientCounters,
       Map<String, Histogram> steps,
+      Breakdown.Timings timings,
       List<String> notes) {
     List<PromiseVerdict> verdicts = Checker.check(workload, seen, record);
     List<AttemptRecord> voters =
@@ -107,7 +109,8 @@ public final class Reports {
         seen.accused().stream().sorted().toList(),
         clientCounters,
         notes,
-        seconds);
+        seconds,
+        Breakdown.of(workload, seen.faults(), voters, closeS, timings));
   }
 
   /** Writes report.json and report.html. */

@@ -36,10 +36,11 @@ public enum TimedStep {
 
   /** The steps that a worker's {@code /metrics} has, by name. Its buckets are running totals. */
   public static Map<String, Histogram> inMetrics(String text) {
+    List<String> buckets = text.lines().filter(line -> line.contains("_bucket{")).toList();
     Map<String, Histogram> found = new LinkedHashMap<>();
     for (TimedStep step : values()) {
       List<Long> running =
-          text.lines()
+          buckets.stream()
               .filter(line -> line.startsWith(step.prefix))
               .map(line -> Long.parseLong(line.substring(line.lastIndexOf(' ') + 1)))
               .toList();

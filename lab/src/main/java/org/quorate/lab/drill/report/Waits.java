@@ -6,7 +6,7 @@ import org.quorate.lab.drill.history.AttemptRecord;
 
 /** Exact nearest-rank percentiles of the wait from the scheduled Cast to the verified receipt. */
 public record Waits(int count, int p50Ms, int p99Ms, int p999Ms, int maxMs) {
-  static Waits of(Stream<AttemptRecord> attempts) {
+  public static Waits of(Stream<AttemptRecord> attempts) {
     return ofMillis(attempts.filter(AttemptRecord::hasReceipt).mapToInt(AttemptRecord::waitMs));
   }
 

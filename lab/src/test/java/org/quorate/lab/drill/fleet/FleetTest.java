@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.fleet;
 
+import static java.util.stream.Collectors.toSet;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -19,6 +20,7 @@ import org.quorate.lab.drill.Background;
 import org.quorate.lab.drill.Workloads;
 import org.quorate.lab.drill.report.Report;
 import org.quorate.lab.drill.report.TerminalReport;
+import org.quorate.lab.drill.time.Breakdown;
 import org.quorate.lab.drill.workload.Workload;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.PortBlock;
@@ -72,8 +74,14 @@ class FleetTest {
       assertEquals(report.attempts().get("first").get("receipt"), report.ballots());
       assertEquals(2, report.roles().get("voters").processes());
       assertEquals(
-          Set.of("authority", "counter", "replica", "sequencer", "shard", "voters"),
+          Set.of("authority", "counter", "lights", "replica", "sequencer", "shard", "voters"),
           report.roles().keySet());
+      assertEquals(4, report.time().machines().size());
+      var first = report.time().windows().getFirst();
+      assertEquals(report.roles().keySet(), first.roles().keySet());
+      assertEquals(
+          Set.of("start", "set-up", "ready", "voters", "tally"),
+          report.time().phases().stream().map(Breakdown.Finish::phase).collect(toSet()));
     } finally {
       running.forEach(Background::close);
     }

@@ -19,7 +19,7 @@ class StepTimesTest {
   /** B1793. */
   @Test
   void atHomeOnlyAHelloThatConnectsIsTimed() {
-    StepTimes times = new StepTimes();
+    StepTimes times = new StepTimes(() -> 7500);
     try (Network unused = HttpNetwork.client(1)) {
       Network home =
           times.timingAtHome(
@@ -40,6 +40,8 @@ class StepTimesTest {
   }
 
   private static long timed(StepTimes times, String step) {
-    return requireNonNull(times.histograms().get(step)).counts().stream().mapToLong(n -> n).sum();
+    return requireNonNull(requireNonNull(times.bySecond().get(7)).get(step)).counts().stream()
+        .mapToLong(n -> n)
+        .sum();
   }
 }

@@ -21,6 +21,7 @@ import org.quorate.lab.drill.history.AttemptRecord;
 import org.quorate.lab.drill.history.AttemptRecord.Kind;
 import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.history.HistoryFile;
+import org.quorate.lab.drill.time.Breakdown;
 import org.quorate.lab.drill.workload.Fault;
 import org.quorate.lab.drill.workload.Schedule;
 import org.quorate.lab.drill.workload.Target;
@@ -210,7 +211,15 @@ class ReportsTest {
             new Usage("replica", "a", 1, 0.25, 1 << 20),
             new Usage("replica", "b", 2, 0.5, 2 << 20));
     return Reports.make(
-        workload, seen, RecordFacts.missing("none"), usage, 1.0, Map.of(), Map.of(), List.of());
+        workload,
+        seen,
+        RecordFacts.missing("none"),
+        usage,
+        1.0,
+        Map.of(),
+        Map.of(),
+        Breakdown.Timings.NONE,
+        List.of());
   }
 
   private static AttemptRecord receipt(int member, int arrivedMs, int endedMs) {
