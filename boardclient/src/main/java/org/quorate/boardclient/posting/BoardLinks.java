@@ -1,6 +1,5 @@
 package org.quorate.boardclient.posting;
 
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,7 +19,8 @@ import org.quorate.net.Endpoint;
  * thread-safe.
  *
  * <p>Posts go to the nearest replica that is well and has room, and by the {@link DutyRota} among
- * those that are equally near. Each worker's {@link Pulse} shows both.
+ * those that are equally near. Each worker's {@link Pulse} shows both. A link leads to a worker
+ * that its replica has put on {@link Duty}, and to a sibling only while that one fails its pulse.
  *
  * <p>Each link has a window of posts, which grows by one with each receipt. A refusal halves it,
  * and blames nobody. A link that holds a post back while others serve theirs is benched: it sits
@@ -54,12 +54,6 @@ final class BoardLinks {
 
   private static final int MAX_DOUBLINGS = 5;
 
-  /**
-   * A link that has moved on tries its usual worker again after this many receipts, and twice as
-   * many after each further move. Until then it makes batches of its own.
-   */
-  private static final long FIRST_STAY = 2 * FIRST_BENCH;
-
   /** Longer than the longest time on the bench, so a link that is still bad is not forgiven. */
   private static final long FORGIVEN_AFTER = 2 * (FIRST_BENCH << MAX_DOUBLINGS);
 
@@ -81,23 +75,20 @@ final class BoardLinks {
     private int credit;
     private long newestServed = Long.MIN_VALUE;
 
-    /** These four count in the sealer's receipts. */
+    /** These three count in the sealer's receipts. */
     private final Backoff bench = new Backoff(FIRST_BENCH, MAX_DOUBLINGS, RECEIPTS_PER_FAULT);
 
-    private final Backoff stay = new Backoff(FIRST_STAY, MAX_DOUBLINGS - 1, 1);
     private long lastServed;
 
     private long forgivenAt;
 
-    /** How many workers on from its usual one the link leads, and when it last moved on. */
-    private int moves;
+    private long benchedAt = Long.MIN_VALUE;
 
-    private long movedAt = Long.MIN_VALUE;
+    /** The workers that its replica named last, or none. */
+    private List<Integer> onDuty = List.of();
 
-    /** The worker that it leads to, and that one's place in its replica. */
+    /** The worker that it leads to. */
     private Pulse pulse;
-
-    private int place;
 
     /** The last of its workers to have been measured. Siblings are taken to be alike. */
     private Pulse measured;
@@ -121,13 +112,11 @@ final class BoardLinks {
   private final int authorities;
   private final Map<Endpoint, Pulse> pulses = new HashMap<>();
 
-  /** A cell is one worker of each replica. No more are used than the board's rate needs. */
-  private int cell;
+  /** How many of the equally near replicas take posts at a time. */
+  private int replicasOnDuty = 1;
 
-  private int onDutyInCell = 1;
   private long usualDistanceMs;
   private long receipts;
-  private long nextForgivenAt;
   private int posts;
   private int lastResort;
 
@@ -166,10 +155,12 @@ final class BoardLinks {
    * links are used, and every {@link Pulse#TICK_MS} while they are.
    */
   List<Pulse> tick(long now) {
-    chooseCell();
+    sizeRota();
     List<Pulse> due = new ArrayList<>();
     for (Link link : links) {
-      forgiveIfDue(link);
+      if (receipts >= link.forgivenAt) {
+        link.bench.forgive();
+      }
       chooseWorker(link, due, now);
     }
     return due;
@@ -178,13 +169,17 @@ final class BoardLinks {
   /** Goes through the replica's workers in {@link Waves}, as far as the first that is well. */
   private void chooseWorker(Link link, List<Pulse> due, long now) {
     List<Endpoint> all = workers.apply(link.replica);
-    int usual = place(cell, link.replica, links.size(), all.size()) + link.moves;
+    int usual =
+        link.onDuty.isEmpty()
+            ? Duty.worker(0, link.replica, links.size(), all.size())
+            : link.onDuty.get((int) (seat * link.onDuty.size()));
     int well = -1;
     boolean oneAnswers = false;
     for (int rank = 0; rank < all.size() && well < 0 && (rank < WORKERS_TRIED || !oneAnswers); ) {
       for (int end = Math.min(all.size(), rank + Waves.after(rank)); rank < end; rank++) {
         Pulse pulse = pulse(all.get((usual + rank) % all.size()));
         pulse.tick(now);
+        pulse.takeNamed().ifPresent(named -> link.onDuty = named);
         if (pulse.takesPing(link.unanswered > 0, rank < WORKERS_TRIED, now)) {
           due.add(pulse);
         }
@@ -192,36 +187,26 @@ final class BoardLinks {
         oneAnswers |= !pulse.isUnreachable();
       }
     }
-    leadTo(link, usual + Math.max(0, well));
-  }
-
-  private void leadTo(Link link, int place) {
-    link.place = place;
-    link.pulse = pulse(link, 0);
+    link.pulse = pulse(all.get((usual + Math.max(0, well)) % all.size()));
     link.measured = link.pulse.isMeasured() ? link.pulse : link.measured;
   }
 
   /** Sealers elsewhere have as many replicas near them as this one has, and post to those. */
-  private void chooseCell() {
+  private void sizeRota() {
     List<Pulse> measured =
         links.stream().map(link -> link.measured).filter(Pulse::isMeasured).toList();
     long nearest = measured.stream().mapToLong(Pulse::distanceMs).min().orElse(0);
     int[] cores =
         measured.stream()
             .filter(pulse -> pulse.distanceMs() <= nearest + NEAR_MS)
-            .mapToInt(Pulse::cores)
+            .mapToInt(pulse -> pulse.duty().cores())
             .sorted()
             .toArray();
     if (2 * measured.size() > links.size()) {
       int sites = Math.min(authorities, measured.size() / cores.length);
-      int onDuty = rota.onDuty(sites, cores[cores.length / 2]);
-      int most =
-          links.stream().mapToInt(link -> workers.apply(link.replica).size()).max().orElse(1);
-      int cells = Math.min(most, onDuty);
+      replicasOnDuty = rota.onDuty(sites, cores[cores.length / 2]);
       usualDistanceMs =
           measured.stream().mapToLong(Pulse::distanceMs).sorted().toArray()[measured.size() / 2];
-      cell = (int) (seat * cells);
-      onDutyInCell = Math.ceilDiv(onDuty, cells);
     }
   }
 
@@ -265,9 +250,9 @@ final class BoardLinks {
         nearest = link.measured.distanceMs();
       }
     }
-    long first = rota.turn() + (long) cell * onDutyInCell;
+    long first = rota.turn();
     List<Link> open = new ArrayList<>();
-    for (int i = 0; i < links.size() && open.size() < onDutyInCell; i++) {
+    for (int i = 0; i < links.size() && open.size() < replicasOnDuty; i++) {
       Link link = links.get(Math.floorMod(first + i, links.size()));
       if (link.measured.distanceMs() - NEAR_MS <= nearest && usable.test(link)) {
         open.add(link);
@@ -293,50 +278,16 @@ final class BoardLinks {
         .pulse.worker();
   }
 
-  private void forgiveIfDue(Link link) {
-    if (link.moves > 0 && link.stay.isOver(receipts) && receipts >= nextForgivenAt) {
-      // Its usual worker is tried again with one post, and the other links wait their turn.
-      nextForgivenAt = receipts + FIRST_BENCH;
-      link.window = link.moves % workers.apply(link.replica).size() == 0 ? link.window : 1;
-      link.moves = 0;
-    }
-    if (receipts >= link.forgivenAt) {
-      link.bench.forgive();
-      link.stay.forgive();
-    }
-  }
-
   private boolean hasRoom(Link link, long now) {
     return now >= link.restUntil
         && (!link.benched || link.bench.isOver(receipts))
         && link.unanswered < link.window;
   }
 
-  private Pulse pulse(Link link, int skip) {
-    List<Endpoint> all = workers.apply(link.replica);
-    return pulse(all.get((link.place + skip) % all.size()));
-  }
-
-  /**
-   * A batch goes to the workers of its origin's place, so a cell's places must differ. The step
-   * between cells shares no factor with the number of workers, or some would get no cell.
-   */
-  static int place(int cell, int replica, int replicas, int workers) {
-    int step = replicas + 1;
-    while (!BigInteger.valueOf(step).gcd(BigInteger.valueOf(workers)).equals(BigInteger.ONE)) {
-      step++;
-    }
-    return cell * step + replica - 1;
-  }
-
-  /**
-   * Takes a place in the link's window until {@link #release}, and says where to send.
-   *
-   * @param skip 0 for the link's own worker, or 1 for the next of that replica
-   */
-  Pulse take(Link link, int skip) {
+  /** Takes a place in the link's window until {@link #release}, and says where to send. */
+  Pulse take(Link link) {
     link.unanswered++;
-    return pulse(link, skip);
+    return link.pulse;
   }
 
   void release(Link link) {
@@ -347,7 +298,7 @@ final class BoardLinks {
   void served(Link link, long sentAt, long position) {
     rota.receipt(position);
     link.lastServed = ++receipts;
-    if (sentAt > link.movedAt) {
+    if (sentAt > link.benchedAt) {
       link.bench.answered();
       link.credit = Math.min(link.credit + 1, MOST_EXCUSES * RECEIPTS_PER_EXCUSE);
       link.newestServed = Math.max(link.newestServed, sentAt);
@@ -356,16 +307,10 @@ final class BoardLinks {
     }
   }
 
-  /** The worker is there, and cannot take a post just now. */
+  /** The worker cannot take a post just now, or could not be reached. */
   void refused(Link link, long now) {
     link.window = Math.clamp(link.unanswered / 2, 1, link.window);
     link.restUntil = Math.max(link.restUntil, now + REST_MS);
-  }
-
-  /** The worker could not be reached, so the replica's next one is tried. */
-  void unreachable(Link link, long sentAt, long now) {
-    moveOn(link, sentAt, now);
-    refused(link, now);
   }
 
   /**
@@ -382,9 +327,11 @@ final class BoardLinks {
     return excused;
   }
 
-  /** The worker held a post back, or gave a false answer. */
+  /** The worker held a post back, or gave a false answer. Posts that left together count once. */
   void bench(Link link, long sentAt, long now) {
-    if (moveOn(link, sentAt, now)) {
+    if (sentAt > link.benchedAt) {
+      link.benchedAt = now;
+      link.forgivenAt = receipts + FORGIVEN_AFTER;
       link.benched = true;
       link.window = 1;
       link.bench.failed(receipts);
@@ -397,18 +344,5 @@ final class BoardLinks {
         best.window = MAX_WINDOW;
       }
     }
-  }
-
-  /** Posts that were on their way together count once. */
-  private boolean moveOn(Link link, long sentAt, long now) {
-    if (sentAt <= link.movedAt) {
-      return false;
-    }
-    link.moves++;
-    leadTo(link, link.place + 1);
-    link.movedAt = now;
-    link.stay.failed(receipts);
-    link.forgivenAt = receipts + FORGIVEN_AFTER;
-    return true;
   }
 }

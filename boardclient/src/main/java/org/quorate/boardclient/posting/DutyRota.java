@@ -3,23 +3,14 @@ package org.quorate.boardclient.posting;
 import java.util.function.LongSupplier;
 
 /**
- * Which of the board's workers are on duty. Each worker that has ballots sends a batch at every
- * beat, and a batch costs all replicas much the same whatever its size. So under load clients post
- * to the same few workers, and take turns by the wall clock, which evens out the traffic.
- *
- * <p>It is only advice: every worker takes any ballot. Not thread-safe.
+ * Which of several equally near replicas take the posts. A few large batches cost much less than
+ * many small ones, so sealers post to the same few replicas, and take turns by the wall clock,
+ * which evens out the traffic. Each replica names its own workers, in a {@link Duty}. Not
+ * thread-safe.
  */
 final class DutyRota {
   /** A turn is a whole number of beats, since a change of turn within one splits its batch. */
   private static final long TURN_MS = 96;
-
-  /** Ballots a second for one worker on duty: enough to fill the vector lanes at each beat. */
-  private static final int RATE_PER_WORKER = 2000;
-
-  /**
-   * A small worker takes only this many for each of its cores, since it also sends each ten times.
-   */
-  private static final int RATE_PER_CORE = 500;
 
   /** Below this rate few ballots would share a batch anyway. */
   private static final int LEAST_RATE = 200;
@@ -61,8 +52,7 @@ final class DutyRota {
 
   /** How many workers of that size are on duty at each of the sites that share the posts. */
   int onDuty(int sites, int cores) {
-    int each = Math.min(RATE_PER_WORKER, cores * RATE_PER_CORE);
-    return Math.max(1, (int) Math.ceil(rate / sites / each));
+    return Math.max(1, (int) Math.ceil(rate / sites / Duty.rateFor(cores)));
   }
 
   /** How long a new post waits for others. */
@@ -70,7 +60,7 @@ final class DutyRota {
     return rate < LEAST_RATE ? 0 : Math.floorMod(-LEAD_MS - wallMillis.getAsLong(), DEPARTURE_MS);
   }
 
-  /** The place of the first on duty, in an endless list of all workers. */
+  /** The place of the first on duty, in an endless list of all replicas. */
   long turn() {
     return wallMillis.getAsLong() / TURN_MS;
   }

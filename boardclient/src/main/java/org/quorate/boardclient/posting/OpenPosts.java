@@ -144,7 +144,6 @@ final class OpenPosts {
   private long nextTickAt = Long.MIN_VALUE;
   private long nextLookAt;
   private long nextRescueAt = Long.MIN_VALUE;
-  private boolean rescueBySibling;
   private boolean ticking;
 
   OpenPosts(Network network, BoardLinks links, LongSupplier millis) {
@@ -276,16 +275,16 @@ final class OpenPosts {
         post.scout = other != null;
         postsInARow = link.equals(lastLink) ? postsInARow + 1 : 0;
         lastLink = link;
-        send(post, link, 0, now);
+        send(post, link, now);
       }
     }
   }
 
-  private void send(Post post, Link link, int skip, long now) {
+  private void send(Post post, Link link, long now) {
     if (post.copies.size() > links.faults()) {
       abandon(post.copies.getFirst());
     }
-    Pulse pulse = links.take(link, skip);
+    Pulse pulse = links.take(link);
     Copy copy = new Copy(post, link, pulse, new Heartbeats(), now, knownSize, link.isOnTrial());
     post.copies.add(copy);
     post.lastSentAt = now;
@@ -333,9 +332,7 @@ final class OpenPosts {
       Link link = links.nextAtAll(post::mayUse, now);
       if (link != null) {
         waiting.remove(post);
-        // All of this sealer's own workers may be silent, while their siblings are well.
-        rescueBySibling = !rescueBySibling;
-        send(post, link, rescueBySibling ? 1 : 0, now);
+        send(post, link, now);
       }
     }
   }
@@ -351,7 +348,7 @@ final class OpenPosts {
 
   private void lost(Copy copy, long now) {
     if (forget(copy)) {
-      links.unreachable(copy.link(), copy.sentAt(), now);
+      links.refused(copy.link(), now);
       replace(copy.post());
     }
   }

@@ -2,6 +2,8 @@ package org.quorate.boardclient.posting;
 
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Response;
@@ -11,10 +13,10 @@ import org.quorate.net.Response;
  * advice, since a liar can answer pings and drop ballots. Not thread-safe.
  */
 public final class Pulse {
-  /** The answer is 200 with the worker's cores in one byte, or 503 if it is in trouble. */
+  /** The answer is 200 with a {@link Duty}, or 503 if it is in trouble. */
   public static final String PATH = "/ping";
 
-  /** The time between two calls of {@link #tick}, and between pings of a worker that has posts. */
+  /** The time between two calls of {@link #tick}, and the least between two pings. */
   static final long TICK_MS = 25;
 
   /** Long enough for a new connection across the world. */
@@ -46,7 +48,8 @@ public final class Pulse {
   private long least = UNKNOWN;
   private double hiccupMs;
   private long hiccupAt;
-  private int cores = Byte.MAX_VALUE;
+  private Duty duty = new Duty(Byte.MAX_VALUE, 0, List.of());
+  private boolean hasNamed;
 
   private long pingedAt = LONG_AGO;
   private boolean awaited;
@@ -63,11 +66,6 @@ public final class Pulse {
     this.worker = worker;
   }
 
-  /** The answer of a worker that is well. */
-  public static Response answer(int cores) {
-    return Response.ok(new byte[] {(byte) Math.min(cores, Byte.MAX_VALUE)});
-  }
-
   Endpoint worker() {
     return worker;
   }
@@ -81,8 +79,16 @@ public final class Pulse {
     return least;
   }
 
-  int cores() {
-    return cores;
+  /** Its latest good answer. */
+  Duty duty() {
+    return duty;
+  }
+
+  /** The workers on duty, if it has named them since the last call. */
+  Optional<List<Integer>> takeNamed() {
+    Optional<List<Integer>> named = hasNamed ? Optional.of(duty.workers()) : Optional.empty();
+    hasNamed = false;
+    return named;
   }
 
   /** Whether it is silent or says that it is in trouble, so that its posts may be stuck. */
@@ -109,7 +115,9 @@ public final class Pulse {
    * @param isMissed whether its return should be noticed soon, if it is failing
    */
   boolean takesPing(boolean hasPosts, boolean isMissed, long now) {
-    long gap = failing && isMissed ? UNWELL_GAP_MS : !failing && hasPosts ? TICK_MS : IDLE_GAP_MS;
+    // Posts wait for a worker's beat anyway, so pings need come no closer.
+    long busyGap = Math.max(TICK_MS, duty.beatMs() - TICK_MS);
+    long gap = failing && isMissed ? UNWELL_GAP_MS : !failing && hasPosts ? busyGap : IDLE_GAP_MS;
     boolean due = !awaited && now - pingedAt >= gap;
     if (due) {
       awaited = true;
@@ -129,11 +137,13 @@ public final class Pulse {
   void heard(@Nullable Response reply, long now) {
     awaited = false;
     unreachable = reply == null;
-    if (reply == null || reply.status() != 200 || reply.body().length != 1) {
+    Duty answer = reply == null ? null : dutyIn(reply);
+    if (answer == null) {
       fail(now);
       return;
     }
-    cores = Math.max(1, reply.body()[0]);
+    duty = answer;
+    hasNamed = !answer.workers().isEmpty();
     if (failing) {
       failing = false;
       wellFrom = now + Math.min(MOST_RECOVERY_MS, now - failedAt);
@@ -152,6 +162,14 @@ public final class Pulse {
     hiccupMs *= Math.pow(0.5, Math.max(0, now - hiccupAt) / HICCUP_HALF_LIFE_MS);
     hiccupMs = Math.max(hiccupMs, late <= MOST_HICCUP_MS ? (double) late : 0);
     hiccupAt = now;
+  }
+
+  private static @Nullable Duty dutyIn(Response reply) {
+    try {
+      return reply.status() == 200 ? Duty.decode(reply.body()) : null;
+    } catch (IllegalArgumentException malformed) {
+      return null;
+    }
   }
 
   private void fail(long now) {

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.quorate.base.testing.Outage;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Pin;
+import org.quorate.net.Response;
 import org.quorate.net.TlsIdentity;
 
 class BoardLinksTest {
@@ -33,7 +34,9 @@ class BoardLinksTest {
           Outage.State state = outage.of(1, workers.indexOf(ping.getKey().worker()));
           if (now - ping.getValue() >= Math.min(state.takes, Pulse.TIMEOUT.toMillis())) {
             pingedAt.remove(ping.getKey());
-            ping.getKey().heard(state.answers() ? Pulse.answer(4) : null, now);
+            ping.getKey()
+                .heard(
+                    state.answers() ? Response.ok(new Duty(4, 0, List.of()).encode()) : null, now);
           }
         }
       }
@@ -42,21 +45,21 @@ class BoardLinksTest {
   }
 
   @Test
-  void anAuthoritysSealersSpreadEvenlyOverTheCells() {
+  void anAuthoritysSealersSpreadEvenlyOverTheWorkersOnDuty() {
     int[] sealers = new int[9];
     IntStream.range(112, 168).forEach(sealer -> sealers[(int) (BoardLinks.seatOf(sealer) * 9)]++);
     IntStream.of(sealers).forEach(count -> assertEquals(56 / 9.0, count, 1.3));
   }
 
   @Test
-  void asManyCellsAsWorkersUseEveryWorkerOfEveryReplica() {
+  void eachWorkerHasOneRankInTheOrderOfDuty() {
     for (int replicas : new int[] {4, 7, 10}) {
       for (int workers = 1; workers <= 24; workers++) {
         int count = workers;
         assertEquals(
             workers,
             IntStream.range(0, workers)
-                .map(cell -> BoardLinks.place(cell, 2, replicas, count) % count)
+                .map(rank -> Duty.worker(rank, 2, replicas, count))
                 .distinct()
                 .count(),
             replicas + " replicas of " + workers);

@@ -62,7 +62,7 @@ class NearestReplicaTest {
   @Test
   void aSilentWorkersSiblingTakesItsPostsUntilItReturns() {
     SimulatedBoard board = farBoard(4);
-    int usual = BoardLinks.place(0, NEAR, 10, 4) % 4;
+    int usual = Duty.worker(0, NEAR, 10, 4);
     board.conduct = (r, w) -> r == NEAR && w == usual ? Conduct.SILENT : Conduct.HONEST;
     board.pingConduct = board.conduct;
     board.play(RATE, 1);
@@ -106,7 +106,7 @@ class NearestReplicaTest {
   @Test
   void aSealerSoonReturnsToAWorkerThatWasLateOnce() {
     SimulatedBoard board = farBoard(4);
-    int usual = BoardLinks.place(0, NEAR, 10, 4) % 4;
+    int usual = Duty.worker(0, NEAR, 10, 4);
     board.conduct = (r, w) -> r == NEAR && w == usual ? Conduct.HOLDS : Conduct.HONEST;
     var _ = board.post();
     board.run(20);

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -87,6 +88,36 @@ class OpenPostsTest {
     assertTrue(lost.get() < posts / 100, lost + " of " + posts + " went to silent replicas");
   }
 
+  /** Any late post once sent a link to a sibling, which then made small batches of its own. */
+  @Test
+  void afterAnOverloadPostsGoOnlyToTheWorkersOnDuty() {
+    SimulatedBoard board = new SimulatedBoard(8, 20);
+    board.play(430, 3);
+    Set<Endpoint> onDuty = Set.copyOf(board.workersUsed);
+    Random random = new Random(1);
+    board.conduct =
+        (_, _) -> {
+          board.slowMs = random.nextInt(3_000);
+          return Conduct.SLOW;
+        };
+    board.play(430, 10);
+    board.conduct = (_, _) -> Conduct.HONEST;
+    board.play(430, 10);
+    assertEquals(onDuty, board.workersUsed);
+  }
+
+  @Test
+  void aSealerTakesItsSeatAmongTheWorkersThatAReplicaNames() {
+    SimulatedBoard board = new SimulatedBoard(8, 20);
+    board.play(430, 3);
+    board.onDuty = _ -> List.of(6, 3, 1);
+    board.play(430, 2);
+    board.workersUsed.clear();
+    board.play(430, 3);
+    assertEquals(10, board.workersUsed.size());
+    board.workersUsed.forEach(at -> assertTrue(at.address().endsWith(":3"), at::address));
+  }
+
   @Test
   void aSealerWhoseWorkersAreAllSilentFindsTheirSiblings() {
     SimulatedBoard board = new SimulatedBoard(2, 1);
@@ -94,6 +125,7 @@ class OpenPostsTest {
     List<String> used = board.workersUsed.stream().map(Endpoint::address).toList();
     assertEquals(10, used.size());
     board.conduct = (r, w) -> used.contains("r" + r + ":" + w) ? Conduct.SILENT : Conduct.HONEST;
+    board.replaceStalledWorkersAfter(2500);
     board.play(430, 5);
     long faulty = p99(board.play(430, 40));
     assertTrue(faulty < 2 * healthy, faulty + " ms against " + healthy);

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -62,6 +63,9 @@ final class SimulatedBoard implements Network {
   /** What a worker does with a ping. By default even a faulty one answers, as a liar would. */
   BiFunction<Integer, Integer, Conduct> pingConduct = (_, _) -> Conduct.HONEST;
 
+  /** The workers that each replica names. By default it is the first in its order of duty. */
+  IntFunction<List<Integer>> onDuty;
+
   IntUnaryOperator roundTripMs = _ -> 1;
   final Set<Endpoint> workersPinged = new HashSet<>();
   final int[] postsAt = new int[11];
@@ -85,6 +89,7 @@ final class SimulatedBoard implements Network {
   /** The log grows as if this many sealers were as busy as the one under test. */
   SimulatedBoard(int workers, int sealers) {
     this.sealers = sealers;
+    onDuty = replica -> List.of(Duty.worker(0, replica, 10, workers));
     List<List<Endpoint>> all =
         IntStream.rangeClosed(1, 10)
             .mapToObj(
@@ -193,10 +198,27 @@ final class SimulatedBoard implements Network {
       case SILENT ->
           at(timeout.toMillis(), () -> reply.completeExceptionally(new Unreachable("late", false)));
       case BUSY -> at(roundTrip, () -> reply.complete(BUSY));
-      case SLOW -> at(roundTrip + slowMs, () -> reply.complete(Pulse.answer(4)));
-      default -> at(roundTrip + hiccupMs.getAsLong(), () -> reply.complete(Pulse.answer(4)));
+      case SLOW -> at(roundTrip + slowMs, () -> reply.complete(duty(replica)));
+      default -> at(roundTrip + hiccupMs.getAsLong(), () -> reply.complete(duty(replica)));
     }
     return reply;
+  }
+
+  private Response duty(int replica) {
+    return Response.ok(new Duty(4, 0, onDuty.apply(replica)).encode());
+  }
+
+  /** After so long, each replica puts the next worker in place of one that gets no post ordered. */
+  void replaceStalledWorkersAfter(long millis) {
+    IntFunction<List<Integer>> before = onDuty;
+    at(
+        millis,
+        () ->
+            onDuty =
+                replica ->
+                    before.apply(replica).stream()
+                        .map(one -> conduct.apply(replica, one) == Conduct.HONEST ? one : one + 1)
+                        .toList());
   }
 
   private void handle(

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.DiskWatch;
@@ -26,6 +28,8 @@ import org.quorate.net.Routes;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.LogRule;
+import org.quorate.replica.duty.DutyRoster;
+import org.quorate.replica.duty.WorkerLoad;
 import org.quorate.replica.restoring.MissedOpening;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
@@ -76,6 +80,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private final Witnesses witnesses;
   private final StretchesUnderWay stretchesUnderWay = new StretchesUnderWay();
   private final WillingAuthorities willing = new WillingAuthorities();
+  private final DutyRoster roster;
   private final Sequencer sequencer;
 
   private final SharedCall<Long> sizePoll;
@@ -86,6 +91,7 @@ final class LocalSequencer implements Ordering, AutoCloseable {
     others = IntStream.rangeClosed(1, peers.count()).mapToObj(peers::sequencer).toList();
     paths = new SequencerPaths(replica.manifest());
     consensusPath = paths.of(PeerProtocol.CONSENSUS);
+    roster = new DutyRoster(peers.self(), peers.count(), () -> peers.workerCount(peers.self()));
     var keys = replica.keys();
     Definition definition = replica.election().definition();
     witnesses = new Witnesses(definition.authorities().size(), definition.threshold());
@@ -228,7 +234,13 @@ final class LocalSequencer implements Ordering, AutoCloseable {
             paths.withNumbers(
                 PeerProtocol.FEED,
                 2,
-                (_, asked) -> feed(asked[0], asked[1]).thenApply(this::answer))));
+                (request, asked) -> {
+                  String load = request.headers().get(SequencerPaths.LOAD);
+                  if (load != null) {
+                    report(WorkerLoad.parse(load));
+                  }
+                  return feed(asked[0], asked[1]).thenApply(this::answer);
+                })));
 
     routes.get(paths.of(PeerProtocol.STATUS), own(_ -> status().thenApply(Response::json)));
     routes.post(
@@ -250,6 +262,9 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   private Response answer(Feed feed) {
     return Response.ok(feed.encode())
         .withHeader(SequencerPaths.RESTORED, Long.toString(sequencer.restoredRound()))
+        .withHeader(
+            SequencerPaths.ON_DUTY,
+            onDuty().stream().map(String::valueOf).collect(Collectors.joining(" ")))
         .withHeader(SequencerPaths.WANTS_ACKS, Boolean.toString(sequencer.wantsAcks()));
   }
 
@@ -351,6 +366,20 @@ final class LocalSequencer implements Ordering, AutoCloseable {
   @Override
   public void syncsTake(long ms) {
     sequencer.workerSyncs(ms);
+  }
+
+  @Override
+  public void report(WorkerLoad load) {
+    roster.report(load, millis());
+  }
+
+  @Override
+  public List<Integer> onDuty() {
+    return roster.onDuty(millis());
+  }
+
+  private static long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   @Override

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.ByteReader;
 import org.quorate.base.Json;
 import org.quorate.boardclient.closing.WillingSpans;
@@ -12,6 +14,7 @@ import org.quorate.boardclient.health.BoardProbe;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.replica.duty.WorkerLoad;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
@@ -26,7 +29,7 @@ import org.quorate.replica.worker.Replica;
 import org.quorate.replica.worker.SequencerPaths;
 import org.quorate.tlog.Hash;
 
-/** The replica's sequencer, when it runs in another process. */
+/** The replica's sequencer, when it runs in another process. Each worker has its own. */
 final class RemoteSequencer implements Ordering {
   /** A feed is answered within a second, even if it is empty. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
@@ -39,6 +42,8 @@ final class RemoteSequencer implements Ordering {
   private final SequencerPaths paths;
   private final Committee committee;
   private volatile boolean wantsAcks;
+  private volatile @Nullable WorkerLoad load;
+  private volatile List<Integer> onDuty = List.of();
 
   RemoteSequencer(Replica replica) {
     this.peers = replica.peers();
@@ -66,6 +71,16 @@ final class RemoteSequencer implements Ordering {
   }
 
   @Override
+  public void report(WorkerLoad load) {
+    this.load = load;
+  }
+
+  @Override
+  public List<Integer> onDuty() {
+    return onDuty;
+  }
+
+  @Override
   public CompletableFuture<Long> confirmedSize() {
     return call(Request.get(paths.of(PeerProtocol.CONFIRMED_SIZE)))
         .thenApply(PeerProtocol::decodeSize);
@@ -74,6 +89,10 @@ final class RemoteSequencer implements Ordering {
   @Override
   public CompletableFuture<Feed> feed(long position, long headSize) {
     Request request = Request.get(paths.of(PeerProtocol.FEED + position + "/" + headSize));
+    WorkerLoad latest = load;
+    if (latest != null) {
+      request = request.withHeader(SequencerPaths.LOAD, latest.text());
+    }
     return peers
         .send(
             sequencer,
@@ -85,6 +104,11 @@ final class RemoteSequencer implements Ordering {
               committee.restoredTo(
                   Long.parseLong(response.headers().getOrDefault(SequencerPaths.RESTORED, "0")));
               wantsAcks = Boolean.parseBoolean(response.headers().get(SequencerPaths.WANTS_ACKS));
+              onDuty =
+                  Stream.of(response.headers().getOrDefault(SequencerPaths.ON_DUTY, "").split(" "))
+                      .filter(number -> !number.isEmpty())
+                      .map(Integer::valueOf)
+                      .toList();
               return feed;
             });
   }

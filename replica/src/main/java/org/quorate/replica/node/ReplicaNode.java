@@ -175,7 +175,6 @@ public final class ReplicaNode implements AutoCloseable {
     }
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
-    Ordering ordering = new RemoteSequencer(replica);
     Map<Endpoint, Handler> ownWorkers = new HashMap<>();
     WitnessPoll witnesses = null;
     if (hasSequencer) {
@@ -196,7 +195,6 @@ public final class ReplicaNode implements AutoCloseable {
                                   .and(workers.isEmpty() ? warnings.get() : Health.READY))));
       storage = both(storage, sequencer::trouble);
       toCome.add(() -> sequencer.bytesToCome(manifest.definition().members()));
-      ordering = sequencer;
       ownSequencer = sequencer;
       witnesses = own(sequencer.witnessPoll(manifest, network, ownWorkers));
     } else {
@@ -205,6 +203,7 @@ public final class ReplicaNode implements AutoCloseable {
     for (int index : workers) {
       Definition.Worker addresses = all.get(index);
       Supplier<String> published = () -> network.place(addresses.address(), config.keys().tls());
+      Ordering ordering = ownSequencer != null ? ownSequencer : new RemoteSequencer(replica);
       Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
       worker.start();
       toCome.add(worker::bytesToCome);

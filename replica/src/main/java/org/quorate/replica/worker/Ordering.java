@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import org.quorate.boardclient.closing.WillingSpans;
 import org.quorate.boardclient.health.BoardProbe;
 import org.quorate.replica.closing.WillingCalls;
+import org.quorate.replica.duty.WorkerLoad;
 import org.quorate.replica.sequencer.Ack;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
@@ -31,6 +32,12 @@ public interface Ordering {
 
   /** Tells how long a sync takes on this worker's slow disk. It may be lost, and soon lapses. */
   void syncsTake(long ms);
+
+  /** Tells how a worker is doing. Call it often: it may only leave with the next poll. */
+  void report(WorkerLoad load);
+
+  /** The workers to which sealers should post, from 0, or none while that is not known. */
+  List<Integer> onDuty();
 
   CompletableFuture<Sequencer.Status> status();
 

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import org.quorate.boardclient.posting.Pulse;
+import org.quorate.boardclient.posting.Duty;
 import org.quorate.net.Response;
 
 /**
@@ -22,7 +22,7 @@ final class Pings {
   private static final Response NO_SEQUENCER = Response.busy(SILENT, "its sequencer is silent");
   private static final Response NO_ACKS = Response.busy(SILENT, "its batches get too few acks");
 
-  private final Response well;
+  private final Supplier<Duty> duty;
   private final Supplier<CompletableFuture<?>> askSequencer;
   private final BooleanSupplier lacksAcks;
   private final LongSupplier nanos;
@@ -31,11 +31,11 @@ final class Pings {
   private long askedAt;
 
   Pings(
-      int cores,
+      Supplier<Duty> duty,
       Supplier<CompletableFuture<?>> askSequencer,
       BooleanSupplier lacksAcks,
       LongSupplier nanos) {
-    well = Pulse.answer(cores);
+    this.duty = duty;
     this.askSequencer = askSequencer;
     this.lacksAcks = lacksAcks;
     this.nanos = nanos;
@@ -49,7 +49,12 @@ final class Pings {
     long now = nanos.getAsLong();
     if (latest.isDone() && now - askedAt >= FRESH.toNanos()) {
       askedAt = now;
-      latest = askSequencer.get().handle((_, failure) -> failure == null ? well : NO_SEQUENCER);
+      latest =
+          askSequencer
+              .get()
+              .handle(
+                  (_, failure) ->
+                      failure == null ? Response.ok(duty.get().encode()) : NO_SEQUENCER);
     }
     return now - askedAt < SILENT.toNanos() ? latest.copy() : NO_SEQUENCER.now();
   }

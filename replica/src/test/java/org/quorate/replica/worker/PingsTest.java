@@ -7,13 +7,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.quorate.boardclient.posting.Duty;
 import org.quorate.net.Response;
 
 class PingsTest {
   private final List<CompletableFuture<Boolean>> asked = new ArrayList<>();
   private long millis;
   private boolean lacksAcks;
-  private final Pings pings = new Pings(4, this::ask, () -> lacksAcks, () -> millis * 1_000_000);
+  private final Pings pings =
+      new Pings(
+          () -> new Duty(4, 0, List.of()), this::ask, () -> lacksAcks, () -> millis * 1_000_000);
 
   private CompletableFuture<Boolean> ask() {
     asked.add(new CompletableFuture<>());
