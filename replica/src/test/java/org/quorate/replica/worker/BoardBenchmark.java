@@ -47,16 +47,25 @@ import org.quorate.replica.node.ReplicaPart;
  * <p>The phases are {@code healthy}, {@code silent} (three replicas), {@code slow} (three, by 50
  * ms), {@code worker} (the second of each replica is silent), {@code straggler} (one worker, by 200
  * ms) and {@code far} (all, by 30 ms). With the prefix {@code sites-}, server N stands beside
- * replica N, and 60 ms of round trip from the others, as replicas do from each other.
+ * replica N, and 60 ms of round trip from the others, as replicas do from each other. A suffix
+ * such as {@code @9000} gives the phase a rate of its own. The properties {@code posters} and {@code
+ * cores} set the number of servers, and each worker's cores.
  */
 public final class BoardBenchmark {
   private static final int REPLICAS = 10;
-  private static final int POSTERS = 7;
+  private static final int POSTERS = Integer.getInteger("posters", 7);
   private static final int QUESTIONS = 18;
-  private static final int CORES = 2;
+  private static final int CORES = Integer.getInteger("cores", 2);
   private static final Duration SETTLING = Duration.ofSeconds(5);
   private static final int MADE_TOGETHER = 256;
   private static final List<Integer> FAULTY = List.of(2, 3, 7);
+
+  private record Phase(String name, int rate) {
+    static Phase of(String text, int usualRate) {
+      String[] parts = text.split("@", 2);
+      return new Phase(parts[0], parts.length == 1 ? usualRate : Integer.parseInt(parts[1]));
+    }
+  }
 
   private final List<PortBlock> ports = new ArrayList<>();
   private final int workers;
@@ -95,21 +104,23 @@ public final class BoardBenchmark {
   }
 
   public static void main(String[] args) throws IOException, InterruptedException {
-    int rate = Integer.parseInt(args[2]);
-    int each = rate * Integer.parseInt(args[3]);
-    List<String> phases = List.of(args).subList(4, args.length);
+    int seconds = Integer.parseInt(args[3]);
+    List<Phase> phases =
+        Stream.of(args).skip(4).map(one -> Phase.of(one, Integer.parseInt(args[2]))).toList();
+    int members = seconds * phases.stream().mapToInt(Phase::rate).sum();
     Group.warmUp();
     Path folder = Path.of(args[0]);
     BoardBenchmark board =
-        new BoardBenchmark(folder, Integer.parseInt(args[1]), each * phases.size());
+        new BoardBenchmark(folder, Integer.parseInt(args[1]), members);
     List<byte[]> ballots = board.makeBallots();
     board.start(folder);
     System.gc();
     Thread.sleep(SETTLING);
     List<BallotPoster> posters = new ArrayList<>();
-    for (int site = 1; site <= POSTERS; site++) {
+    for (int sealer = 0; sealer < POSTERS; sealer++) {
+      int site = 1 + sealer * 7 / POSTERS;
       Network wire = HttpNetwork.node(board.election.authorityKeys(site).tls(), 1);
-      posters.add(new BallotPoster(board.election.folder().manifest(), board.at(site, wire)));
+      posters.add(new BallotPoster(board.election.folder().manifest(), board.at(site, wire), sealer));
     }
     AddressBook book = new AddressBook(board.election.folder().definition());
     BoardSteps steps =
@@ -120,10 +131,13 @@ public final class BoardBenchmark {
                 .mapToObj(replica -> book.publicPort(replica, 0))
                 .toList());
     ThreadTimes times = new ThreadTimes();
-    for (int i = 0; i < phases.size(); i++) {
-      board.setFaults(phases.get(i));
-      System.out.print(phases.get(i) + ": ");
-      play(posters, ballots.subList(i * each, (i + 1) * each), rate);
+    int posted = 0;
+    for (Phase phase : phases) {
+      board.setFaults(phase.name());
+      System.out.print(phase.name() + "@" + phase.rate() + ": ");
+      int each = seconds * phase.rate();
+      play(posters, ballots.subList(posted, posted + each), phase.rate());
+      posted += each;
       System.out.println(board.traffic.take(each));
       System.out.println(steps.take());
       System.out.println(times.take(each));

@@ -1,5 +1,6 @@
 package org.quorate.replica.worker;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +20,7 @@ final class Traffic {
   private final Map<Pin, Integer> replicas = new ConcurrentHashMap<>();
   private final Map<String, Integer> requests = new ConcurrentSkipListMap<>();
   private final Map<Integer, Integer> verified = new ConcurrentSkipListMap<>();
+  private final AtomicInteger batchesSent = new AtomicInteger();
 
   Traffic(Definition definition) {
     definition.replicas().forEach(one -> replicas.put(Pin.of(one.pin()), replicas.size() + 1));
@@ -43,6 +45,9 @@ final class Traffic {
   private void count(Endpoint to, Request request) {
     String path = request.path();
     requests.merge(path.replaceAll("^/(peer|own)/1|/[0-9/]+$", ""), 1, Integer::sum);
+    if (path.equals(PeerProtocol.VERIFY) || path.equals(PeerProtocol.STORE)) {
+      batchesSent.incrementAndGet();
+    }
     int ballots =
         path.equals(PeerProtocol.VERIFY)
             ? Batch.entriesOf(request.body()).size()
@@ -54,6 +59,7 @@ final class Traffic {
   String take(int ballots) {
     String text =
         "  requests " + each(requests, ballots) + "\n  verified " + each(verified, ballots);
+    text += "\n  batch %.1f".formatted(ballots * (replicas.size() - 1.0) / batchesSent.getAndSet(0));
     requests.clear();
     verified.clear();
     return text;
