@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.quorate.base.Require;
 import org.quorate.boardclient.closing.WillingSpans;
 import org.quorate.boardclient.orders.AmendmentGroup;
+import org.quorate.boardclient.posting.Duty;
 import org.quorate.boardclient.posting.LookUps;
 import org.quorate.boardclient.reading.LastEntries;
 import org.quorate.boardclient.reading.NotCast;
@@ -218,6 +219,7 @@ final class BoardDecoders extends Samples {
         "stretch-message",
         new StretchMessage(StretchMessage.Kind.DIGESTS, 3, 0, List.of(noise(32))).encode(),
         StretchMessage::decode);
+    add("duty", new Duty(4, 32, List.of(2, 7)).encode(), Duty::decode);
     add(
         "feed",
         new Feed(

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.SplittableRandom;
 
 /**
  * Room that a worker holds back for its next start. A start can delete the old segments, but only
@@ -30,7 +30,7 @@ final class DiskReserve {
     if (lacking > 0 && folder.toFile().getUsableSpace() > 2 * BatchStore.SEGMENT_BYTES) {
       // Zeros would take no room on a file system that compresses.
       byte[] filler = new byte[(int) Math.min(lacking, STEP_BYTES)];
-      ThreadLocalRandom.current().nextBytes(filler);
+      new SplittableRandom().nextBytes(filler);
       Files.write(file, filler, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     }
   }

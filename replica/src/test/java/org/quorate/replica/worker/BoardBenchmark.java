@@ -47,8 +47,8 @@ import org.quorate.replica.node.ReplicaPart;
  * <p>The phases are {@code healthy}, {@code silent} (three replicas), {@code slow} (three, by 50
  * ms), {@code worker} (the second of each replica is silent), {@code straggler} (one worker, by 200
  * ms) and {@code far} (all, by 30 ms). With the prefix {@code sites-}, server N stands beside
- * replica N, and 60 ms of round trip from the others, as replicas do from each other. A suffix
- * such as {@code @9000} gives the phase a rate of its own. The properties {@code posters} and {@code
+ * replica N, and 60 ms of round trip from the others, as replicas do from each other. A suffix such
+ * as {@code @9000} gives the phase a rate of its own. The properties {@code posters} and {@code
  * cores} set the number of servers, and each worker's cores.
  */
 public final class BoardBenchmark {
@@ -110,8 +110,7 @@ public final class BoardBenchmark {
     int members = seconds * phases.stream().mapToInt(Phase::rate).sum();
     Group.warmUp();
     Path folder = Path.of(args[0]);
-    BoardBenchmark board =
-        new BoardBenchmark(folder, Integer.parseInt(args[1]), members);
+    BoardBenchmark board = new BoardBenchmark(folder, Integer.parseInt(args[1]), members);
     List<byte[]> ballots = board.makeBallots();
     board.start(folder);
     System.gc();
@@ -120,7 +119,8 @@ public final class BoardBenchmark {
     for (int sealer = 0; sealer < POSTERS; sealer++) {
       int site = 1 + sealer * 7 / POSTERS;
       Network wire = HttpNetwork.node(board.election.authorityKeys(site).tls(), 1);
-      posters.add(new BallotPoster(board.election.folder().manifest(), board.at(site, wire), sealer));
+      posters.add(
+          new BallotPoster(board.election.folder().manifest(), board.at(site, wire), sealer));
     }
     AddressBook book = new AddressBook(board.election.folder().definition());
     BoardSteps steps =

@@ -1,11 +1,11 @@
 package org.quorate.replica.worker;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -59,7 +59,8 @@ final class Traffic {
   String take(int ballots) {
     String text =
         "  requests " + each(requests, ballots) + "\n  verified " + each(verified, ballots);
-    text += "\n  batch %.1f".formatted(ballots * (replicas.size() - 1.0) / batchesSent.getAndSet(0));
+    text +=
+        "\n  batch %.1f".formatted(ballots * (replicas.size() - 1.0) / batchesSent.getAndSet(0));
     requests.clear();
     verified.clear();
     return text;
