@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.quorate.base.Require;
 import org.quorate.boardclient.closing.WillingSpans;
 import org.quorate.boardclient.orders.AmendmentGroup;
+import org.quorate.boardclient.posting.Duty;
 import org.quorate.boardclient.posting.LookUps;
 import org.quorate.boardclient.reading.LastEntries;
 import org.quorate.boardclient.reading.NotCast;
@@ -29,6 +30,8 @@ import org.quorate.consensus.ReplicaSignature;
 import org.quorate.consensus.Status;
 import org.quorate.consensus.Vote;
 import org.quorate.lab.fixture.memory.Rehearsal;
+import org.quorate.protocol.ballot.BallotRoots;
+import org.quorate.protocol.batch.Roots;
 import org.quorate.protocol.definition.Term;
 import org.quorate.protocol.entries.Amendment;
 import org.quorate.protocol.entries.Close;
@@ -165,6 +168,12 @@ final class BoardDecoders extends Samples {
         batch,
         each -> Batch.of(each.header().origin(), each.header().lane(), each.entries()).encode(),
         Batch::decode);
+    BallotRoots roots = new BallotRoots(new Roots(noise(64)), new Roots(noise(32)));
+    canonical(
+        "batch-with-roots",
+        batch.withRoots(batch.entries().stream().map(_ -> roots).toList()),
+        Batch::encodeForVerifier,
+        Batch::decode);
     canonical(
         "digests",
         List.of(batch.digest(), batch.digest()),
@@ -218,6 +227,7 @@ final class BoardDecoders extends Samples {
         "stretch-message",
         new StretchMessage(StretchMessage.Kind.DIGESTS, 3, 0, List.of(noise(32))).encode(),
         StretchMessage::decode);
+    add("duty", new Duty(4, 32, List.of(2, 7)).encode(), Duty::decode);
     add(
         "feed",
         new Feed(

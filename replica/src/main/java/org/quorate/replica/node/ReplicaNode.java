@@ -48,6 +48,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.scheme.TallyScheme;
 import org.quorate.replica.sequencer.Committee;
+import org.quorate.replica.sequencer.OwnReplicas;
 import org.quorate.replica.sequencer.Sequencer;
 import org.quorate.replica.worker.Ordering;
 import org.quorate.replica.worker.PeerPorts;
@@ -175,7 +176,6 @@ public final class ReplicaNode implements AutoCloseable {
     }
 
     Map<String, Routes> peerPorts = new LinkedHashMap<>();
-    Ordering ordering = new RemoteSequencer(replica);
     Map<Endpoint, Handler> ownWorkers = new HashMap<>();
     WitnessPoll witnesses = null;
     if (hasSequencer) {
@@ -196,7 +196,6 @@ public final class ReplicaNode implements AutoCloseable {
                                   .and(workers.isEmpty() ? warnings.get() : Health.READY))));
       storage = both(storage, sequencer::trouble);
       toCome.add(() -> sequencer.bytesToCome(manifest.definition().members()));
-      ordering = sequencer;
       ownSequencer = sequencer;
       witnesses = own(sequencer.witnessPoll(manifest, network, ownWorkers));
     } else {
@@ -205,6 +204,7 @@ public final class ReplicaNode implements AutoCloseable {
     for (int index : workers) {
       Definition.Worker addresses = all.get(index);
       Supplier<String> published = () -> network.place(addresses.address(), config.keys().tls());
+      Ordering ordering = ownSequencer != null ? ownSequencer : new RemoteSequencer(replica);
       Worker worker = new Worker(replica, index, folder(data, workerFolder(index)), ordering);
       worker.start();
       toCome.add(worker::bytesToCome);
@@ -299,7 +299,10 @@ public final class ReplicaNode implements AutoCloseable {
     return new Replica(
         config.election(),
         config.keys(),
-        new Committee(config.election().manifest().id(), keys),
+        new Committee(
+            config.election().manifest().id(),
+            keys,
+            OwnReplicas.of(config.election().definition())),
         new PeerPorts(definition, config.keys().numberIn(definition), network),
         config.clock(),
         config.threads(),

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.quorate.net.Endpoint;
 import org.quorate.net.ForwardingNetwork;
@@ -19,6 +20,7 @@ final class Traffic {
   private final Map<Pin, Integer> replicas = new ConcurrentHashMap<>();
   private final Map<String, Integer> requests = new ConcurrentSkipListMap<>();
   private final Map<Integer, Integer> verified = new ConcurrentSkipListMap<>();
+  private final AtomicInteger batchesSent = new AtomicInteger();
 
   Traffic(Definition definition) {
     definition.replicas().forEach(one -> replicas.put(Pin.of(one.pin()), replicas.size() + 1));
@@ -43,9 +45,12 @@ final class Traffic {
   private void count(Endpoint to, Request request) {
     String path = request.path();
     requests.merge(path.replaceAll("^/(peer|own)/1|/[0-9/]+$", ""), 1, Integer::sum);
+    if (path.equals(PeerProtocol.VERIFY) || path.equals(PeerProtocol.STORE)) {
+      batchesSent.incrementAndGet();
+    }
     int ballots =
         path.equals(PeerProtocol.VERIFY)
-            ? Batch.entriesOf(request.body()).size()
+            ? Batch.decode(request.body()).entries().size()
             : path.equals("/ballots") ? 1 : 0;
     verified.merge(replicas.getOrDefault(to.pin(), 0), ballots, Integer::sum);
   }
@@ -54,6 +59,8 @@ final class Traffic {
   String take(int ballots) {
     String text =
         "  requests " + each(requests, ballots) + "\n  verified " + each(verified, ballots);
+    text +=
+        "\n  batch %.1f".formatted(ballots * (replicas.size() - 1.0) / batchesSent.getAndSet(0));
     requests.clear();
     verified.clear();
     return text;
