@@ -262,7 +262,7 @@ public final class ElectionFile {
     ZoneId zone = TimeSettings.zone(top, "time_zone");
     int spares =
         sections.map(SectionTables::spares).orElseGet(() -> SpareCodes.ofRoll(top, members));
-    Terms terms = withRollTerms(ownReplicas(replicas), members, spares);
+    Terms terms = withRollTerms(ownReplicas(authorities, replicas), members, spares);
     if (sections.isPresent()) {
       terms =
           terms
@@ -318,7 +318,8 @@ public final class ElectionFile {
    * nothing else has. With {@code replica = false} it has none. Each authority sees the result in
    * the summary that it signs.
    */
-  private Terms ownReplicas(List<Definition.Replica> replicas) {
+  private Terms ownReplicas(
+      List<Definition.Authority> counting, List<Definition.Replica> replicas) {
     List<String> names = replicas.stream().map(Definition.Replica::name).toList();
     List<TomlTable> tables = top.tables("authority", AUTHORITY);
     List<Integer> own = new ArrayList<>();
@@ -333,7 +334,7 @@ public final class ElectionFile {
       }
       own.add(replica);
     }
-    List<String> authorities = tables.stream().map(table -> table.text("name")).toList();
+    List<String> authorities = counting.stream().map(Definition.Authority::name).toList();
     for (int j = 0; j < tables.size(); j++) {
       String name = authorities.get(j);
       if (!tables.get(j).has("replica")
