@@ -5,11 +5,14 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.quorate.base.Require;
 import org.quorate.desk.DeskService;
 import org.quorate.desk.Staff;
 import org.quorate.desk.StaffStore;
 import org.quorate.desk.prepare.OfficeFolder;
 import org.quorate.desk.prepare.OrganiserSteps;
+import org.quorate.election.standing.Organisation;
+import org.quorate.election.standing.OrganiserKey;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,10 +37,22 @@ final class DeskPrepareCommand implements Callable<Integer> {
 
   @Option(
       names = "--address",
-      required = true,
       paramLabel = "HOST:PORT",
-      description = "Where the nodes' operators reach this machine, during the set-up.")
-  private String address;
+      description =
+          "Without standing services: where the nodes' operators reach this machine, during the set-up.")
+  private @Nullable String address;
+
+  @Option(
+      names = "--organiser-key",
+      paramLabel = "FILE",
+      description = "With standing services: the file that `quorate election organiser` made.")
+  private @Nullable Path key;
+
+  @Option(
+      names = "--organisations",
+      paramLabel = "FILE",
+      description = "The lines of your usual organisations, with which a new election begins.")
+  private @Nullable Path organisations;
 
   @Option(
       names = "--site-folder",
@@ -51,9 +66,16 @@ final class DeskPrepareCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    Require.that(
+        organisations == null ? address != null || key != null : key != null,
+        "give --organiser-key and --organisations, or --address if the organisations run no standing service.");
     var settings =
         new OrganiserSteps.Settings(
-            address, options.site, options.server.smtp(), templates.byKind());
+            address,
+            key == null ? null : OrganiserKey.read(key),
+            options.site,
+            options.server.smtp(),
+            templates.byKind());
     try (DeskOptions.Shutdown shutdown = new DeskOptions.Shutdown();
         OfficeFolder folder =
             new OfficeFolder(dir, siteFolder == null ? dir.resolve("site") : siteFolder);
@@ -61,6 +83,9 @@ final class DeskPrepareCommand implements Callable<Integer> {
         DeskService service =
             DeskService.takingUploads(
                 book, options.settings(folder.sentLog), InstantSource.system())) {
+      if (organisations != null) {
+        folder.beginAmong(Organisation.readAll(organisations));
+      }
       service.prepare(folder, settings, text -> System.err.println("note: " + text));
       if (book.staff().isEmpty()) {
         DeskCommand.addTo(book, "organiser", Staff.Role.ORGANISER, null);

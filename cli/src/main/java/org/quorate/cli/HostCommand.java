@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Require;
-import org.quorate.election.SmallFile;
 import org.quorate.election.standing.Organisation;
 import org.quorate.election.standing.Organiser;
 import org.quorate.group.Group;
@@ -165,18 +163,7 @@ final class HostCommand {
         Require.that(leastThreshold == null, "--least-threshold needs --partners.");
         return Optional.empty();
       }
-      List<Organisation> listed = new ArrayList<>();
-      List<String> lines = SmallFile.readText(partners, 1 << 20).lines().toList();
-      for (int i = 0; i < lines.size(); i++) {
-        try {
-          if (!lines.get(i).isBlank()) {
-            listed.add(Organisation.parse(lines.get(i)));
-          }
-        } catch (IllegalArgumentException e) {
-          throw new IllegalArgumentException(
-              "%s, line %d: %s".formatted(partners, i + 1, e.getMessage()), e);
-        }
-      }
+      List<Organisation> listed = Organisation.readAll(partners);
       return Optional.of(
           leastThreshold == null
               ? Permission.Rule.among(self, listed)

@@ -20,9 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
-import org.quorate.base.Json;
 import org.quorate.base.testing.Eventually;
-import org.quorate.boardclient.reading.Outcome;
 import org.quorate.election.ElectionFolder;
 import org.quorate.election.standing.OrganiserKey;
 import org.quorate.election.standing.VoteRequest;
@@ -263,11 +261,10 @@ final class Federation {
     }
 
     /** Audits a new copy of the record. */
-    Outcome outcome() throws IOException {
+    String audit() throws IOException {
       Path record = Files.createTempDirectory(own, "record");
       run(0, "mirror", election, "--replicas", "--out", record);
-      run(0, "result", record, id(), "--out", record.resolve("result"));
-      return Json.read(Files.readAllBytes(record.resolve("result/result.json")), Outcome.class);
+      return run(0, "audit", record, id());
     }
   }
 

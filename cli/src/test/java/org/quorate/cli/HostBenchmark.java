@@ -13,6 +13,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -56,6 +58,11 @@ final class HostBenchmark {
   private static final Duration LIMIT = Duration.ofMinutes(5);
   private static final Pattern CODE = Pattern.compile("(?<![#\\w-])\\w{5}(-\\w{5}){7}");
 
+  /** In seconds, so that votes fall asleep while it runs. */
+  private static final int BRIEF_LEASE = 12;
+
+  private static final int SET_UPS_AT_ONCE = 6;
+
   private record Vote(Manifest manifest, Deque<String> codes) {}
 
   private final Path dir;
@@ -64,7 +71,7 @@ final class HostBenchmark {
   private final List<Organisation> hosts = new ArrayList<>();
   private final List<Process> processes = new ArrayList<>();
   private final HttpNetwork network = HttpNetwork.client(2);
-  private int made;
+  private final AtomicInteger made = new AtomicInteger();
 
   private HostBenchmark(Path dir, int firstPort) {
     this.dir = dir;
@@ -84,24 +91,26 @@ final class HostBenchmark {
 
   private void run(int count, int awake) throws Exception {
     install();
-    start(5);
+    start(BRIEF_LEASE);
     for (int round = 1; round <= 3; round++) {
       long began = System.nanoTime();
       cast(open(5_000));
       say("ask to first receipt, 5,000 members, run %d: %.1f s", round, since(began));
     }
-    Thread.sleep(12_000);
+    Thread.sleep(Duration.ofSeconds(BRIEF_LEASE + 6));
     report("3 votes asleep");
-    List<Vote> votes = new ArrayList<>();
     long began = System.nanoTime();
-    while (votes.size() < count) {
-      votes.add(open(100));
-      cast(votes.getLast());
-    }
+    Callable<Vote> small =
+        () -> {
+          Vote vote = open(100);
+          cast(vote);
+          return vote;
+        };
+    List<Vote> votes = runAll(SET_UPS_AT_ONCE, Collections.nCopies(count, small));
     say("%d votes of 100 members, each with a ballot: %.0f s", count, since(began));
-    Thread.sleep(12_000);
+    Thread.sleep(Duration.ofSeconds(BRIEF_LEASE + 6));
     report(count + " votes asleep");
-    double[] waits = new double[Math.min(count, 9)];
+    double[] waits = new double[Math.min(count, 5)];
     for (int i = 0; i < waits.length; i++) {
       waits[i] = cast(votes.get(i));
     }
@@ -118,18 +127,22 @@ final class HostBenchmark {
     say("restart: first receipt after %.1f s", since(began));
     report("1 vote awake");
     began = System.nanoTime();
-    try (ExecutorService members = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<Double> one :
-          members.invokeAll(
-              votes.subList(0, awake).stream()
-                  .<Callable<Double>>map(vote -> () -> cast(vote))
-                  .toList())) {
-        var _ = one.get();
+    runAll(
+        awake,
+        votes.subList(0, awake).stream().<Callable<Double>>map(vote -> () -> cast(vote)).toList());
+    say("a ballot in each of %d sleeping votes at once: %.1f s", awake, since(began));
+    Thread.sleep(10_000);
+    report(awake + " votes awake");
+  }
+
+  private static <T> List<T> runAll(int atOnce, List<Callable<T>> tasks) throws Exception {
+    List<T> results = new ArrayList<>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(atOnce)) {
+      for (Future<T> one : threads.invokeAll(tasks)) {
+        results.add(one.get());
       }
     }
-    say("a ballot in each of %d sleeping votes at once: %.1f s", awake, since(began));
-    Thread.sleep(20_000);
-    report(awake + " votes awake");
+    return results;
   }
 
   private void install() throws IOException {
@@ -193,7 +206,7 @@ final class HostBenchmark {
 
   /** From the request to the codes. */
   private Vote open(int members) throws IOException, InterruptedException {
-    Path own = Files.createDirectory(dir.resolve("vote-" + made++));
+    Path own = Files.createDirectory(dir.resolve("vote-" + made.getAndIncrement()));
     StringBuilder list = new StringBuilder("member_id,name\n");
     IntStream.range(0, members).forEach(i -> list.append("m%05d,Member %d\n".formatted(i, i)));
     DateTimeFormatter time =
@@ -243,7 +256,7 @@ final class HostBenchmark {
     Process first = processes.getFirst();
     Duration before = first.info().totalCpuDuration().orElseThrow();
     long began = System.nanoTime();
-    Thread.sleep(20_000);
+    Thread.sleep(10_000);
     double cores =
         first.info().totalCpuDuration().orElseThrow().minus(before).toMillis() / 1e3 / since(began);
     String status = Files.readString(Path.of("/proc/" + first.pid() + "/status"));
@@ -270,6 +283,7 @@ final class HostBenchmark {
     return (System.nanoTime() - began) / 1e9;
   }
 
+  @SuppressWarnings("AnnotateFormatMethod")
   private static void say(String format, Object... values) {
     System.out.println(format.formatted(values));
   }

@@ -21,6 +21,7 @@ import org.quorate.desk.prepare.OfficeFolder;
 import org.quorate.desk.prepare.OrganiserSteps;
 import org.quorate.desk.prepare.OrganiserSteps.LettersFor;
 import org.quorate.desk.prepare.OrganiserSteps.Step;
+import org.quorate.election.standing.OrganiserKey;
 import org.quorate.mail.CodeDeliveries;
 import org.quorate.mail.CodeDeliveries.Route;
 import org.quorate.mail.VotingState;
@@ -374,7 +375,17 @@ final class PreparationPages {
   private void fillSetUp(PageCall call) throws IOException {
     boolean asOfficer = work.job(Step.JOIN_AS_OFFICER).isPresent();
     call.model.put("fault", folder.faultWithList().orElse(""));
-    call.model.put("invitesOfficer", folder.draft().invitesOfficer());
+    boolean namesHosts = folder.draft().namesHosts();
+    OrganiserKey key = work.settings.key();
+    call.model.put("namesHosts", namesHosts);
+    call.model.put("organiser", key == null ? "" : key.organiser().line());
+    call.model.put(
+        "standings",
+        work.standings().stream()
+            .map(one -> Map.of("who", one.organisation(), "words", one.words()))
+            .toList());
+    call.model.put("hasStandings", !work.standings().isEmpty());
+    call.model.put("invitesOfficer", folder.draft().invitesOfficer() && !namesHosts);
     call.model.put("keepsOfficer", Files.exists(folder.officerKeys) || !folder.hasInvited());
     call.model.put("hasParties", !work.invitations().isEmpty());
     List<Map<String, String>> parties = new ArrayList<>();

@@ -134,7 +134,7 @@ final class OfficeDesk implements AutoCloseable {
     var steps =
         new OrganiserSteps(
             folder,
-            new OrganiserSteps.Settings("127.0.0.1:7000", OpenRoll.SITE, smtp, Map.of()),
+            new OrganiserSteps.Settings("127.0.0.1:7000", null, OpenRoll.SITE, smtp, Map.of()),
             opener);
     opened.push(steps::close);
     pages.preparation = new PreparationPages(steps, book, () -> roll.now, pages::voting);

@@ -175,6 +175,11 @@ final class HostedNode implements AutoCloseable {
     ports.values().forEach(NodePort::shut);
   }
 
+  /** Whether anyone waits for it to be ready. */
+  boolean isAwaited() {
+    return ports.values().stream().anyMatch(NodePort::holdsRequests);
+  }
+
   /** The answer at its public port, if it runs. */
   Optional<Response> ask(String path) {
     return ports.values().iterator().next().ask(path);

@@ -233,6 +233,9 @@ final class HostedVote implements AutoCloseable {
       return asleep;
     }
     found.addAll(openNodes());
+    if (nodes.values().stream().anyMatch(HostedNode::isAwaited)) {
+      sleep.demand(now);
+    }
     // First, so that a request which comes during this review asks for another.
     isTelling = false;
     awake = sleep.isAwake(now, awaitsCount());

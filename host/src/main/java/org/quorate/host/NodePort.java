@@ -119,6 +119,10 @@ final class NodePort implements AutoCloseable {
     };
   }
 
+  synchronized boolean holdsRequests() {
+    return !held.isEmpty();
+  }
+
   /** Gives the held requests to the node, and all later ones. */
   void open() {
     release(true);

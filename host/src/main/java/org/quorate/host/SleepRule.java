@@ -48,7 +48,7 @@ final class SleepRule {
    */
   Duration own(Instant time, boolean awaitsCount) {
     long now = time.toEpochMilli();
-    long left = ownUntil.get() - now;
+    long left = bounded(ownUntil, now) - now;
     if (awaitsCount && now >= closes - lease && now < erases) {
       left = lease;
     } else if (awaitsCount || now < closes) {
@@ -58,7 +58,13 @@ final class SleepRule {
   }
 
   boolean isAwake(Instant now, boolean awaitsCount) {
-    return own(now, awaitsCount).isPositive() || now.toEpochMilli() < partnersUntil.get();
+    boolean isAsked = now.toEpochMilli() < bounded(partnersUntil, now.toEpochMilli());
+    return own(now, awaitsCount).isPositive() || isAsked;
+  }
+
+  /** The clock may have been set back. */
+  private long bounded(AtomicLong until, long now) {
+    return until.accumulateAndGet(now + lease, Math::min);
   }
 
   /** How long a sleeping vote can be left alone, if nobody asks. */

@@ -64,12 +64,27 @@ public final class HostedSetUp {
    * @param election the folder that appears once the manifest is signed
    * @param secret the registrar's, from which all codes follow
    * @param officerKeys made if the file invites an officer and there are none
+   * @param codesAreOut the secret is then left unopened, since this process may hold its locks
    */
   public record Papers(
-      Path file, Path election, MemberList members, Path secret, Path officerKeys) {}
+      Path file,
+      Path election,
+      MemberList members,
+      Path secret,
+      Path officerKeys,
+      boolean codesAreOut) {
+    public Papers(Path file, Path election, MemberList members, Path secret, Path officerKeys) {
+      this(file, election, members, secret, officerKeys, false);
+    }
+  }
 
   /** Where one organisation stands, in words that follow its name. */
   public record Standing(String organisation, String words) {}
+
+  /** Hears of the manifest. */
+  public interface Signed {
+    void accept(Manifest manifest) throws IOException;
+  }
 
   private final Papers papers;
   private final Operator operator;
@@ -110,7 +125,7 @@ public final class HostedSetUp {
       OrganiserKey key,
       Operator operator,
       Consumer<List<Standing>> watch,
-      Consumer<Manifest> signed)
+      Signed signed)
       throws IOException, InterruptedException {
     ElectionFolder.requireOutside(papers.election, papers.secret);
     ElectionFolder.requireOutside(papers.election, papers.officerKeys);
@@ -144,7 +159,7 @@ public final class HostedSetUp {
       VoteRequest sent = VoteRequest.decode(SmallFile.read(kept, VoteRequest.MAX_BYTES));
       Definition now = sketch(papers, text, sent.sketch());
       if (Arrays.equals(parties.request(key.organiser(), now).id(), sent.id())
-          && !membersHaveChanged(papers, sent, operator)) {
+          && (papers.codesAreOut || !membersHaveChanged(papers, sent, operator))) {
         return sent;
       }
     }
@@ -231,7 +246,7 @@ public final class HostedSetUp {
         : Optional.empty();
   }
 
-  private Manifest drive(Consumer<List<Standing>> watch, Consumer<Manifest> signed)
+  private Manifest drive(Consumer<List<Standing>> watch, Signed signed)
       throws IOException, InterruptedException {
     List<Standing> shown = List.of();
     while (true) {
@@ -285,8 +300,10 @@ public final class HostedSetUp {
         SetUpFiles.install(dir, papers.election, operator::say);
         dir = papers.election;
       }
-      Participant.installSecret(
-          papers.election, papers.secret, whole.definition(), papers.members, operator);
+      if (!papers.codesAreOut) {
+        Participant.installSecret(
+            papers.election, papers.secret, whole.definition(), papers.members, operator);
+      }
       manifest = whole;
     }
   }

@@ -8,7 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.quorate.election.DisplayText;
+import org.quorate.election.NewThreshold;
+import org.quorate.election.standing.Organisation;
 import org.quorate.memberlist.SectionNames;
 import org.quorate.protocol.definition.ListColumns;
 import org.quorate.setup.electionfile.ElectionFile;
@@ -27,6 +30,8 @@ public final class ElectionDraft {
   private static final TomlMapper TOML = new TomlMapper();
   private static final String CARD = "card";
 
+  static final String HOST = "host";
+
   final ObjectNode top;
 
   private ElectionDraft(ObjectNode top) {
@@ -40,6 +45,33 @@ public final class ElectionDraft {
             "version = 1\n[[question]]\n"
                 + "[[authority]]\n".repeat(3)
                 + "[[replica]]\n".repeat(4)));
+  }
+
+  /**
+   * With these standing services: all that offer it as replicas, and as many of the first that
+   * offer it as authorities as that board allows. An even number would withstand no more failures.
+   */
+  public static ElectionDraft among(List<Organisation> usual) {
+    List<Organisation> replicas = usual.stream().filter(Organisation::isReplica).toList();
+    List<Organisation> offering = usual.stream().filter(Organisation::isAuthority).toList();
+    int count = 1;
+    while (count + 2 <= offering.size()
+        && NewThreshold.replicasNeeded((count + 2) / 2 + 1) <= replicas.size()) {
+      count += 2;
+    }
+    ObjectNode top = tree("version = 1\n[[question]]\n");
+    offering.stream()
+        .limit(count)
+        .forEach(one -> top.withArrayProperty("authority").addObject().put(HOST, one.line()));
+    replicas.forEach(one -> top.withArrayProperty("replica").addObject().put(HOST, one.line()));
+    return new ElectionDraft(top);
+  }
+
+  /** Whether its organisations are standing services. */
+  public boolean namesHosts() {
+    return Stream.of("authority", "replica")
+        .flatMap(list -> top.path(list).valueStream())
+        .anyMatch(table -> table.has(HOST));
   }
 
   public static ElectionDraft read(Path file) throws IOException {

@@ -36,16 +36,27 @@ public final class ElectionForm {
 
   private final ObjectNode top;
   private final List<String> languages;
+  private final boolean namesHosts;
 
   /** It edits the draft itself. */
   public ElectionForm(ElectionDraft draft) {
     top = draft.top;
+    namesHosts = draft.namesHosts();
     languages = top.path("languages").valueStream().map(ElectionForm::shown).toList();
     if (!top.has("question") && top.has("questions")) {
       top.set("question", top.remove("questions"));
       spellOut(top.get("question"));
     }
     top.path("question").forEach(question -> spellOut(question.path(OPTIONS)));
+  }
+
+  private List<FormSetting> ownSettings() {
+    return namesHosts ? FormSetting.HOSTED_ELECTION : FormSetting.ELECTION;
+  }
+
+  private List<FormSetting> settingsOf(String list) {
+    return FormSetting.of(
+        namesHosts && list.matches("authority|replica") ? ElectionDraft.HOST : list);
   }
 
   /** Turns each bare text of a list, translated or not, into a table. */
@@ -72,7 +83,7 @@ public final class ElectionForm {
   }
 
   public List<Field> fields() {
-    return fields(top, "", FormSetting.ELECTION);
+    return fields(top, "", ownSettings());
   }
 
   public List<Table> tables(String list) {
@@ -86,9 +97,7 @@ public final class ElectionForm {
         String prefix = prefix(outer, list, i);
         tables.add(
             new Table(
-                prefix,
-                fields(table, prefix, FormSetting.of(list)),
-                tables(table, prefix, OPTIONS)));
+                prefix, fields(table, prefix, settingsOf(list)), tables(table, prefix, OPTIONS)));
       }
     }
     return tables;
@@ -133,7 +142,7 @@ public final class ElectionForm {
 
   /** Takes a submitted form, in which a box that is not ticked is missing. */
   public void apply(Map<String, String> typed) {
-    apply(top, "", FormSetting.ELECTION, typed);
+    apply(top, "", ownSettings(), typed);
     LISTS.forEach(list -> applyToList(top, "", list, typed));
   }
 
@@ -160,7 +169,7 @@ public final class ElectionForm {
       if (typed.containsKey(prefix + REMOVE)) {
         list.remove(i);
       } else if (list.get(i) instanceof ObjectNode table) {
-        apply(table, prefix, FormSetting.of(name), typed);
+        apply(table, prefix, settingsOf(name), typed);
         applyToList(table, prefix, OPTIONS, typed);
         lines(typed.getOrDefault(prefix + NEW_OPTIONS, ""))
             .forEach(option -> listOf(table, OPTIONS).add(option));

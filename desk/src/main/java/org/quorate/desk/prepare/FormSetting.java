@@ -2,6 +2,7 @@ package org.quorate.desk.prepare;
 
 import java.time.ZoneId;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A setting of the election file that the form shows.
@@ -47,6 +48,9 @@ public record FormSetting(String name, Type type, boolean isRare, List<String> c
           rare("spare_codes", Type.NUMBER),
           rare("grace_seconds", Type.NUMBER));
 
+  static final List<FormSetting> HOSTED_ELECTION =
+      Stream.concat(ELECTION.stream(), Stream.of(rare("erase_after_days", Type.NUMBER))).toList();
+
   /** The settings of each table in a list, by the list's name. */
   static List<FormSetting> of(String list) {
     return switch (list) {
@@ -69,6 +73,7 @@ public record FormSetting(String name, Type type, boolean isRare, List<String> c
               rare("description", Type.PROSE),
               rare("link", Type.WORDS),
               rare("photo", Type.PICTURE));
+      case ElectionDraft.HOST -> List.of(usual(ElectionDraft.HOST, Type.TEXT));
       case "authority" -> List.of(usual("name", Type.TEXT), usual("address", Type.TEXT));
       case "replica" ->
           List.of(

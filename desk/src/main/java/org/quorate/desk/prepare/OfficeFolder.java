@@ -8,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.quorate.base.DataFolder;
 import org.quorate.base.PendingFile;
 import org.quorate.base.Require;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.standing.Organisation;
 import org.quorate.mail.SentCodes;
 import org.quorate.memberlist.MemberList;
 import org.quorate.memberlist.SectionNames;
@@ -155,6 +157,13 @@ public final class OfficeFolder implements AutoCloseable {
 
   public ElectionDraft draft() throws IOException {
     return ElectionDraft.parse(electionFile, text());
+  }
+
+  /** Puts her usual organisations into an election that has not been begun. */
+  public void beginAmong(List<Organisation> usual) throws IOException {
+    if (!Files.exists(electionFile)) {
+      write(ElectionDraft.among(usual).text());
+    }
   }
 
   /** The text goes through the election file's own limits first, so that it can be read again. */

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quorate.election.ElectionFolder;
+import org.quorate.election.standing.OrganiserKey;
 import org.quorate.mail.CodeDeliveries;
 import org.quorate.mail.MailServer;
 import org.quorate.mail.Messages;
@@ -29,6 +30,7 @@ import org.quorate.registrar.DeskRefusal;
 import org.quorate.registrar.RegisterSession;
 import org.quorate.registrar.issue.Links;
 import org.quorate.setup.Coordinator;
+import org.quorate.setup.HostedSetUp;
 import org.quorate.setup.Invitation;
 import org.quorate.setup.Operator;
 import org.quorate.setup.Participant;
@@ -68,11 +70,16 @@ public final class OrganiserSteps implements AutoCloseable {
   /**
    * What only the person who starts the desk can set.
    *
-   * @param address where the parties of the set-up reach this machine
+   * @param address where the parties of the set-up reach this machine, if any are invited
+   * @param key signs her requests to standing services, if she asks any
    * @param site the voting page's address
    */
   public record Settings(
-      String address, URI site, MailServer smtp, Map<Kind, List<Path>> templates) {}
+      @Nullable String address,
+      @Nullable OrganiserKey key,
+      URI site,
+      MailServer smtp,
+      Map<Kind, List<Path>> templates) {}
 
   /** Opens the pages about members, given the mail that carries a code. */
   public interface HelpDeskOpener {
@@ -95,11 +102,12 @@ public final class OrganiserSteps implements AutoCloseable {
   private final Map<Step, DeskJob> jobs = new ConcurrentHashMap<>();
   private volatile String previewed = "";
   private volatile Map<String, Invitation> invitations = Map.of();
+  private volatile List<HostedSetUp.Standing> standings = List.of();
 
   public OrganiserSteps(OfficeFolder folder, Settings settings, HelpDeskOpener opener)
       throws IOException {
     Links.requireSafe(settings.site);
-    Coordinator.requireAddress(settings.address);
+    Optional.ofNullable(settings.address).ifPresent(Coordinator::requireAddress);
     this.folder = folder;
     this.settings = settings;
     this.opener = opener;
@@ -144,6 +152,7 @@ public final class OrganiserSteps implements AutoCloseable {
     requireEditable();
     folder.write(edit.of(folder.text()));
     jobs.keySet().retainAll(Set.of(Step.CHECK_LIST));
+    standings = List.of();
   }
 
   /**
@@ -260,6 +269,9 @@ public final class OrganiserSteps implements AutoCloseable {
    * @param asOfficer whether it also joins as the officer, if one is invited
    */
   public synchronized DeskJob setUp(List<String> reset, boolean asOfficer) throws IOException {
+    if (folder.draft().namesHosts()) {
+      return askHosts();
+    }
     if (folder.codesAreOut()) {
       return start(Step.COORDINATE, this::serveLateParties);
     }
@@ -293,7 +305,7 @@ public final class OrganiserSteps implements AutoCloseable {
                 Coordinator.run(
                     folder.electionFile,
                     folder.coordinators,
-                    settings.address,
+                    coordinatorsAddress(),
                     anew,
                     job,
                     invited -> join(invited, text, list, asOfficer));
@@ -310,28 +322,77 @@ public final class OrganiserSteps implements AutoCloseable {
         });
   }
 
+  private String coordinatorsAddress() {
+    if (settings.address == null) {
+      throw new IllegalStateException(
+          "to invite organisations that have no host, start the desk with --address.");
+    }
+    return settings.address;
+  }
+
+  /** Once the codes are out, it only brings the vote to the replicas that still lack it. */
+  private DeskJob askHosts() throws IOException {
+    OrganiserKey key = settings.key;
+    if (key == null) {
+      throw new IllegalStateException("to ask hosts, start the desk with --organiser-key.");
+    }
+    DeskRefusal.unless(running().isEmpty(), DeskRefusal.Reason.BUSY);
+    requireSoundFile();
+    boolean isFixed = folder.codesAreOut();
+    String text = folder.text();
+    var papers =
+        new HostedSetUp.Papers(
+            folder.electionFile,
+            folder.election,
+            folder.requireMembers(),
+            folder.secret,
+            folder.officerKeys,
+            isFixed);
+    if (!isFixed) {
+      folder.noteUnsigned();
+      jobs.keySet().retainAll(Set.of(Step.CHECK_LIST, Step.MAKE_PREVIEW));
+    }
+    return start(
+        Step.COORDINATE,
+        job ->
+            HostedSetUp.run(
+                papers,
+                key,
+                isFixed ? keeping(job) : job,
+                now -> standings = now,
+                _ -> folder.noteSigned(text)));
+  }
+
+  /** Where each host stood in the latest set-up since the desk started. */
+  public List<HostedSetUp.Standing> standings() {
+    return standings;
+  }
+
+  /** One who never agrees to replace the signed election. */
+  private static Operator keeping(DeskJob job) {
+    return new Operator() {
+      @Override
+      public void say(String text) {
+        job.say(text);
+      }
+
+      @Override
+      public void confirm(String toReplaceIt) {
+        throw new IllegalStateException(
+            "election.toml is no longer that of the signed election. Put it back first.");
+      }
+    };
+  }
+
   /** A replica need not sign, so the codes can be out before it has the election. */
   private void serveLateParties(DeskJob job) throws IOException, InterruptedException {
-    Operator keeping =
-        new Operator() {
-          @Override
-          public void say(String text) {
-            job.say(text);
-          }
-
-          @Override
-          public void confirm(String toReplaceIt) {
-            throw new IllegalStateException(
-                "election.toml is no longer that of the signed election. Put it back first.");
-          }
-        };
     var _ =
         Coordinator.run(
             folder.electionFile,
             folder.coordinators,
-            settings.address,
+            coordinatorsAddress(),
             List.of(),
-            keeping,
+            keeping(job),
             invited -> invitations = invited);
   }
 

@@ -1,12 +1,17 @@
 package org.quorate.election.standing;
 
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.quorate.base.Malformed;
 import org.quorate.base.Require;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.BrowserAddress;
 import org.quorate.election.ReplicaAddresses;
+import org.quorate.election.SmallFile;
 import org.quorate.group.VerifyingKey;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Pin;
@@ -63,6 +68,23 @@ public record Organisation(
                 new Pin(parts.group(3)),
                 VerifyingKey.decode(HexFormat.of().parseHex(parts.group(4)))),
         Organisation::line);
+  }
+
+  /** A file with one on each line. */
+  public static List<Organisation> readAll(Path file) throws IOException {
+    List<Organisation> listed = new ArrayList<>();
+    List<String> lines = SmallFile.readText(file, 1 << 20).lines().toList();
+    for (int i = 0; i < lines.size(); i++) {
+      try {
+        if (!lines.get(i).isBlank()) {
+          listed.add(Organisation.parse(lines.get(i)));
+        }
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "%s, line %d: %s".formatted(file, i + 1, e.getMessage()), e);
+      }
+    }
+    return listed.stream().distinct().toList();
   }
 
   public String line() {
