@@ -56,7 +56,7 @@ class DeskPrepareTest extends ServedDeskFixture {
   }
 
   /** Presses a button, and returns its page once the step has ended or asks. */
-  private static String press(DeskVisitor visitor, String page, String action, String... typed)
+  static String press(DeskVisitor visitor, String page, String action, String... typed)
       throws Exception {
     String path = "/prepare/" + page;
     visitor.get(path);
