@@ -107,16 +107,15 @@ groups:
         for: 1m
         labels: { severity: warn }
         annotations:
-          summary: "{{ $labels.instance }}: More members come than it can greet. Add a process."
+          summary: "{{ $labels.instance }}: It closes callers before their handshakes. If quorate_door_untrusted is high, filter the flood. Otherwise add a process."
 
-      # A newcomer's wait during voting hours, as quorate status reckons it. A line that stands still
-      # quotes NaN, and its wait is endless. The longest wait cannot show that, since members who get
-      # no quote soon try another server. Nor can admissions, since a few are let in to try the board.
+      # A newcomer's wait, at home and in the line, as quorate status reckons it. A line that stands still
+      # quotes NaN, and its wait is endless. Admissions cannot show that, since a few are let in to try the board.
       - record: instance:line_wait:seconds
-        expr: (quorate_line_quoted_wait_seconds >= 0 or (quorate_line_longest_wait_seconds >= 5) * Inf) unless ignoring(of) quorate_line_short{of="hours"} == 1
+        expr: quorate_line_quoted_wait_seconds >= 0 or (quorate_line_longest_wait_seconds >= 5) * Inf
 
       - alert: QuorateLongLine
-        expr: instance:line_wait:seconds > 30 or (quorate_line_longest_wait_seconds > 30 unless ignoring(of) quorate_line_short{of="hours"} == 1)
+        expr: instance:line_wait:seconds > 30 or quorate_line_longest_wait_seconds > 30
         for: 1m
         labels: { severity: warn }
         annotations:

@@ -44,7 +44,6 @@ tests:
       - { series: 'quorate_line_longest_wait_seconds{instance="late"}', values: 90x30 }
       - { series: 'quorate_line_quoted_wait_seconds{instance="late"}', values: 300x30 }
       - { series: 'quorate_deadline_seconds{instance="late"}', values: 400x30 }
-      - { series: 'quorate_line_short{instance="late", of="hours"}', values: 0x30 }
       - { series: 'quorate_line_waiting{instance="stuck"}', values: 500x30 }
       - { series: 'quorate_line_admitted_total{instance="stuck"}', values: 7+5x30 }
       - { series: 'quorate_line_longest_wait_seconds{instance="stuck"}', values: 12x30 }
@@ -52,11 +51,6 @@ tests:
       - { series: 'quorate_deadline_seconds{instance="stuck"}', values: 400x30 }
       - { series: 'quorate_line_longest_wait_seconds{instance="new"}', values: 1x30 }
       - { series: 'quorate_line_quoted_wait_seconds{instance="new"}', values: NaN }
-      - { series: 'quorate_line_quoted_wait_seconds{instance="early"}', values: NaN }
-      - { series: 'quorate_line_waiting{instance="early"}', values: 500x30 }
-      - { series: 'quorate_line_admitted_total{instance="early"}', values: 0x30 }
-      - { series: 'quorate_line_longest_wait_seconds{instance="early"}', values: 90x30 }
-      - { series: 'quorate_line_short{instance="early", of="hours"}', values: 1x30 }
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 4m

@@ -38,7 +38,6 @@ import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.Notice;
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.AuthoritySecrets;
@@ -203,7 +202,6 @@ public final class MakeVectors {
     RehearsalChannel channel = new RehearsalChannel(election, VectorSession.AWAY);
     Ticket ticket = Ticket.issue(manifest, 3, election.secrets(3), 2, 1_800_000_000_000L);
     put("greeting", new Greeting(ticket, List.of(4, 5), new byte[0]).encode());
-    put("beat", new Beat(Beat.Cause.CROWD, 70_000, 45_000).encode());
     byte[] ballot =
         session.cast(
             answers,

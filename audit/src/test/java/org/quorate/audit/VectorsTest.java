@@ -38,7 +38,6 @@ import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.escrow.EscrowCommitReply;
 import org.quorate.protocol.escrow.EscrowSealReply;
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.masking.Authenticator;
 import org.quorate.protocol.masking.AuthoritySecrets;
@@ -179,8 +178,6 @@ class VectorsTest {
     same("greeting", greeting.encode());
     assertTrue(greeting.ticket().isFor(manifest, 2));
     assertFalse(greeting.ticket().isFor(manifest, 3));
-    assertEquals(new Beat(Beat.Cause.CROWD, 70_000, 45_000), Beat.decode(vectors.bytes("beat")));
-    same("beat", Beat.decode(vectors.bytes("beat")).encode());
     same("not_cast", NotCastVector.of(vectors.bytes("ordered_close")));
     same(
         "ordered_close",

@@ -39,7 +39,6 @@ import org.quorate.authority.lights.LightSource;
 import org.quorate.base.CpuUse;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
-import org.quorate.base.NewDoor;
 import org.quorate.base.RepeatedTask;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.boardclient.health.DiskSpace;
@@ -63,7 +62,6 @@ import org.quorate.net.Network;
 import org.quorate.net.Pin;
 import org.quorate.net.PublicCertificate;
 import org.quorate.net.Routes;
-import org.quorate.net.Sockets;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.entries.Notice;
 import org.quorate.protocol.escrow.sums.CountSize;
@@ -451,8 +449,6 @@ public final class AuthorityNode implements AutoCloseable {
     relayed.follow(poster::highestHead);
     long heap = Runtime.getRuntime().maxMemory();
     int sessions = SessionTable.capacity(self.parameters(), heap);
-    // The other sockets are for members who are reading, or are past the gate.
-    int places = Sockets.limit() * 3 / 4;
     CastingServer casting =
         own(
             new CastingServer(
@@ -462,7 +458,7 @@ public final class AuthorityNode implements AutoCloseable {
                 network.over(
                     new MovingServers(sockets, self.parameters().authorities(), network::book)),
                 new BoardRelay(poster::post, poster::lookUp, board::reachesReplica),
-                new CastingServer.Capacity(config.threads(), sessions, places, heap),
+                new CastingServer.Capacity(config.threads(), sessions, heap),
                 () -> System.nanoTime() - startedAt,
                 metrics));
     casting.addTo(routes);
@@ -472,9 +468,7 @@ public final class AuthorityNode implements AutoCloseable {
                 new Endpoint(network.place(address, self.keys().tls()), self.keys().tls().pin())));
     repeat(Duration.ofMillis(CastingLimits.TICK), casting::tick);
     repeat(CHORES_EVERY, casting::doChores);
-    if (NewDoor.isOn()) {
-      showLight(address, casting, routes);
-    }
+    showLight(address, casting, routes);
     CloseWatch watch = new CloseWatch(self, network, hours);
     watch.addTo(routes);
     repeat(CHORES_EVERY, watch::poll);
@@ -494,7 +488,7 @@ public final class AuthorityNode implements AutoCloseable {
             () ->
                 certificate != null
                     && certificate.coversCastName(network.place(address, self.keys().tls())),
-            casting::keptMembersAtHome);
+            casting::callsAfter);
     LongSupplier uptime = () -> (System.nanoTime() - startedAt) / 1_000_000;
     LightSource light = new LightSource(self, server, network, config.clock(), uptime);
     light.addTo(routes);

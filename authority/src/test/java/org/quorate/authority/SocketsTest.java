@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -164,24 +165,41 @@ class SocketsTest extends OnSockets {
     PrintStream usual = System.err;
     keep(() -> System.setErr(usual));
     System.setErr(new PrintStream(log, true, UTF_8));
-    clock.now = Fixture.OPENS.minusSeconds(60);
-    for (int authority = 1; authority <= 4; authority++) {
+    for (int authority = 2; authority <= 4; authority++) {
       start(config(authority, "data"));
     }
+    var config = config(1, "data").withThreads(1);
+    Network onlyProbes =
+        new ForwardingNetwork(keep(HttpNetwork.node(config.keys().tls(), 1))) {
+          @Override
+          public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
+            boolean ordersMasks =
+                request.path().contains("/relay")
+                    && !RelayFrame.decode(fixture.manifest.parameters(), request.body())
+                        .jobs()
+                        .isEmpty();
+            return ordersMasks ? new CompletableFuture<>() : super.send(to, request, timeout);
+          }
+        };
+    keep(AuthorityNode.start(config, onlyProbes));
     Endpoint server = new AddressBook(fixture.definition).server(1, 0);
     eventually("its health", () -> send(server, Request.get("/health")).status() == 200);
 
-    Heartbeats hold = new Heartbeats();
-    var _ =
-        client.send(
-            server, Request.post("/open", attempt(3, 1).openRequest()).withHold(hold), TIMEOUT);
-    eventually("the log line", () -> log.toString(UTF_8).contains("outside the voting hours"));
+    // More opens than there are seats. A member may have four sessions.
+    List<Heartbeats> holds = new ArrayList<>();
+    for (int i = 0; i < 72; i++) {
+      holds.add(new Heartbeats());
+      Request open = Request.post("/open", attempt(i / 4, 1).openRequest());
+      var _ = client.send(server, open.withHold(holds.getLast()), TIMEOUT);
+    }
+    eventually("the log line", () -> log.toString(UTF_8).contains("members are waiting"));
     Response health = send(server, Request.get("/health"));
     assertEquals(200, health.status());
-    assertTrue(health.text().startsWith("ok\n1 member"), health.text());
-    assertTrue(send(server, Request.get("/metrics")).text().contains("quorate_line_waiting 1"));
+    assertTrue(health.text().matches("(?s)ok\n[1-9][0-9]* member.*"), health.text());
+    String metrics = send(server, Request.get("/metrics")).text();
+    assertTrue(metrics.matches("(?s).*\nquorate_line_waiting [1-9].*"), metrics);
 
-    hold.leave();
+    holds.forEach(Heartbeats::leave);
     eventually("no line", () -> send(server, Request.get("/health")).text().equals("ok\n"));
   }
 

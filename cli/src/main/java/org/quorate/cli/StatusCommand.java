@@ -7,7 +7,6 @@ import java.time.InstantSource;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
-import org.quorate.base.NewDoor;
 import org.quorate.boardclient.lights.LightCheck;
 import org.quorate.boardclient.reading.PublicRecord;
 import org.quorate.election.ElectionFolder;
@@ -67,9 +66,9 @@ final class StatusCommand implements Callable<Integer> {
     }
   }
 
-  /** Null if it knows of no site. Members of the old front door read no lights. */
+  /** Null if it knows of no site. */
   private @Nullable LightCheck lights(Manifest manifest) throws IOException {
-    String where = site != null ? site : NewDoor.isOn() && VotingSite.isAt(place) ? place : null;
+    String where = site != null ? site : VotingSite.isAt(place) ? place : null;
     if (where == null) {
       return null;
     }

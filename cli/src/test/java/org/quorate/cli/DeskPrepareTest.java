@@ -19,7 +19,6 @@ import java.util.regex.Pattern;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.Cli;
 import org.quorate.lab.fixture.PortBlock;
@@ -151,9 +150,7 @@ class DeskPrepareTest extends ServedDeskFixture {
       relay.start();
       small = new SmallElection(dir, "minimum_turnout = 2");
       PathUtils.deleteDirectory(small.election);
-      try (var _ = NewDoor.turnedOn()) {
-        start();
-      }
+      start();
       DeskVisitor organiser = as("organiser");
       draft(organiser);
       press(organiser, "setup", "coordinate");

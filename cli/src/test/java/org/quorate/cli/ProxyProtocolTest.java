@@ -14,7 +14,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.NewDoor;
 import org.quorate.lab.fixture.PortBlock;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Entrance;
@@ -52,13 +51,11 @@ class ProxyProtocolTest {
 
   private String listen(String filters) {
     String address = ports.nextAddress();
-    try (var _ = NewDoor.turnedOn()) {
-      new TcpFilters(List.of(filters))
-          .before(node)
-          .listen(
-              ListenOptions.open(address, identity, 16),
-              request -> Response.text(200, "" + request.caller().source()).now());
-    }
+    new TcpFilters(List.of(filters))
+        .before(node)
+        .listen(
+            ListenOptions.open(address, identity, 16),
+            request -> Response.text(200, "" + request.caller().source()).now());
     return address;
   }
 

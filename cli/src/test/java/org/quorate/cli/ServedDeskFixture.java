@@ -18,7 +18,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
-import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.Cli;
 import org.subethamail.smtp.RejectException;
@@ -97,9 +96,6 @@ abstract class ServedDeskFixture extends DeskFixture {
             "-cp",
             System.getProperty("java.class.path"),
             Main.class.getName());
-    if (NewDoor.isOn()) {
-      command.environment().put("QUORATE_DOOR", "new");
-    }
     Stream.of(serve(with(more, "--listen=127.0.0.1:0")))
         .map(Object::toString)
         .forEach(command.command()::add);

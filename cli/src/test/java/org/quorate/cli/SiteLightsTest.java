@@ -23,7 +23,6 @@ import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.election.ElectionFolder;
 import org.quorate.lab.fixture.Cli;
@@ -42,8 +41,7 @@ final class SiteLightsTest {
     SmallElection small = new SmallElection(Files.createDirectory(dir.resolve("small")), "");
     Path site = dir.resolve("site");
     Path lights = dir.resolve("lights");
-    try (var _ = NewDoor.turnedOn();
-        PortBlock ports = PortBlock.reserve();
+    try (PortBlock ports = PortBlock.reserve();
         Programs web = new Programs(dir)) {
       small.command(0, "roll", "publish", small.members, "--secret", dir.resolve("roll.secret"));
       small.sign();

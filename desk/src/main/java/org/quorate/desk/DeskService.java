@@ -12,7 +12,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
-import org.quorate.base.NewDoor;
 import org.quorate.base.Require;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.boardclient.lights.LightFeed;
@@ -95,10 +94,7 @@ public final class DeskService implements AutoCloseable {
           RegisterSession desk =
               RegisterSession.of(folder.election, folder.secret, network, PATIENCE, warn);
           open(desk, given.smtp(), messages, given.site());
-          if (NewDoor.isOn()) {
-            opened.push(
-                LightFeed.into(folder.site, desk.board().manifest(), folder.election)::close);
-          }
+          opened.push(LightFeed.into(folder.site, desk.board().manifest(), folder.election)::close);
           return desk;
         };
     OrganiserSteps preparation = new OrganiserSteps(folder, given, opener);

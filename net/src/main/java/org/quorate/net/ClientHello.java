@@ -4,18 +4,16 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.AbstractSniHandler;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a client's TLS hello, and waits for its turn before any cryptography is done. */
-final class ClientHello extends AbstractSniHandler<Boolean> implements HandshakeQueue.Hello {
+final class ClientHello extends AbstractSniHandler<Boolean> {
   /** Chromium's hello is under 2 KiB, with its ML-KEM key. */
   private static final int MAX_HELLO_BYTES = 16 << 10;
 
@@ -27,8 +25,6 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   private final PortLoop port;
   private final Promise<Boolean> admitted;
   private @Nullable HelloTurn turn;
-  private @Nullable HandshakeQueue queue;
-  private boolean node;
   private int received;
 
   ClientHello(PortLoop port, ServerConnection connection) {
@@ -52,15 +48,11 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   @Override
   protected Future<Boolean> lookup(ChannelHandlerContext context, @Nullable String name) {
     // Netty offers a refused hello once more as its connection closes.
-    if (queue != null || turn != null || !channel.isActive()) {
+    if (turn != null || !channel.isActive()) {
       admitted.trySuccess(false);
-    } else if (port.door != null) {
+    } else {
       turn = new HelloTurn(port, connection, this);
       turn.join(port.door, name);
-    } else {
-      node = Tls.PEER_NAME.equals(name);
-      queue = port.handshakes(connection, node);
-      queue.enter(this);
     }
     return admitted;
   }
@@ -71,24 +63,7 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
     admitted.trySuccess(true);
   }
 
-  @Override
-  public void shakeHands() {
-    if (channel.isActive() && (node || port.admit(connection, PortLoop.Stage.BUSY))) {
-      start();
-    } else {
-      shed();
-    }
-  }
-
-  @Override
-  public long waitedInKernel() {
-    return channel instanceof EpollSocketChannel socket
-        ? TimeUnit.MILLISECONDS.toNanos(socket.tcpInfo().lastDataRecv())
-        : 0;
-  }
-
-  @Override
-  public void shed() {
+  void shed() {
     if (admitted.trySuccess(false)) {
       SHED.increment();
     }
@@ -98,9 +73,6 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     if (turn != null) {
       turn.leave();
-      shed();
-    } else if (queue != null) {
-      queue.forget(this);
       shed();
     }
     super.channelInactive(context);
@@ -113,41 +85,30 @@ final class ClientHello extends AbstractSniHandler<Boolean> implements Handshake
       SslHandler tls =
           Tls.accepting(port.keys.forName(name), context.alloc(), connection.halfRecord);
       tls.setHandshakeTimeoutMillis(0);
-      context.pipeline().addFirst(new Meter(connection, queue, tls)).replace(this, null, tls);
+      context.pipeline().addFirst(new FirstFlush(connection, tls)).replace(this, null, tls);
     } else {
       EventLoops.cut(channel);
     }
   }
 
-  /**
-   * Charges the rest of the handshake, which is most of it if the client needs a second hello. It
-   * also puts the server's settings in one packet with its first answer, if that comes soon.
-   */
-  private static final class Meter extends ChannelDuplexHandler {
+  /** Puts the server's settings in one packet with its first answer, if that comes soon. */
+  private static final class FirstFlush extends ChannelDuplexHandler {
     private static final Duration SETTINGS_WAIT = Duration.ofMillis(200);
 
     private final ServerConnection connection;
-    private final @Nullable HandshakeQueue queue;
     private final SslHandler tls;
     private boolean reading;
     private @Nullable Cancel withholding;
 
-    Meter(ServerConnection connection, @Nullable HandshakeQueue queue, SslHandler tls) {
+    FirstFlush(ServerConnection connection, SslHandler tls) {
       this.connection = connection;
-      this.queue = queue;
       this.tls = tls;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       reading = true;
-      if (queue == null || tls.handshakeFuture().isDone()) {
-        context.fireChannelRead(bytes);
-      } else {
-        long before = HandshakeQueue.threadCpu();
-        context.fireChannelRead(bytes);
-        queue.spentSince(before);
-      }
+      context.fireChannelRead(bytes);
     }
 
     @Override

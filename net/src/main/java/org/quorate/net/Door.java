@@ -80,7 +80,7 @@ public final class Door {
     /** False if her turn has come, or she has been refused. */
     public boolean leave() {
       synchronized (Door.this) {
-        return line.leave(waiter, millis.getAsLong());
+        return line.hangUp(waiter, millis.getAsLong());
       }
     }
 
@@ -88,6 +88,13 @@ public final class Door {
     public void begun() {
       synchronized (Door.this) {
         line.seats.begun(waiter, millis.getAsLong());
+      }
+    }
+
+    /** In place of {@link #begun}, for a caller whose work holds a seat of its own. */
+    public void giveBack() {
+      synchronized (Door.this) {
+        line.seats.giveBack(waiter);
       }
     }
 

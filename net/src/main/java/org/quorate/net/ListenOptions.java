@@ -19,7 +19,6 @@ public record ListenOptions(
     @Nullable Set<Pin> peers,
     @Nullable PublicCertificate publicCertificate,
     Set<Pin> knownPeers,
-    HandshakeLimit handshakes,
     @Nullable String local,
     Map<String, Integer> longerBodies,
     @Nullable Door door,
@@ -40,7 +39,6 @@ public record ListenOptions(
         peers,
         publicCertificate,
         Set.of(),
-        HandshakeLimit.HALF,
         null,
         Map.of(),
         null,
@@ -70,14 +68,14 @@ public record ListenOptions(
         peers,
         publicCertificate,
         Set.copyOf(pins),
-        handshakes,
         local,
         longerBodies,
         door,
         filters);
   }
 
-  public ListenOptions withHandshakes(HandshakeLimit limit) {
+  /** Callers wait at this door for their handshakes, and otherwise at a plain one. */
+  public ListenOptions behind(Door other) {
     return new ListenOptions(
         address,
         identity,
@@ -85,23 +83,6 @@ public record ListenOptions(
         peers,
         publicCertificate,
         knownPeers,
-        limit,
-        local,
-        longerBodies,
-        door,
-        filters);
-  }
-
-  /** Callers wait at this door for their handshakes. */
-  public ListenOptions behind(@Nullable Door other) {
-    return new ListenOptions(
-        address,
-        identity,
-        maxBodyBytes,
-        peers,
-        publicCertificate,
-        knownPeers,
-        handshakes,
         local,
         longerBodies,
         other,
@@ -116,7 +97,6 @@ public record ListenOptions(
         peers,
         publicCertificate,
         knownPeers,
-        handshakes,
         local,
         longerBodies,
         door,
@@ -132,7 +112,6 @@ public record ListenOptions(
         peers,
         publicCertificate,
         knownPeers,
-        handshakes,
         local,
         longerBodies,
         door,
@@ -150,7 +129,6 @@ public record ListenOptions(
         peers,
         publicCertificate,
         knownPeers,
-        handshakes,
         local,
         Map.copyOf(more),
         door,
@@ -165,7 +143,6 @@ public record ListenOptions(
         peers,
         publicCertificate,
         knownPeers,
-        handshakes,
         local,
         longerBodies,
         door,
@@ -181,7 +158,6 @@ public record ListenOptions(
         peers,
         publicCertificate,
         knownPeers,
-        handshakes,
         other,
         longerBodies,
         door,

@@ -10,15 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
 
 /** The connections of one port that one event loop serves. Confined to that loop. */
 final class PortLoop {
   /** Long enough to read a ballot paper, and sooner than routers forget a connection. */
   private static final Duration IDLE = Duration.ofMinutes(3);
-
-  /** A stranger's handshake waits no longer for its turn. */
-  private static final Duration LONGEST_WAIT = Duration.ofSeconds(3);
 
   private static final Duration SWEEP_EVERY = Duration.ofMillis(250);
 
@@ -44,13 +40,9 @@ final class PortLoop {
   final EventLoop loop;
   final Exchanges exchanges;
   final ServerKeys keys;
-
-  /** Null unless {@link org.quorate.base.NewDoor} is on. */
-  final @Nullable Door door;
+  final Door door;
 
   private final ConnectionLimit limit;
-  private final HandshakeQueue ofStrangers;
-  private final HandshakeQueue ofNodes;
 
   /** Those at each stage, in the order in which they came to it. */
   private final Map<Stage, SequencedSet<ServerConnection>> stages = new EnumMap<>(Stage.class);
@@ -61,30 +53,15 @@ final class PortLoop {
   private long resumedAt = System.nanoTime() - STALL.toNanos();
   private boolean closed;
 
-  /** It is one of that many loops. */
-  PortLoop(
-      EventLoop loop,
-      int loops,
-      Exchanges exchanges,
-      ServerKeys keys,
-      @Nullable Door door,
-      ConnectionLimit limit) {
+  PortLoop(EventLoop loop, Exchanges exchanges, ServerKeys keys, Door door, ConnectionLimit limit) {
     this.door = door;
     this.loop = loop;
     this.exchanges = exchanges;
     this.keys = keys;
     this.limit = limit;
-    ofStrangers = new HandshakeQueue(loop, loops, exchanges.options.handshakes(), LONGEST_WAIT);
-    ofNodes =
-        new HandshakeQueue(loop, loops, HandshakeLimit.HALF, ServerConnection.LONGEST_SILENCE);
     for (Stage stage : Stage.values()) {
       stages.put(stage, new LinkedHashSet<>());
     }
-  }
-
-  /** How many strangers wait for their handshakes. Any thread may ask. */
-  int hellosWaiting() {
-    return ofStrangers.size();
   }
 
   private SequencedSet<ServerConnection> at(Stage stage) {
@@ -112,14 +89,6 @@ final class PortLoop {
     if (closed) {
       connection.close();
     }
-  }
-
-  /** Nodes have a queue of their own, so that a crowd of members does not keep them apart. */
-  HandshakeQueue handshakes(ServerConnection connection, boolean node) {
-    if (node) {
-      move(connection, Stage.NEW_NODE);
-    }
-    return node ? ofNodes : ofStrangers;
   }
 
   /** Gives a stranger a place, an idle one's if need be. False if there is none. */

@@ -20,14 +20,11 @@ record BenchServer(Process process, Endpoint to) implements AutoCloseable {
         process, new Endpoint(address, new Pin(process.inputReader().readLine())));
   }
 
-  static void serve(Handler handler, boolean crowded) {
+  static void serve(Handler handler) {
     TlsIdentity identity = TlsIdentity.generate();
     Listener listener =
         HttpNetwork.node(identity, 1)
-            .listen(
-                ListenOptions.open("127.0.0.1:0", identity, 2000)
-                    .withHandshakes(crowded ? HandshakeLimit.SIXTH : HandshakeLimit.HALF),
-                handler);
+            .listen(ListenOptions.open("127.0.0.1:0", identity, 2000), handler);
     System.out.println("127.0.0.1:" + listener.port() + "\n" + identity.pin().hex());
   }
 

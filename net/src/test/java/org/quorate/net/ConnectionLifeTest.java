@@ -138,7 +138,7 @@ class ConnectionLifeTest {
   }
 
   @Test
-  void aServerThatWasPausedSkipsCancelledRequestsAndOldHellos() {
+  void aServerThatWasPausedSkipsCancelledRequestsAndHellosWhoseSendersHaveLeft() {
     assumeTrue(EventLoops.EPOLL);
     AtomicInteger handled = new AtomicInteger();
     try (Network paused = HttpNetwork.client(1)) {
@@ -163,6 +163,7 @@ class ConnectionLifeTest {
       assertEquals("3", ask(client, to));
 
       patient.clear();
+      long handshakes = ClientHello.STARTED.sum();
       pauseWhile(
           paused,
           () -> {
@@ -173,9 +174,15 @@ class ConnectionLifeTest {
             Runnable age = () -> client.after(Duration.ofMillis(3500), () -> old.complete(null));
             client.after(Duration.ZERO, () -> client.after(Duration.ofMillis(500), age));
             old.join();
+            crowd.forEach(ClientScope::close);
+            CompletableFuture<Void> closed = new CompletableFuture<>();
+            client.after(Duration.ofMillis(200), () -> closed.complete(null));
+            closed.join();
           });
       patient.forEach(call -> call.exceptionally(_ -> null).join());
-      assertTrue(handled.get() < 3 + 50, handled + " handled");
+      assertEquals("4", ask(client.withOwnConnections(), to));
+      handshakes = ClientHello.STARTED.sum() - handshakes;
+      assertTrue(handshakes < 50, handshakes + " handshakes");
     }
   }
 

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.NewDoor;
 import org.quorate.net.admission.Seats;
 import org.quorate.net.admission.WaitingLine;
 
@@ -242,10 +241,8 @@ class DoorTest {
   }
 
   @Test
-  void withTheSwitchOnEveryPortHasADoor() {
-    try (var _ = NewDoor.turnedOn()) {
-      port = listen(options);
-    }
+  void everyPortHasADoor() {
+    port = listen(options);
     assertEquals("true", ask(client.withOwnConnections(), Entrance.MEMBER).join().text());
   }
 }

@@ -94,7 +94,7 @@ final class MemberBench {
                 : CompletableFuture.supplyAsync(() -> answer, worker);
           });
     }
-    BenchServer.serve(routes, false);
+    BenchServer.serve(routes);
   }
 
   private static String counts() {

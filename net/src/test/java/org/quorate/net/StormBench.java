@@ -87,7 +87,6 @@ final class StormBench {
             .get("/", _ -> Response.text(200, "").now())
             .get(
                 "/work",
-                _ -> Response.text(200, "" + threads.getThreadCpuTime(worker.threadId())).now()),
-        true);
+                _ -> Response.text(200, "" + threads.getThreadCpuTime(worker.threadId())).now()));
   }
 }

@@ -20,19 +20,20 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quorate.net.admission.WaitingLine;
 
 /** Who gets a handshake, a socket and a thread when there are too few. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StormTest {
   private static final Duration PATIENT = Duration.ofSeconds(50);
-  private static final Request GET = Request.get("/");
+  private static final Request GET = Request.get("/").through(Entrance.MEMBER);
 
   private final TlsIdentity identity = TlsIdentity.generate();
   private final TlsIdentity friend = TlsIdentity.generate();
   private final HttpNetwork server = HttpNetwork.node(identity, 1);
   private final HttpNetwork client = HttpNetwork.client(1);
   private final HttpNetwork peer = HttpNetwork.node(friend, 1);
-  private final Semaphore turns = new Semaphore(Integer.MAX_VALUE);
+  private final Door door = Door.plain(1, server::after);
   private final Semaphore arrived = new Semaphore(0);
   private final CompletableFuture<Response> answer = new CompletableFuture<>();
 
@@ -51,7 +52,7 @@ class StormTest {
     ListenOptions options =
         ListenOptions.open("127.0.0.1:0", identity, 1000)
             .withKnownPeers(Set.of(friend.pin()))
-            .withHandshakes(HandshakeLimit.SIXTH.byTurns(turns::tryAcquire));
+            .behind(door);
     return new Endpoint(
         "127.0.0.1:" + server.listen(options, routes, limit).port(), identity.pin());
   }
@@ -78,7 +79,7 @@ class StormTest {
     }
   }
 
-  /** How many handshakes fit in a hello's 3 s is up to the machine, so she may have to return. */
+  /** How many handshakes fit in a hello's 30 s is up to the machine, so she may have to return. */
   private static CompletableFuture<Response> visit(HttpNetwork crowd, Endpoint to) {
     long came = System.nanoTime();
     return crowd
@@ -86,9 +87,8 @@ class StormTest {
         .send(to, GET, PATIENT)
         .exceptionallyCompose(
             failure -> {
-              // The kernel tells a hello's age in steps of up to 10 ms.
               long waited = Duration.ofNanos(System.nanoTime() - came).toMillis();
-              assertTrue(waited >= 2990, "after " + waited + " ms: " + failure);
+              assertTrue(waited >= WaitingLine.LONGEST, "after " + waited + " ms: " + failure);
               return visit(crowd, to);
             });
   }
@@ -96,14 +96,14 @@ class StormTest {
   @Test
   void aStrangerWaitsForHerTurnAndAPeerNeedsNone() {
     Endpoint to = listen(new ConnectionLimit(1000));
-    turns.drainPermits();
+    List<Runnable> seats = Stream.generate(door::hold).limit(door.state().seats()).toList();
     var hers = visit(client, to);
     assertEquals(200, peer.send(to, GET, PATIENT).join().status());
     assertFalse(hers.isDone());
 
-    turns.release();
+    seats.getFirst().run();
     assertEquals(200, hers.join().status());
-    assertEquals(0, turns.availablePermits());
+    assertEquals(1, door.state().given());
   }
 
   @Test

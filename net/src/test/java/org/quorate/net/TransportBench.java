@@ -74,7 +74,7 @@ final class TransportBench {
                           "" + ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed())
                       .now();
                 });
-    BenchServer.serve(routes, false);
+    BenchServer.serve(routes);
   }
 
   private void run() throws IOException {

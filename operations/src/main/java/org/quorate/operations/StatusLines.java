@@ -34,12 +34,12 @@ record StatusLines(List<Node> authorities) {
   }
 
   private static long members(LineStatus line) {
-    return (long) Math.max(0, line.waiting()) + Math.max(0, line.away());
+    return Math.max(0, line.waiting());
   }
 
-  /** Long.MAX_VALUE if the line stands still. Those who wait for the opening are not held up. */
+  /** Long.MAX_VALUE if the line stands still. */
   private static long waitMs(LineStatus line) {
-    if (members(line) == 0 || line.shortOf().equals("hours")) {
+    if (members(line) == 0) {
       return 0;
     }
     return line.quotedWaitMs() >= 0
@@ -137,7 +137,6 @@ record StatusLines(List<Node> authorities) {
       case "cpu" -> "short of CPU";
       case "authorities" -> "masks are not coming from the authorities";
       case "board" -> "receipts are not coming from the board";
-      case "hours" -> "voting is not open";
       default -> "cause unknown";
     };
   }

@@ -44,8 +44,7 @@ import org.quorate.protocol.entries.Notice;
 
 /** What status makes of members who wait, and of nodes that are too busy to answer. */
 class StatusLinesTest {
-  private static final LineStatus EMPTY =
-      new LineStatus(0, 0, 0, 0, "", false, List.of(), List.of());
+  private static final LineStatus EMPTY = new LineStatus(0, 0, 0, "", false, List.of(), List.of());
   private static LocalElection election;
   private static Manifest manifest;
 
@@ -102,7 +101,7 @@ class StatusLinesTest {
   }
 
   private static LineStatus line(long quotedMs, String shortOf) {
-    return new LineStatus(1000, 200, 30_000, quotedMs, shortOf, true, List.of(), List.of());
+    return new LineStatus(1200, 30_000, quotedMs, shortOf, true, List.of(), List.of());
   }
 
   private static String table(ClusterStatus status) {
@@ -119,7 +118,7 @@ class StatusLinesTest {
 
   @Test
   void itIsAProblemIfNoServerReachesEnoughAuthorities() {
-    LineStatus alone = new LineStatus(0, 0, 0, 0, "", false, List.of(), List.of(1, 2));
+    LineStatus alone = new LineStatus(0, 0, 0, "", false, List.of(), List.of(1, 2));
     ClusterStatus apart = ask(Duration.ofMinutes(10), alone, alone, alone);
     assertEquals(List.of(State.CUT_OFF, State.CUT_OFF, State.CUT_OFF), states(apart));
     assertTrue(table(apart).contains("No server reaches the 2 authorities"), table(apart));
@@ -164,7 +163,7 @@ class StatusLinesTest {
     drops.put(address(1), new AtomicInteger(6));
     drops.put(address(2), new AtomicInteger(Integer.MAX_VALUE));
     drops.put(address(3), new AtomicInteger(Integer.MAX_VALUE));
-    LineStatus missesThird = new LineStatus(0, 0, 0, 0, "", false, List.of(3), List.of());
+    LineStatus missesThird = new LineStatus(0, 0, 0, "", false, List.of(3), List.of());
     ClusterStatus status = ask(Duration.ofMinutes(10), missesThird, EMPTY, EMPTY);
     assertEquals(List.of(State.UP, State.BUSY, State.DOWN), states(status));
     assertTrue(table(status).contains("and has 1. Another 1 take no new"), table(status));
@@ -195,7 +194,7 @@ class StatusLinesTest {
       for (String address : List.of(address(2), address(3), worker)) {
         real.put(address, () -> network.send(full, Request.get("/"), Duration.ofSeconds(5)));
       }
-      LineStatus missesThird = new LineStatus(0, 0, 0, 0, "", false, List.of(3), List.of());
+      LineStatus missesThird = new LineStatus(0, 0, 0, "", false, List.of(3), List.of());
       ClusterStatus status = ask(Duration.ofMinutes(10), missesThird, EMPTY, EMPTY);
       assertEquals(List.of(State.UP, State.BUSY, State.DOWN), states(status));
       assertEquals("UNKNOWN", status.replicas().getFirst().parts().getFirst().state().name());

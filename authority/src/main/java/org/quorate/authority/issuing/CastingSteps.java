@@ -183,7 +183,7 @@ final class CastingSteps implements AutoCloseable {
     door.enter(new Entrant(ready.authentic, open, ready.job.connection(), ready.job.waiting()));
   }
 
-  /** Each who is let in holds a place at the gate, until her wish ends or she is turned back. */
+  /** Each who is let in holds a seat, until her wish ends or she is turned back. */
   private List<Wish> admit() {
     List<Wish> wishes = new ArrayList<>();
     Deque<Entrant> admitted = new ArrayDeque<>(door.admit());

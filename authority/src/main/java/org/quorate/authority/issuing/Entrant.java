@@ -3,5 +3,5 @@ package org.quorate.authority.issuing;
 import org.quorate.protocol.masking.Authentic;
 import org.quorate.protocol.masking.OpenRequest;
 
-/** A member at the gate, whose open has been authenticated. */
+/** A member whose open has been authenticated. */
 record Entrant(Authentic request, OpenRequest open, long connection, HeldRequest waiting) {}

@@ -1,18 +1,45 @@
 package org.quorate.authority.issuing;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
+import org.quorate.authority.identity.Authority;
+import org.quorate.authority.issuing.OpenQueue.Seated;
+import org.quorate.authority.line.AwaitedPosts;
 import org.quorate.authority.line.Rounds.Lane;
+import org.quorate.base.Futures;
 import org.quorate.boardclient.health.LineStatus;
 import org.quorate.boardclient.health.UnfinishedStatus;
+import org.quorate.net.Door;
+import org.quorate.net.Entrance;
 import org.quorate.net.ListenOptions;
+import org.quorate.net.Metrics;
+import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.net.Sockets;
+import org.quorate.net.admission.WaitingLine;
+import org.quorate.protocol.line.CastAck;
+import org.quorate.protocol.line.OpenHeaders;
+import org.quorate.protocol.line.Ticket;
 
 /**
- * How a server lets members in, and what it tells them meanwhile. {@link org.quorate.base.NewDoor}
- * chooses between {@link SeatedDoor} and {@link Doorway}. Thread-safe.
+ * A server's side of its {@link Door}. Every open has had a turn in that line: its connection's, or
+ * else its own. It then holds a seat until it has enough masks, and each later step until its
+ * arithmetic is done. A post holds one only while it is late. Thread-safe. See
+ * journal/front-door.md.
  */
-interface FrontDoor {
+final class FrontDoor {
   /** What a request that has no answer yet is waiting for. */
   enum Awaited {
     SESSION,
@@ -20,71 +47,336 @@ interface FrontDoor {
     OTHER
   }
 
-  /** Adds what the server's port must do for it. */
-  ListenOptions guard(ListenOptions port);
+  /** A line from which nobody has got her masks for this long is not moving. */
+  private static final int STANDS_STILL = 2_000;
 
-  /** This request could not be answered at once. */
-  void hold(HeldRequest waiting, Awaited awaited);
+  /** Members who have waited this long are a line. A shorter wait is only a batch gathering. */
+  private static final int LINE_AFTER = 250;
+
+  /** A code earns its source credit this seldom, so it buys fewer seats than it may send opens. */
+  private static final Duration CREDIT_EVERY = Duration.ofSeconds(10);
+
+  private static final int CREDIT_BURST = 4;
+
+  /** The workers' idle time is averaged over about so many ticks. */
+  private static final int IDLE_OVER_TICKS = 20;
+
+  /** What is known of an open before it is authenticated. */
+  private record Arrival(long came, long source, boolean looksUp, Runnable freeSeat) {}
+
+  private final Authority self;
+  private final BoardRelay board;
+  private final WorkLoop work;
+  private final AuthorityLinks peers;
+  private final LongSupplier uptime;
+  private final Door door;
+  private final DoorHours hours;
+  private final RateLimit credits;
+  private final Counter admitted;
+  private final FunctionCounter shed;
+  private final AtomicLong missedHellos = new AtomicLong();
+  private final Map<HeldRequest, Arrival> arrivals = new ConcurrentHashMap<>();
+
+  /** Under the work loop's lock. */
+  private final OpenQueue opens = new OpenQueue();
+
+  /** Each frees the seat of one open that awaits its masks. Any will do for any. */
+  private final Queue<Runnable> opening = new ConcurrentLinkedQueue<>();
+
+  /** Under its own lock. */
+  private final AwaitedPosts posts = new AwaitedPosts();
+
+  /** By the wall clock, so time that another process or the host takes counts as busy. */
+  private double idle;
+
+  /** How long the members whom its light now calls have waited at home. */
+  private volatile int behind;
+
+  private volatile long servedAt;
+
+  FrontDoor(
+      Authority self,
+      VotingHours votingHours,
+      Network network,
+      BoardRelay board,
+      WorkLoop work,
+      AuthorityLinks peers,
+      int cores,
+      LongSupplier uptime,
+      Metrics metrics) {
+    this.self = self;
+    this.board = board;
+    this.work = work;
+    this.peers = peers;
+    this.uptime = uptime;
+    door = Door.forSealer(cores, uptime, network);
+    door.addTo(metrics);
+    credits = new RateLimit(CREDIT_EVERY, CREDIT_BURST, () -> uptime.getAsLong() * 1_000_000);
+    admitted = metrics.counter("quorate.line.admitted", "Members let in to open a session");
+    shed = metrics.registry().get("quorate.connections.shed").functionCounter();
+    hours = new DoorHours(self, votingHours, uptime, this::turnedAway, peers::unansweredFor);
+  }
+
+  /** Adds what the server's port must do for it. */
+  ListenOptions guard(ListenOptions port) {
+    return port.behind(door);
+  }
+
+  /** A server that is cut off says so, and holds her all the same, in case all others are too. */
+  void hold(HeldRequest waiting, Awaited awaited) {
+    if (awaited == Awaited.RECEIPT) {
+      boolean reached = board.isReached().getAsBoolean();
+      waiting.hold.beat((reached ? CastAck.WORKING : CastAck.NO_BOARD).encode());
+    } else if (awaited == Awaited.SESSION && !waiting.ahead) {
+      waiting.hold.beat((peers.isCutOff() ? CastAck.NO_MASKS : CastAck.WORKING).encode());
+    }
+  }
 
   /** The time on the ticket of one who says hello now. */
-  long arrival();
+  long arrival() {
+    return hours.arrival();
+  }
 
-  /** Whether a hello's look-up is left out just now. */
-  boolean skipsLookUps();
-
-  /** The greeting as it is sent. {@code reading} is whether she asked for a look-up. */
-  Response greeting(Response plain, boolean reading);
+  /** Readers may keep half of the sockets that the line leaves, which spares them a handshake. */
+  Response greeting(Response plain, boolean reading) {
+    return reading && Sockets.open() > Sockets.limit() / 4 ? plain.thenClose() : plain;
+  }
 
   /** An open has come for this lane. {@code queue} sends it on, to be authenticated. */
-  void arrive(Request http, HeldRequest waiting, Lane lane, Runnable queue);
+  void arrive(Request http, HeldRequest waiting, Lane lane, Runnable queue) {
+    Response refusal = hours.refusalOfAll();
+    if (refusal != null) {
+      waiting.answer(refusal);
+      return;
+    }
+    long came = hours.arrival();
+    long source = http.caller().source();
+    boolean looksUp = http.path().endsWith(OpenHeaders.LOOK_UP);
+    Runnable seat =
+        () -> {
+          Runnable free = seat(waiting, lane);
+          arrivals.put(waiting, new Arrival(came, source, looksUp, free));
+          waiting.whenOver(() -> arrivals.remove(waiting));
+          queue.run();
+        };
+    if (http.caller().hasWaited()) {
+      seat.run();
+    } else {
+      Entrance entrance = waiting.ahead ? Entrance.MEMBER : Entrance.CAST;
+      Door.Pass place = door.join(entrance, source, new OpensTurn(waiting, seat));
+      waiting.hold.onLeave(place::leave);
+    }
+  }
+
+  private record OpensTurn(HeldRequest waiting, Runnable seat) implements Door.Turn {
+    @Override
+    public void take(Door.Pass pass) {
+      seat.run();
+      pass.giveBack();
+    }
+
+    @Override
+    public void refuse() {
+      waiting.answer(CastingSteps.FULL);
+    }
+  }
+
+  /** The suspects' lane is slow by design, and fetches have limits of their own. */
+  private Runnable seat(HeldRequest waiting, Lane lane) {
+    if (lane == Lane.SUSPECT || lane == Lane.FETCHING) {
+      return () -> {};
+    }
+    Runnable free = door.hold();
+    waiting.whenOver(free);
+    return free;
+  }
 
   /** A commit, a response, a test or a fetch has been put in this lane. */
-  void stepQueued(HeldRequest waiting, Lane lane);
+  void stepQueued(HeldRequest waiting, Lane lane) {
+    var _ = seat(waiting, lane);
+  }
 
   /** Her open is authentic. */
-  void enter(Entrant entrant);
+  void enter(Entrant entrant) {
+    Arrival arrival = arrivals.get(entrant.waiting());
+    if (arrival == null) {
+      return;
+    }
+    int member = entrant.request().request().member();
+    Response refusal = hours.refusal(member, arrival.came, entrant.open().ticket());
+    if (refusal != null) {
+      entrant.waiting().answer(refusal);
+      return;
+    }
+    if (credits.take(member)) {
+      door.trust(arrival.source);
+    }
+    enterAgain(withRiders(entrant, member, arrival));
+    arrival.freeSeat.run();
+  }
 
-  /** The same for one whose session was dropped before she got it. */
-  void enterAgain(Entrant entrant);
+  /** Stands in for her open, and adds her ticket and the look-up to its answer. */
+  private Entrant withRiders(Entrant entrant, int member, Arrival arrival) {
+    HeldRequest hers = entrant.waiting();
+    HeldRequest standIn = new HeldRequest(hers.hold, hers.ahead);
+    UnaryOperator<Response> ticketed =
+        entrant.open().ticket() == null ? ticket(member, arrival.came) : UnaryOperator.identity();
+    CompletableFuture<UnaryOperator<Response>> found =
+        arrival.looksUp
+            ? new EarlierVotes(self, board).lookUp(member)
+            : CompletableFuture.completedFuture(answer -> answer);
+    Futures.then(
+        standIn.reply,
+        (reply, failure) -> {
+          if (reply == null) {
+            hers.reply.completeExceptionally(failure);
+          } else if (reply.status() != 200) {
+            hers.answer(reply);
+          } else {
+            var _ = found.thenAccept(outcome -> hers.answer(outcome.apply(ticketed.apply(reply))));
+          }
+        });
+    return new Entrant(entrant.request(), entrant.open(), entrant.connection(), standIn);
+  }
 
-  /** How many it would let in now, up to {@code most}. The {@link WorkLoop}'s lock is held. */
-  int admissible(int most);
+  private UnaryOperator<Response> ticket(int member, long came) {
+    Ticket ticket = hours.ticket(member, came);
+    return answer -> answer.withHeader(OpenHeaders.TICKET, OpenHeaders.encode(ticket));
+  }
 
-  /** Lets in this round's members. The caller owes one call of {@link #masked} for each. */
-  List<Entrant> admit();
+  /** She awaits a round. Call it too if her session was dropped before she got it. */
+  void enterAgain(Entrant entrant) {
+    Seated open = new Seated(entrant, door.hold(), uptime.getAsLong());
+    work.tell(() -> opens.add(open));
+  }
+
+  /** How many await a round, up to {@code most}. The {@link WorkLoop}'s lock is held. */
+  int admissible(int most) {
+    return Math.min(most, opens.size());
+  }
+
+  /** Gives this round's members. The caller owes one call of {@link #masked} for each. */
+  List<Entrant> admit() {
+    List<Entrant> entrants = new ArrayList<>();
+    for (Seated open : work.ask(() -> opens.take(work.opens()))) {
+      if (open.entrant().waiting().hold.hasLeft()) {
+        open.freeSeat().run();
+      } else {
+        opening.add(open.freeSeat());
+        entrants.add(open.entrant());
+      }
+    }
+    admitted.increment(entrants.size());
+    return entrants;
+  }
 
   /** An admitted open has enough masks for a ballot, or has ended. */
-  void masked();
+  void masked() {
+    opening.remove().run();
+    servedAt = uptime.getAsLong();
+    door.served();
+  }
 
-  /** Gives every authentic open that waits this answer. */
-  void answerAll(Response answer);
+  /** Gives every open that awaits a round this answer. */
+  void answerAll(Response answer) {
+    for (Seated open : work.ask(() -> opens.take(Integer.MAX_VALUE))) {
+      open.freeSeat().run();
+      open.entrant().waiting().answer(answer);
+    }
+  }
 
   /** A ballot with this server's seal leaves for the board. The caller owes {@link #posted}. */
-  void posting(long now);
+  void posting(long now) {
+    synchronized (posts) {
+      posts.posting(now);
+    }
+  }
 
   /** The one that left at {@code since} has its answer, or its member has left. */
-  void posted(long since, boolean answered);
+  void posted(long since, boolean answered) {
+    synchronized (posts) {
+      posts.posted(since, answered, uptime.getAsLong());
+    }
+  }
 
-  boolean isBoardStalled();
+  boolean isBoardStalled() {
+    synchronized (posts) {
+      return posts.isBoardStalled(uptime.getAsLong());
+    }
+  }
+
+  int boardMs() {
+    synchronized (posts) {
+      return posts.boardMs(uptime.getAsLong());
+    }
+  }
 
   /** Call it at every tick, from one timer. */
-  void tick();
+  void tick() {
+    hours.tick();
+    int late;
+    synchronized (posts) {
+      late = posts.late(uptime.getAsLong());
+    }
+    idle += (work.idleShare() - idle) / IDLE_OVER_TICKS;
+    door.report(idle, late);
+  }
 
   /** A member may have been kept from this server. */
-  void missedHello();
+  void missedHello() {
+    missedHellos.incrementAndGet();
+  }
 
-  /** Grows whenever that may have happened. */
-  long turnedAway();
+  /** Members who are kept at home may come late through no fault. */
+  void callsAfter(int ms) {
+    behind = ms;
+    if (ms > 0) {
+      missedHello();
+    }
+  }
 
-  boolean hasLine();
+  /** Grows whenever a member may have been kept from this server. */
+  long turnedAway() {
+    return door.state().keptWaiting() + (long) shed.count() + missedHellos.get();
+  }
+
+  private long longestWait(Door.State line) {
+    return line.longestWaitMs() + work.ask(() -> opens.longestWait(uptime.getAsLong()));
+  }
+
+  boolean hasLine() {
+    return longestWait(door.state()) >= LINE_AFTER;
+  }
 
   /** As in {@link ServerLoad}. */
-  int lineMs();
+  int lineMs() {
+    long forRound = work.ask(() -> opens.longestWait(uptime.getAsLong()));
+    long whole = door.state().waitMs() + (forRound >= LINE_AFTER ? forRound : 0);
+    return (int) Math.min(whole, WaitingLine.LONGEST);
+  }
 
-  int boardMs();
+  /** Members who wait where the server cannot tell who they are: in the line, or at home. */
+  UnfinishedStatus unseen() {
+    Door.State line = door.state();
+    return new UnfinishedStatus(line.waiting(), behind + line.longestWaitMs());
+  }
 
-  /** Members who wait where the server cannot tell who they are. */
-  UnfinishedStatus unseen();
-
-  LineStatus status(List<Integer> silent, List<Integer> unreached);
+  LineStatus status(List<Integer> silent, List<Integer> unreached) {
+    Door.State line = door.state();
+    long longest = longestWait(line);
+    boolean lacksBoard = 2 * line.takenByPosts() > line.seats();
+    String shortOf = lacksBoard ? "board" : peers.isCutOff() ? "authorities" : "cpu";
+    // Posts leave one seat, so a few members get their masks even while the board is stalled.
+    boolean standsStill =
+        longest >= STANDS_STILL
+            && (uptime.getAsLong() - servedAt >= STANDS_STILL || (lacksBoard && isBoardStalled()));
+    return new LineStatus(
+        line.waiting() + work.ask(opens::size),
+        behind + longest,
+        standsStill ? -1 : behind + lineMs(),
+        longest >= LINE_AFTER ? shortOf : "",
+        Sockets.areShort(),
+        silent,
+        unreached);
+  }
 }

@@ -24,7 +24,7 @@ record Greeter(
     boolean reading = asked.group(2) != null;
     Response closed = hours.closed();
     Response otherwise = closed != null ? closed : greeting(member, reading);
-    if (closed == null && (!reading || door.skipsLookUps())) {
+    if (closed == null && !reading) {
       return otherwise.now();
     }
     return new EarlierVotes(self, board).lookUp(member).thenApply(found -> found.apply(otherwise));

@@ -14,11 +14,10 @@ final class LineReport {
   private static final long LOG_EVERY = 10_000;
 
   private final FrontDoor door;
-
   private final AuthorityLinks peers;
   private final VotingHours hours;
   private final LongSupplier uptime;
-  private volatile LineStatus latest = new LineStatus(0, 0, 0, 0, "", false, List.of(), List.of());
+  private volatile LineStatus latest = new LineStatus(0, 0, 0, "", false, List.of(), List.of());
 
   private long loggedAt = -LOG_EVERY;
   private boolean logged;
@@ -30,21 +29,19 @@ final class LineReport {
       LongSupplier uptime,
       Metrics metrics) {
     this.door = door;
-
     this.peers = peers;
     this.hours = hours;
     this.uptime = uptime;
     metrics.gauge("quorate.line.waiting", "Members held in the line", () -> latest.waiting());
-    metrics.gauge("quorate.line.away", "Members told to come back", () -> latest.away());
     metrics.gauge(
         "quorate.line.longest.wait.seconds",
-        "How long the longest held has been here",
+        "The longest wait so far, at home and in the line",
         () -> latest.longestWaitMs() / 1e3);
     metrics.gauge(
         "quorate.line.quoted.wait.seconds",
         "What a member who joins now is quoted",
         () -> latest.quotedWaitMs() < 0 ? Double.NaN : latest.quotedWaitMs() / 1e3);
-    for (String what : List.of("cpu", "authorities", "board", "hours", "sockets")) {
+    for (String what : List.of("cpu", "authorities", "board", "sockets")) {
       Gauge.builder("quorate.line.short", () -> isShortOf(what) ? 1 : 0)
           .description("Whether members are waiting for this")
           .tag("of", what)
@@ -67,18 +64,17 @@ final class LineReport {
     if (line.shortOf().isEmpty()) {
       return "";
     }
-    return "%d members are waiting, the longest here for %d s. %s %s%s"
+    return "%d members are waiting, the longest for %d s. %s %s%s"
         .formatted(
-            line.waiting() + line.away(),
+            line.waiting(),
             line.longestWaitMs() / 1000,
             line.quotedWaitMs() < 0
                 ? "The line is not moving."
                 : "A newcomer waits about " + line.quotedWaitMs() / 1000 + " s.",
             switch (line.shortOf()) {
-              case "cpu" -> "The authorities are short of CPU.";
               case "authorities" -> "Too few authorities give masks.";
               case "board" -> "The board is slow to give receipts.";
-              default -> "They have come outside the voting hours.";
+              default -> "The authorities are short of CPU.";
             },
             line.shortOfSockets() ? " This server is short of sockets." : "");
   }

@@ -1,7 +1,6 @@
 package org.quorate.authority.issuing;
 
 import static org.quorate.protocol.line.CastingLimits.LONGEST_CONNECTION_GAP;
-import static org.quorate.protocol.line.CastingLimits.MOST_PATIENCE;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -10,7 +9,6 @@ import java.util.function.LongSupplier;
 import org.quorate.base.Futures;
 import org.quorate.boardclient.health.UnfinishedStatus;
 import org.quorate.net.Response;
-import org.quorate.protocol.line.Beat;
 
 /**
  * Follows each member from her open to her receipt, so that the officer can wait for her. One who
@@ -19,7 +17,7 @@ import org.quorate.protocol.line.Beat;
  */
 final class UnfinishedMembers {
   /** How long her device may take between an answer and her next request. */
-  private static final int BETWEEN_STEPS = MOST_PATIENCE;
+  private static final int BETWEEN_STEPS = 3_000;
 
   private static final class Way {
     final long since;
@@ -117,7 +115,6 @@ final class UnfinishedMembers {
   private static int backIn(Response reply, int afterSuccess) {
     return switch (reply.status()) {
       case 200 -> afterSuccess;
-      case Beat.COME_BACK -> Beat.decode(reply.body()).returnIn() + BETWEEN_STEPS;
       case 421, 503 -> reply.equals(BallotForwarder.NOT_VALID) ? 0 : LONGEST_CONNECTION_GAP;
       default -> 0;
     };

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,13 +44,10 @@ public final class LightSource {
    * The server whose light it is.
    *
    * @param address as first listed
-   * @param keptAtHome hears of each light that does not call everyone
+   * @param behind hears how far each new light's call is behind
    */
   public record Server(
-      String address,
-      Supplier<ServerLoad> load,
-      BooleanSupplier hasCastName,
-      Runnable keptAtHome) {}
+      String address, Supplier<ServerLoad> load, BooleanSupplier hasCastName, IntConsumer behind) {}
 
   private final Authority self;
   private final Server server;
@@ -115,9 +113,7 @@ public final class LightSource {
     }
     Light next = next(server.load().get(), uptime.getAsLong());
     if (next != null) {
-      if (next.behind() > 0) {
-        server.keptAtHome().run();
-      }
+      server.behind().accept(next.behind());
       show(
           next.withCastName(server.hasCastName().getAsBoolean())
               .signed(self.manifest(), self.secrets()));

@@ -8,8 +8,8 @@ import java.util.Optional;
 
 /**
  * The ballots that a server carries for other sealers. The board may have each of them already, so
- * they wait here while it is stalled. They do not count at the {@link Gate}, since anybody can copy
- * a ballot from the log.
+ * they wait here while it is stalled. They take no seat, since anybody can copy a ballot from the
+ * log.
  *
  * @param <T> a member's post
  */

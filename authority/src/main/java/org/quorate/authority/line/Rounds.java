@@ -8,10 +8,10 @@ import org.quorate.protocol.masking.CastingRequest.Step;
 import org.quorate.protocol.masking.RelayFrame;
 
 /**
- * The order of a server's work. Each round takes a fixed share from each lane, and lets a few
- * members through the {@link Gate}. Every other authority's share is eight times those few, so a
- * server keeps up with peers that let in eight times as many, and slows down only its own line. A
- * peer that floods it gets no more than its share.
+ * The order of a server's work. Each round takes a fixed share from each lane, and opens a few
+ * members' sessions. Every other authority's share is eight times those few, so a server keeps up
+ * with peers that let in eight times as many, and slows down only its own line. A peer that floods
+ * it gets no more than its share.
  *
  * <p>The authorities take turns, one mask at a time, until each has had what it was owed when the
  * round began. The turns are dealt out in short passes, so a frame that comes meanwhile does not
@@ -54,13 +54,13 @@ public final class Rounds<J, M> {
     STARTED,
     /** Posted ballots of other sealers, which are verified before they are carried. */
     CARRIED,
-    /** Opens that are on their way to the gate. */
+    /** Their opens, before they are authenticated. */
     ARRIVING,
     /** The steps of members who have a session, and have not pressed Cast. */
     AHEAD,
-    /** Their opens. No gate limits those, so no commit may queue behind them. */
+    /** Their opens. No commit may queue behind those. */
     ARRIVING_AHEAD,
-    /** Fetches of missing masks, which need no session and do not pass the gate. */
+    /** Fetches of missing masks, which need no session and wait in no line. */
     FETCHING,
     /** Requests from a connection that has sent many forgeries. */
     SUSPECT;
@@ -192,7 +192,7 @@ public final class Rounds<J, M> {
     return authorities.get(authority - 1).add(masks, 0, ahead);
   }
 
-  /** When the next round is due, if the gate would let so many in; never, if there is no work. */
+  /** When the next round is due, if so many opens await one; never, if there is no work. */
   public long dueAt(int admissible) {
     long due = admissible == 0 ? Long.MAX_VALUE : admissible < OPENS ? nextRound : Long.MIN_VALUE;
     for (Source<?> source : sources) {

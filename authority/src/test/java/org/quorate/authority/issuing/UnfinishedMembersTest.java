@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.quorate.boardclient.health.UnfinishedStatus;
 import org.quorate.net.Heartbeats;
 import org.quorate.net.Response;
-import org.quorate.protocol.line.Beat;
 
 /** Whom a server asks the officer to wait for. */
 final class UnfinishedMembersTest {
@@ -19,14 +18,14 @@ final class UnfinishedMembersTest {
   @Test
   void herWaitRunsOnWhileSheIsAwayAndBetweenHerSteps() {
     now = 20_000;
-    step().answer(Response.bytes(Beat.COME_BACK, new Beat(Beat.Cause.CROWD, 0, 20_000).encode()));
-    pass(21_000);
+    step().answer(CastingSteps.FULL);
+    pass(11_000);
     step().answer(OK);
     pass(1_000);
     HeldRequest post = request();
     members.post(7, post);
     pass(60_000);
-    assertEquals(new UnfinishedStatus(1, 82_000), members.status());
+    assertEquals(new UnfinishedStatus(1, 72_000), members.status());
     post.answer(OK);
     pass(0);
     assertEquals(UnfinishedStatus.NONE, members.status());

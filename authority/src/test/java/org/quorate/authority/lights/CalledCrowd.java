@@ -43,6 +43,7 @@ final class CalledCrowd {
    * @param lowestUse of the running servers' capacity, in any 5 s with a backlog of 10 s or more
    * @param meanUse in all such 5 s
    * @param laterLine the longest line of an honest server after the first wave, in ms
+   * @param meanLine what a member waited in the line that served her, in ms
    * @param dials connections for each member
    * @param inOrder the share served within twice strict order and 5 s
    * @param longestAtHome in ms
@@ -52,6 +53,7 @@ final class CalledCrowd {
       double meanUse,
       int firstLine,
       int laterLine,
+      int meanLine,
       double dials,
       double inOrder,
       int longestAtHome) {}
@@ -196,6 +198,7 @@ final class CalledCrowd {
     }
 
     void served() {
+      inLines += now - joined;
       servedAt.add(now);
       done.add(new Served(place, since, now));
     }
@@ -217,6 +220,7 @@ final class CalledCrowd {
   private int arrived;
   private int dials;
   private int longestAtHome;
+  private long inLines;
   private double offered;
 
   /**
@@ -302,6 +306,7 @@ final class CalledCrowd {
         use.getAverage(),
         lines[0],
         lines[1],
+        (int) (inLines / arrived),
         (double) dials / arrived,
         (double) inOrder / arrived,
         longestAtHome);

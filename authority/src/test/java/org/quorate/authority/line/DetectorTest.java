@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.quorate.protocol.line.CastingLimits.SILENT;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.line.Detector.PeerLink;
-import org.quorate.authority.line.escrow.LingerRule;
 
 /** Server 4/2 is the third of authority 4. The detector is authority 1's. */
 final class DetectorTest {
-  private final Detector<String> detector =
-      new Detector<>(1, 7, 4, 4, new LingerRule(4, 4).limits(), new SplittableRandom(1));
+  private final Detector<String> detector = new Detector<>(1, 7, 4, 4, new SplittableRandom(1));
   private final int silent = LingerRule.LONG;
   private long now;
 
@@ -87,7 +84,7 @@ final class DetectorTest {
     probeOrFail(outage, link -> link.authority == 1);
     probeOrFail(2_000, link -> link.authority <= 4);
     assertEquals(List.of(), detector.reported());
-    probeOrFail(SILENT - 2_000, link -> link.authority != 7);
+    probeOrFail(5_000, link -> link.authority != 7);
     assertEquals(List.of(7), detector.reported());
   }
 

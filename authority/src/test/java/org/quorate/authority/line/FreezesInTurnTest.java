@@ -15,7 +15,6 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.quorate.authority.line.escrow.LingerRule;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.RelayFrame;
 
@@ -92,7 +91,7 @@ final class FreezesInTurnTest {
       this.self = self;
       freeze = FREEZES.stream().filter(one -> one.site == self).findFirst().orElseThrow();
       LingerRule rule = new LingerRule(THRESHOLD, THRESHOLD);
-      detector = new Detector<>(self, ALL.size(), THRESHOLD, THRESHOLD, rule.limits(), random);
+      detector = new Detector<>(self, ALL.size(), THRESHOLD, THRESHOLD, random);
       relay = new Relay<>(detector, ALL.size(), THRESHOLD, rule, this);
       ALL.forEach(j -> detector.setServers(j, List.of(j)));
     }

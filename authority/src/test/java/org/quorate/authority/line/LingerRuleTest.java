@@ -2,8 +2,8 @@ package org.quorate.authority.line;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.authority.line.escrow.LingerRule.LONG;
-import static org.quorate.authority.line.escrow.LingerRule.SHORT;
+import static org.quorate.authority.line.LingerRule.LONG;
+import static org.quorate.authority.line.LingerRule.SHORT;
 
 import java.util.Collections;
 import java.util.List;
@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.quorate.authority.line.escrow.LingerRule;
 import org.quorate.protocol.masking.RelayFrame;
 
 /** The relay, under the rule of version 3. */

@@ -7,7 +7,6 @@ import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import org.quorate.authority.line.escrow.LingerRule;
 import org.quorate.protocol.masking.RelayFrame;
 
 /** The relay is authority 1's. Each authority has one server, whose address is its number. */
@@ -24,8 +23,8 @@ abstract class RelayFixture implements Relay.Effects<Integer, String> {
   long now;
 
   RelayFixture() {
-    DeliveryRule rule = new LingerRule(4, 4);
-    detector = new Detector<>(1, 7, 4, 4, rule.limits(), new SplittableRandom(1));
+    LingerRule rule = new LingerRule(4, 4);
+    detector = new Detector<>(1, 7, 4, 4, new SplittableRandom(1));
     relay = new Relay<>(detector, 7, 4, rule, this);
     ALL.forEach(j -> detector.setServers(j, List.of(j)));
   }

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quorate.authority.line.escrow.LingerRule;
 import org.quorate.protocol.masking.RelayFrame;
 
 /** The relay's links, under fetches, trials and servers that answer only probes. */

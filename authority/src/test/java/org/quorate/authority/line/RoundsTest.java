@@ -11,7 +11,6 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.line.Rounds.Lane;
 import org.quorate.authority.line.Rounds.Round;
-import org.quorate.authority.line.escrow.LingerRule;
 import org.quorate.protocol.masking.CastingRequest.Step;
 
 final class RoundsTest {

@@ -18,18 +18,18 @@ import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.visit.MemberTimes;
 import org.quorate.voter.visit.Observer;
 import org.quorate.voter.visit.Verdict;
 
 /** The real client in front of the cluster, whose time passes by itself. */
 abstract class ClientFixture extends ClusterFixture {
   /** A link so long that a busy test machine never makes her try a second node. */
-  static final Duration PATIENT = Duration.ofMillis(CastingLimits.LONGEST_ROUND_TRIP);
+  static final Duration PATIENT = Duration.ofMillis(MemberTimes.LONGEST_ROUND_TRIP);
 
   VotingClient client;
 

@@ -185,6 +185,19 @@ final class Cluster implements AutoCloseable {
     return Json.read(reply.body(), LineStatus.class);
   }
 
+  CastingServer server(int authority) {
+    return node(authority).server;
+  }
+
+  /** The members whose masks that sealer has ordered from authority 2, in order. */
+  List<Integer> orderedBy(int sealer) {
+    return calls.stream()
+        .filter(call -> call.from == sealer && call.isTo(Set.of(2)) && call.is("/relay"))
+        .flatMap(call -> RelayFrame.decode(parties.parameters, call.request.body()).jobs().stream())
+        .map(MaskJob::member)
+        .toList();
+  }
+
   ServerLoad load(int authority) {
     return node(authority).server.load();
   }

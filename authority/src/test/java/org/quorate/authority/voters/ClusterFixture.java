@@ -50,7 +50,7 @@ abstract class ClusterFixture {
   }
 
   CastingServer.Capacity capacity() {
-    return new CastingServer.Capacity(1, 1000, 1000, 1L << 30);
+    return new CastingServer.Capacity(1, 1000, 1L << 30);
   }
 
   /** A session at authority 1, a message at a time. */

@@ -20,7 +20,7 @@ class FullHeapTest extends ClientFixture {
 
   @Override
   CastingServer.Capacity capacity() {
-    return new CastingServer.Capacity(1, 1000, 1000, 64L * CastingRequest.maxBytes(parameters));
+    return new CastingServer.Capacity(1, 1000, 64L * CastingRequest.maxBytes(parameters));
   }
 
   @Test

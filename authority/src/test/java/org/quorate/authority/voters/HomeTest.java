@@ -7,12 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.quorate.authority.Fixture.eventually;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +19,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAccumulator;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,11 +35,8 @@ import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.encoding.Label;
-import org.quorate.protocol.line.Beat;
-import org.quorate.protocol.line.CastingLimits;
-import org.quorate.protocol.line.Greeting;
+import org.quorate.protocol.line.CastAck;
 import org.quorate.protocol.line.Ticket;
-import org.quorate.protocol.line.Waiting;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.MaskJob;
@@ -57,31 +49,10 @@ import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
 import org.quorate.voter.visit.Observer;
-import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.Verdict;
 
 /** A member at home: what she sends at which moment, and what she does when her sealer fails. */
 class HomeTest extends ClientFixture {
-  @Test
-  void aReaderSaysHelloAgainAsAnOpenPageDoes() {
-    cluster.conduct =
-        (call, honest) ->
-            honest
-                .get()
-                .thenApply(
-                    reply ->
-                        call.is("/hello/1/")
-                            ? reply.withHeader(Greeting.HOURS_GAP_HEADER, "120000")
-                            : reply);
-    Visit askedToWait = arriveAt(1, 1, PATIENT, Observer.NONE);
-    askedToWait.greeted().join();
-    Visit visit = arriveAt(1, 0, PATIENT, Observer.NONE);
-    visit.greeted().join();
-    eventually("another hello", () -> paths().size() > 2);
-    assertEquals(
-        List.of("/hello/1/look-up", "/hello/0/look-up", "/hello/0"), paths().subList(0, 3));
-    assertTrue(hers().allMatch(call -> call.isTo(List.of(1))));
-  }
 
   @Test
   void sheSendsFiveRequestsToOneServerAndOneFollowsCast() {
@@ -191,74 +162,6 @@ class HomeTest extends ClientFixture {
     assertEquals(Set.of(4), absent(receipt(visit)));
   }
 
-  @Test
-  void aHeldMemberIsToldWhyAndKeepsOnePlaceAfterAProbe() {
-    cluster.clock.now = Parties.OPENS.minusSeconds(1);
-    LongAccumulator most = new LongAccumulator(Math::max, 0);
-    cluster.conduct =
-        (_, honest) -> {
-          most.accumulate(heldOpens());
-          return honest.get();
-        };
-    CompletableFuture<Delay> told = new CompletableFuture<>();
-    var verdict =
-        arriveAt(1, 0, Duration.ZERO, (delay, _) -> told.complete(delay)).cast(Parties.answers());
-    assertEquals(Delay.AUTHORITIES_SAY_EARLY, told.join());
-    eventually("her second probe", () -> hers("/open").size() > 2);
-    eventually("her keeping one place", () -> heldOpens() == 1);
-    assertEquals(2, most.get());
-    cluster.clock.now = Parties.OPENS;
-    assertInstanceOf(Verdict.Receipt.class, verdict.join());
-  }
-
-  private long heldOpens() {
-    return hers("/open").stream().filter(call -> !call.request().hold().hasLeft()).count();
-  }
-
-  @Test
-  void aMemberWhoIsSentAwayComesBackWithTheSameOpen() {
-    sendAwayOnce(j -> waiting(j, j, Waiting.Kind.OPENS, Parties.OPENS));
-    receipt(arriveAt(1, 0, PATIENT, Observer.NONE));
-    List<Call> opens = hers("/open");
-    assertEquals(2, opens.size());
-    assertArrayEquals(opens.getFirst().request().body(), opens.getLast().request().body());
-    assertEquals(1, count("come_backs"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"forged", "stale", "of posts", "repeated"})
-  void aFalseProofOfTheLineDoesNotKeepHer(String flaw) {
-    sendAwayOnce(
-        j ->
-            switch (flaw) {
-              case "forged" -> waiting(j, 1, Waiting.Kind.OPENS, Parties.OPENS);
-              case "stale" -> waiting(j, j, Waiting.Kind.OPENS, Instant.EPOCH);
-              case "of posts" -> waiting(j, j, Waiting.Kind.POSTS, Parties.OPENS);
-              default -> waiting(2, 2, Waiting.Kind.OPENS, Parties.OPENS);
-            });
-    receipt(arriveAt(1, 0, PATIENT, Observer.NONE));
-    assertEquals(1, hers("/open").stream().filter(call -> call.isTo(Set.of(1))).count());
-  }
-
-  private Waiting waiting(int authority, int signer, Waiting.Kind kind, Instant time) {
-    return Waiting.issue(
-        parties.manifest, authority, parties.secrets(signer), kind, time.toEpochMilli());
-  }
-
-  /** Her first open gets these statements of three other authorities, and then a 202. */
-  private void sendAwayOnce(IntFunction<Waiting> statement) {
-    Response away = Response.bytes(Beat.COME_BACK, new Beat(Beat.Cause.CROWD, 9000, 5000).encode());
-    List<byte[]> proof = Waiting.beats(IntStream.of(2, 3, 4).mapToObj(statement).toList());
-    cluster.conduct =
-        (call, honest) -> {
-          if (!call.is("/open") || hers("/open").size() > 1) {
-            return honest.get();
-          }
-          proof.forEach(call.request().hold()::beat);
-          return away.now();
-        };
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"/hello/", "/open", "/commit", "/respond", "/ballots"})
   void aSealerThatBeatsForEverIsLeft(String step) {
@@ -351,8 +254,8 @@ class HomeTest extends ClientFixture {
 
   private static void beat(Network timers, Heartbeats hold) {
     if (!hold.hasLeft()) {
-      hold.beat(new Beat(Beat.Cause.CROWD, Beat.NOT_MOVING).encode());
-      timers.after(Duration.ofMillis(CastingLimits.FIRST_BEAT), () -> beat(timers, hold));
+      hold.beat(CastAck.WORKING.encode());
+      timers.after(Duration.ofMillis(100), () -> beat(timers, hold));
     }
   }
 

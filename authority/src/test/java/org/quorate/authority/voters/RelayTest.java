@@ -32,7 +32,7 @@ import org.quorate.protocol.masking.WrapKey;
 
 /** What authority 1 delivers while the others fail or lie. */
 class RelayTest extends ClusterFixture {
-  static final Duration LONG = Duration.ofMillis(CastingLimits.SILENT + 1_800);
+  static final Duration LONG = Duration.ofMillis(8_800);
 
   @BeforeEach
   void runClock() {
@@ -119,7 +119,7 @@ class RelayTest extends ClusterFixture {
           return honest.get();
         };
     var reply = cluster.handle(1, Request.post("/open", attempt(3).openRequest()));
-    cluster.await(Duration.ofMillis(CastingLimits.SILENT + 4_200));
+    cluster.await(Duration.ofMillis(11_200));
     assertTrue(reply.isDone());
     assertEquals(Set.of(1, 2, 3, 4, 6, 7), delivery(reply.join().body()).notes().keySet());
   }

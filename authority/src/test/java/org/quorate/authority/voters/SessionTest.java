@@ -36,7 +36,7 @@ import org.quorate.net.Response;
 import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.encoding.Sizes;
 import org.quorate.protocol.escrow.EscrowCommitReply;
-import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.CastAck;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.MaskOrder;
@@ -52,7 +52,7 @@ class SessionTest extends ClusterFixture {
 
   @Override
   CastingServer.Capacity capacity() {
-    return new CastingServer.Capacity(4, CAPACITY, 1000, 1L << 30);
+    return new CastingServer.Capacity(4, CAPACITY, 1L << 30);
   }
 
   @Test
@@ -141,11 +141,11 @@ class SessionTest extends ClusterFixture {
     byte[] ballot = voter.finish(voter.ask("/respond", voter.respondRequest(committed)));
     cluster.serversReachBoard = false;
     cluster.conduct = (call, honest) -> call.toAuthority() ? honest.get() : Cluster.dead();
-    List<Beat> beats = new CopyOnWriteArrayList<>();
-    Heartbeats hold = new Heartbeats(beat -> beats.add(Beat.decode(beat)));
+    List<CastAck> beats = new CopyOnWriteArrayList<>();
+    Heartbeats hold = new Heartbeats(beat -> beats.add(CastAck.decode(beat)));
     var reply = cluster.handle(1, Request.post("/ballots", ballot).withHold(hold));
     assertFalse(reply.isDone());
-    assertEquals(new Beat(Beat.Cause.BOARD, Beat.NOT_MOVING), beats.getFirst());
+    assertEquals(CastAck.NO_BOARD, beats.getFirst());
     cluster.conduct = Cluster.HONEST;
     assertEquals(200, reply.join().status());
   }

@@ -50,7 +50,7 @@ import org.quorate.protocol.definition.AnswerText;
 import org.quorate.protocol.definition.BallotLayout;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.entries.Notice;
-import org.quorate.protocol.line.Beat;
+import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.VotingClient;
@@ -236,8 +236,7 @@ class TerminalTest extends ClientFixture {
   @Test
   void oneSealerThatSaysThatItIsTooEarlyDoesNotStopOneWhoseClockIsSlow() throws Exception {
     AtomicInteger liar = new AtomicInteger();
-    Response early =
-        Response.bytes(Beat.COME_BACK, new Beat(Beat.Cause.EARLY, Beat.NOT_MOVING, 1).encode());
+    Response early = Response.text(OpenHeaders.TOO_EARLY, "not yet");
     cluster.conduct =
         (call, honest) ->
             call.is("/open") && liar.updateAndGet(j -> j == 0 ? call.node() : j) == call.node()
@@ -611,6 +610,8 @@ class TerminalTest extends ClientFixture {
       book = book.with(Notice.sign(parties.manifest, new Notice.Party(false, r), move, key));
     }
     Response notices = Response.ok(book.encode());
+    // These servers follow no notices, so their probes of the board would fail.
+    cluster.serversReachBoard = false;
     cluster.conduct =
         (call, honest) -> {
           if (call.toAuthority()) {

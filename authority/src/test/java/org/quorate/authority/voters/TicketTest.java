@@ -1,6 +1,7 @@
 package org.quorate.authority.voters;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.authority.Fixture.eventually;
 
 import java.time.Duration;
@@ -36,7 +37,7 @@ class TicketTest extends ClientFixture {
   }
 
   @Test
-  void aMemberWhoseClockIsSlowBelievesFourLateTicketsAndWaitsInLine() {
+  void aMemberWhoseClockIsSlowBelievesFourAuthoritiesAndKeepsTrying() {
     cluster.clock.now = Parties.CLOSES;
     CompletableFuture<Boolean> toldLate = new CompletableFuture<>();
     Observer observer =
@@ -48,7 +49,7 @@ class TicketTest extends ClientFixture {
     Visit visit = arriveAt(1, 5, Duration.ZERO, observer);
     var _ = visit.review(Parties.answers());
     toldLate.join();
-    eventually("four greeters", () -> hers("/hello").size() >= 4);
+    assertTrue(hers().map(Cluster.Call::node).distinct().count() >= 4);
     cluster.clock.now = Parties.OPENS;
     assertAllFresh(receipt(visit));
   }

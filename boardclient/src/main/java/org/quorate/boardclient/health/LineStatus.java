@@ -13,18 +13,15 @@ import org.quorate.protocol.definition.Parameters;
  * is for display only.
  *
  * @param waiting members that it holds in its line
- * @param away members that it has told to come back, and that are not due yet
- * @param longestWaitMs how long the member who has been held longest has been there
- * @param quotedWaitMs the wait that a member who joins now is quoted, or -1 if the line stands
- *     still
- * @param shortOf empty with no line. Otherwise "cpu", "authorities" if masks are not coming,
- *     "board" if receipts are not coming, or "hours" if voting is not open
+ * @param longestWaitMs the longest wait so far, at home and in the line
+ * @param quotedWaitMs the wait of a member who comes now, likewise, or -1 if the line stands still
+ * @param shortOf empty with no line. Otherwise "cpu", "authorities" if masks are not coming, or
+ *     "board" if receipts are not coming
  * @param silent the authorities that it finds silent
  * @param unreached those that have not answered it for 10 s, while voting has not ended
  */
 public record LineStatus(
     int waiting,
-    int away,
     long longestWaitMs,
     long quotedWaitMs,
     String shortOf,

@@ -9,8 +9,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.quorate.authority.line.DeliveryRule;
-import org.quorate.authority.line.escrow.LingerRule;
+import org.quorate.authority.line.LingerRule;
 import org.quorate.boardclient.addresses.Peer;
 
 /** One run: the servers, the board and the members, and the faults that can be done to them. */
@@ -23,7 +22,7 @@ final class Crowd {
   static final int NEEDED = SIZES.authorities() - SIZES.maxAbsent();
 
   final Setting setting;
-  final DeliveryRule rule;
+  final LingerRule rule;
   final VirtualTime time = new VirtualTime();
   final Counts counts = new Counts();
   final RandomGenerator random;

@@ -76,7 +76,7 @@ final class PortLine {
     var place = line.join(new Turn(take, refuse), voter.member, hasCast, crowd.now());
     advance();
     keptWaiting += line.size() > 0 ? 1 : 0;
-    return () -> line.leave(place, crowd.now());
+    return () -> line.hangUp(place, crowd.now());
   }
 
   private void advance() {

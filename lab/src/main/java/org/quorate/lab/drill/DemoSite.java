@@ -17,8 +17,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import org.quorate.base.NewDoor;
 import org.quorate.boardclient.lights.LightFeed;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
@@ -63,7 +61,7 @@ public final class DemoSite implements AutoCloseable {
   private final Network network;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpServer server;
-  private final @Nullable LightFeed lights;
+  private final LightFeed lights;
 
   private DemoSite(Manifest manifest, Network network, int port) throws IOException {
     this.files = new ConcurrentHashMap<>(Site.relayed(manifest, RELAY).files());
@@ -78,7 +76,7 @@ public final class DemoSite implements AutoCloseable {
     }
     server.setExecutor(threads);
     server.createContext("/", this::handle);
-    lights = NewDoor.isOn() ? LightFeed.start(manifest, network, files::put) : null;
+    lights = LightFeed.start(manifest, network, files::put);
   }
 
   /** Starts serving on the port, or on any free one for 0. The caller closes the network. */
@@ -100,9 +98,7 @@ public final class DemoSite implements AutoCloseable {
 
   @Override
   public void close() {
-    if (lights != null) {
-      lights.close();
-    }
+    lights.close();
     server.stop(0);
     threads.shutdownNow();
   }

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.authority.line.escrow.LingerRule;
+import org.quorate.authority.line.LingerRule;
 import org.quorate.lab.crowd.Counts.Count;
 import org.quorate.protocol.line.CastingLimits;
 

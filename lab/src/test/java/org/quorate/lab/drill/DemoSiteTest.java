@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.quorate.base.NewDoor;
 import org.quorate.base.testing.Eventually;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.net.Endpoint;
@@ -46,10 +45,9 @@ class DemoSiteTest {
   }
 
   @Test
-  void underTheNewDoorItGathersAndServesLights(@TempDir Path folder) throws Exception {
+  void itGathersAndServesLights(@TempDir Path folder) throws Exception {
     Manifest manifest = LocalElection.offline(3, 4).members(2).create(folder).folder().manifest();
-    try (var _ = NewDoor.turnedOn();
-        Network nodes = onlyCheckpoints();
+    try (Network nodes = onlyCheckpoints();
         DemoSite site = DemoSite.start(manifest, nodes, 0);
         HttpClient http = HttpClient.newHttpClient()) {
       Eventually.sees("the lights", () -> status(http, site, "lights"), status -> status == 200);

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.quorate.lab.fixture.memory.LocalAuthority;
 import org.quorate.lab.fixture.memory.Unwrapped;
 import org.quorate.lab.fuzz.Decoders.Decode;
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.CastAck;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.OpenHeaders;
@@ -111,7 +110,6 @@ final class CastingDecoders extends Samples {
         ticket -> OpenHeaders.encode(ticket).getBytes(US_ASCII),
         input -> OpenHeaders.ticket(parameters, new String(input, US_ASCII)));
     canonical("ack", CastAck.NO_BOARD, CastAck::encode, CastAck::decode);
-    canonical("beat", new Beat(Beat.Cause.CROWD, 900, 5000), Beat::encode, Beat::decode);
     canonical(
         "mask-note",
         new MaskNote(List.of(1, 3), mask),

@@ -32,6 +32,9 @@ public final class Seats {
    */
   private static final int LOANS_SHARE = 3;
 
+  /** While late posts would take every seat, one is lent this seldom. */
+  private static final int TRY_BOARD = 2_000;
+
   private final int spare;
   private final int cores;
   private final RecentCount served = new RecentCount();
@@ -43,6 +46,7 @@ public final class Seats {
   private final Set<Object> untrusted = new HashSet<>();
   private int held;
   private int latePosts;
+  private long lentAt = Long.MIN_VALUE / 2;
   private double idle = 1;
 
   /** An idle server that has served nobody has {@code sparePerCore} for each core. */
@@ -64,9 +68,11 @@ public final class Seats {
     return starting.size() + lent.size() + held + heldByPosts(now);
   }
 
-  /** Posts leave one seat, since only a new ballot can show that the board moves again. */
+  /** Now and then posts leave one seat, since only a new ballot can show that the board moves. */
   public int heldByPosts(long now) {
-    return latePosts == 0 ? 0 : Math.min(latePosts, count(now) - 1);
+    return latePosts == 0
+        ? 0
+        : Math.min(latePosts, count(now) - (now - lentAt < TRY_BOARD ? 0 : 1));
   }
 
   /** A request is being worked on. The caller owes one call of {@link #release}. */
@@ -102,6 +108,7 @@ public final class Seats {
 
   /** Ends a loan early, for a caller who has turned out to need no seat. */
   public void giveBack(Object caller) {
+    starting.remove(caller);
     lent.remove(caller);
     untrusted.remove(caller);
   }
@@ -117,7 +124,8 @@ public final class Seats {
     return untrusted.size() < UNTRUSTED_PER_CORE * cores;
   }
 
-  void lend(Object caller, boolean trusted) {
+  void lend(Object caller, boolean trusted, long now) {
+    lentAt = now;
     starting.add(caller);
     if (!trusted) {
       untrusted.add(caller);

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 import org.quorate.net.admission.WaitingLine.Waiter;
 
 /**
- * Those who wait in a line, by the network that they come from. Each seat costs a source one
- * credit, and each member whom it brings earns it many. So an employer's one address stays in
+ * Those who wait in a line, by the network that they come from. Each seat or hang-up costs a source
+ * one credit, and each member whom it brings earns it many. So an employer's one address stays in
  * credit however many members it has, and a flood's addresses run out.
  */
 final class Sources<T> {
@@ -38,10 +38,20 @@ final class Sources<T> {
     final long network;
     final SequencedSet<Waiter<T>> waiting = new LinkedHashSet<>(2);
     int credit = FIRST_CREDIT;
+    boolean hasBroughtMember;
     long changedAt;
 
     Source(long network) {
       this.network = network;
+    }
+
+    /** Until it has brought a member, only those whose seats it can pay for count as members. */
+    int members() {
+      return hasBroughtMember && credit > 0 ? waiting.size() : Math.min(credit, waiting.size());
+    }
+
+    int spare() {
+      return waiting.size() - members();
     }
   }
 
@@ -57,9 +67,10 @@ final class Sources<T> {
   /** The other active ones, in the order of their turns. */
   private final SequencedSet<Source<T>> untrusted = new LinkedHashSet<>();
 
-  private final TreeSet<Source<T>> untrustedBySize =
+  /** The active ones that have callers who do not count as members. */
+  private final TreeSet<Source<T>> bySpare =
       new TreeSet<>(
-          Comparator.<Source<T>>comparingInt(source -> source.waiting.size())
+          Comparator.<Source<T>>comparingInt(Source::spare)
               .thenComparingLong(source -> source.network));
 
   private int trustedWaiting;
@@ -77,7 +88,7 @@ final class Sources<T> {
   }
 
   /** A source with no credit goes behind the others that have none. */
-  void chargeSeat(long network, long now) {
+  void charge(long network, long now) {
     Source<T> source = takeOut(network, now);
     source.credit = Math.max(0, source.credit - 1);
     untrusted.remove(source);
@@ -87,6 +98,7 @@ final class Sources<T> {
   void creditMember(long network, long now) {
     Source<T> source = takeOut(network, now);
     source.credit = Math.min(MOST_CREDIT, source.credit + MEMBERS_CREDIT);
+    source.hasBroughtMember = true;
     putBack(source, now);
   }
 
@@ -108,9 +120,9 @@ final class Sources<T> {
     return untrusted.isEmpty() ? null : untrusted.getFirst().waiting.getFirst();
   }
 
-  /** The newest of the source that has no credit and the most places. */
+  /** The newest of the source that has the most callers who do not count as members. */
   @Nullable Waiter<T> mostSpare() {
-    return untrustedBySize.isEmpty() ? null : untrustedBySize.last().waiting.getLast();
+    return bySpare.isEmpty() ? null : bySpare.last().waiting.getLast();
   }
 
   int remembered() {
@@ -131,10 +143,9 @@ final class Sources<T> {
     }
     if (source.credit > 0) {
       trusted.remove(source);
-      trustedWaiting -= source.waiting.size();
-    } else {
-      untrustedBySize.remove(source);
     }
+    trustedWaiting -= source.members();
+    bySpare.remove(source);
     return source;
   }
 
@@ -149,10 +160,12 @@ final class Sources<T> {
     if (source.credit > 0) {
       untrusted.remove(source);
       trusted.add(source);
-      trustedWaiting += source.waiting.size();
     } else {
       untrusted.add(source);
-      untrustedBySize.add(source);
+    }
+    trustedWaiting += source.members();
+    if (source.spare() > 0) {
+      bySpare.add(source);
     }
   }
 }

@@ -82,8 +82,19 @@ public final class WaitingLine<T> {
     return waiter;
   }
 
-  /** False if she was no longer in the line. */
-  public boolean leave(Waiter<T> waiter, long now) {
+  /**
+   * She gives up her place. That costs her source as much as a seat, or a flood that never waits
+   * for its turn would stay in credit. False if she was no longer in the line.
+   */
+  public boolean hangUp(Waiter<T> waiter, long now) {
+    boolean waited = leave(waiter, now);
+    if (waited) {
+      sources.charge(waiter.source, now);
+    }
+    return waited;
+  }
+
+  private boolean leave(Waiter<T> waiter, long now) {
     boolean waited = all.remove(waiter);
     if (waited) {
       hurried.remove(waiter);
@@ -112,7 +123,7 @@ public final class WaitingLine<T> {
     Waiter<T> next = all.isEmpty() || !seats.isOneFree(now) ? null : choose();
     if (next != null) {
       boolean trusted = sources.isTrusted(next.source);
-      seats.lend(next, trusted);
+      seats.lend(next, trusted, now);
       if (trusted) {
         pace.add(now);
       } else {
@@ -120,7 +131,7 @@ public final class WaitingLine<T> {
       }
       given++;
       leave(next, now);
-      sources.chargeSeat(next.source, now);
+      sources.charge(next.source, now);
     }
     return next;
   }
@@ -155,7 +166,7 @@ public final class WaitingLine<T> {
     return all.size();
   }
 
-  /** Those whose sources are in credit. */
+  /** Those who count as members, by their sources' credit. */
   public int trustedSize() {
     return sources.trustedWaiting();
   }

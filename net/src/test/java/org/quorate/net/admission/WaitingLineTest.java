@@ -58,9 +58,9 @@ class WaitingLineTest {
   void membersGoInTheOrderOfTheirComingAndOneWhoLeftGetsNoSeat() {
     var line = line(2, 100);
     var waiters = IntStream.range(0, 6).mapToObj(i -> fromHome(line, i, false)).toList();
-    assertTrue(line.leave(waiters.get(3), now));
+    assertTrue(line.hangUp(waiters.get(3), now));
     assertEquals(List.of(0, 1), seat(line));
-    assertFalse(line.leave(waiters.get(0), now));
+    assertFalse(line.hangUp(waiters.get(0), now));
     assertEquals(List.of(2, 4, 5), seatAll(line));
   }
 
@@ -93,7 +93,7 @@ class WaitingLineTest {
   }
 
   @Test
-  void requestsStopTheLineButLatePostsLeaveOneSeat() {
+  void requestsStopTheLineButLatePostsLeaveOneSeatEveryTwoSeconds() {
     var line = line(4, 100);
     IntStream.range(0, 9).forEach(i -> fromHome(line, i, false));
     line.seats.setLatePosts(1_000);
@@ -102,6 +102,10 @@ class WaitingLineTest {
     assertEquals(WaitingLine.LONGEST, line.waitMs(now));
     line.seats.release();
     assertEquals(List.of(0), seat(line));
+    now += 1_999;
+    assertEquals(List.of(), seat(line));
+    now++;
+    assertEquals(List.of(1), seat(line));
   }
 
   @Test
@@ -133,6 +137,27 @@ class WaitingLineTest {
     assertEquals(List.of(0, 1, FLOOD, 2), seatAll(line));
   }
 
+  /** B2200. */
+  @Test
+  void aFloodThatHangsUpBeforeItsTurnRunsOutOfCredit() {
+    var line = line(0, 100);
+    for (int i = 0; i < Sources.FIRST_CREDIT; i++) {
+      assertTrue(line.isTrusted(1));
+      line.hangUp(line.join(FLOOD, 1, false, now), now);
+    }
+    assertFalse(line.isTrusted(1));
+  }
+
+  /** B2200. The lights would keep members at home for it, and the port would accept nobody. */
+  @Test
+  void aFloodThatHasYetToSpendItsCreditIsNoLongLineAndMakesWay() {
+    var line = line(0, 100);
+    IntStream.range(0, 100).forEach(_ -> line.join(FLOOD, 1, false, now));
+    assertEquals(Sources.FIRST_CREDIT, line.trustedSize());
+    fromHome(line, 0, false);
+    assertEquals(List.of(FLOOD), who(line.trim(now)));
+  }
+
   /** If it did not, the reported wait would be zero, and they would go on dialling. */
   @Test
   void aSharedAddressWhoseMembersLeaveNineTriesInTenStillCountsInTheWait() {
@@ -151,7 +176,7 @@ class WaitingLineTest {
   void itRemembersOnlySoManySources() {
     var line = line(1, 10);
     for (int i = 0; i < 100_000; i++) {
-      line.leave(fromHome(line, i, false), now);
+      line.hangUp(fromHome(line, i, false), now);
     }
     assertTrue(line.sourcesRemembered() < 17_000, "" + line.sourcesRemembered());
   }
@@ -167,7 +192,7 @@ class WaitingLineTest {
         joined.add(line.join(step, random.nextInt(1 + seed), random.nextBoolean(), now));
         waiting.add(step);
         var leaver = joined.get(random.nextInt(joined.size()));
-        assertEquals(waiting.remove(leaver.who), line.leave(leaver, now));
+        assertEquals(waiting.remove(leaver.who), line.hangUp(leaver, now));
         if (random.nextInt(50) == 0) {
           line.trust(random.nextInt(1 + seed), now);
         }

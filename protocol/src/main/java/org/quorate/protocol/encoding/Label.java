@@ -45,7 +45,6 @@ public enum Label {
   MANIFEST,
   TICKET,
   LIGHT,
-  WAITING,
   REQUEST,
   SLOT,
   SEAL,

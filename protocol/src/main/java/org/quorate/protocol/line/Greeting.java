@@ -12,9 +12,6 @@ import org.quorate.protocol.encoding.Format;
  * @param extension the latest extension with its proof, as a replica serves it, or no bytes
  */
 public record Greeting(Ticket ticket, List<Integer> silent, byte[] extension) {
-  /** Beside a greeting: the ms until an open page says hello again, if more than the least. */
-  public static final String HOURS_GAP_HEADER = "hours-gap-ms";
-
   /**
    * A greeting has this header, with {@link #NO_BALLOT}, only if a replica has answered the
    * look-up. Without it, whether she has voted is not known.

@@ -18,7 +18,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quorate.base.DataFolder;
 import org.quorate.base.Fatal;
-import org.quorate.base.NewDoor;
 import org.quorate.base.PendingFile;
 import org.quorate.base.RepeatedTask;
 import org.quorate.boardclient.addresses.Directory;
@@ -35,7 +34,6 @@ import org.quorate.group.VerifyingKey;
 import org.quorate.net.Door;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Handler;
-import org.quorate.net.HandshakeLimit;
 import org.quorate.net.Health;
 import org.quorate.net.ListenOptions;
 import org.quorate.net.Metrics;
@@ -229,18 +227,13 @@ public final class ReplicaNode implements AutoCloseable {
               replica.manifest().parameters().maxBallotBytes(),
               TallyScheme.of(replica.manifest()).maxOpeningBytes());
       int maxBody = Math.max(4096, largestEntry);
-      Door door = NewDoor.isOn() ? Door.plain(config.threads(), network::after) : null;
-      if (door != null) {
-        door.addTo(replica.metrics());
-      }
+      // Members come to a replica only when sealers fail them, and must not slow the board.
+      Door door = Door.plain(config.threads(), network::after);
+      door.addTo(replica.metrics());
       own(
           network.listen(
               new ListenOptions(
                       addresses.address(), config.keys().tls(), maxBody, null, config.certificate())
-
-                  // Members come to a replica only when sealers fail them, and must not slow the
-                  // board.
-                  .withHandshakes(HandshakeLimit.SIXTH)
                   .behind(door)
                   .takingBodiesAt(AmendmentGroup.PATH, AmendmentGroup.MAX_BYTES)
                   .withKnownPeers(sealers),

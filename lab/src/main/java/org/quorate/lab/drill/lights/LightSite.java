@@ -7,9 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.quorate.base.Json;
-import org.quorate.base.NewDoor;
 import org.quorate.lab.drill.cluster.Cores;
 import org.quorate.lab.drill.cluster.Jvm;
 import org.quorate.lab.drill.cluster.Sample;
@@ -29,22 +27,20 @@ public final class LightSite implements AutoCloseable {
   private final Path log;
 
   /** None for the old front door, whose members read no lights. */
-  private final @Nullable Process process;
+  private final Process process;
 
   public LightSite(String name, Cores cores, Path logs) throws IOException {
     this.name = name;
     log = Files.createDirectories(logs).resolve(name + ".log");
     process =
-        NewDoor.isOn()
-            ? new ProcessBuilder(
-                    cores.confine(
-                        Jvm.forGenerators(SHARE, cores)
-                            .pausesBeside(log)
-                            .command(LightSiteMain.class, List.of())))
-                .redirectErrorStream(true)
-                .redirectOutput(log.toFile())
-                .start()
-            : null;
+        new ProcessBuilder(
+                cores.confine(
+                    Jvm.forGenerators(SHARE, cores)
+                        .pausesBeside(log)
+                        .command(LightSiteMain.class, List.of())))
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start();
   }
 
   /** Where the lights of the election in this set-up folder go. */
@@ -66,14 +62,12 @@ public final class LightSite implements AutoCloseable {
   }
 
   public List<Sample> samples() {
-    return process == null ? List.of() : List.of(Sample.of(Usage.LIGHTS, name, process.toHandle()));
+    return List.of(Sample.of(Usage.LIGHTS, name, process.toHandle()));
   }
 
   private void send(String line) throws IOException {
     try {
-      if (process != null) {
-        process.outputWriter(UTF_8).append(line).append('\n').flush();
-      }
+      process.outputWriter(UTF_8).append(line).append('\n').flush();
     } catch (IOException e) {
       throw new IOException("the drill's site has stopped; see " + log, e);
     }
@@ -81,8 +75,6 @@ public final class LightSite implements AutoCloseable {
 
   @Override
   public void close() {
-    if (process != null) {
-      process.destroyForcibly().onExit().join();
-    }
+    process.destroyForcibly().onExit().join();
   }
 }

@@ -12,7 +12,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
 import org.quorate.authority.AuthorityNode;
 import org.quorate.authority.AuthorityPart;
-import org.quorate.base.NewDoor;
 import org.quorate.boardclient.addresses.Directory;
 import org.quorate.boardclient.lights.LightFeed;
 import org.quorate.boardclient.lights.LightReader;
@@ -71,11 +70,9 @@ final class DoorBench {
     StandInBoard _ = new StandInBoard(election, HttpNetwork.client(1));
     shared = new VotingClient(manifest, network, 2, new SampledVoter(manifest, m -> m % 32 == 0));
     Files.createDirectories(site);
-    if (NewDoor.isOn()) {
-      var _ =
-          LightFeed.start(
-              manifest, Directory.of(HttpNetwork.client(1), manifest), LightFeed.folder(site));
-    }
+    var _ =
+        LightFeed.start(
+            manifest, Directory.of(HttpNetwork.client(1), manifest), LightFeed.folder(site));
     lights = new CachingHost(SiteLights.of(LightReader.at(manifest, site.toString())));
   }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quorate.authority.Attempt;
 import org.quorate.base.Json;
-import org.quorate.base.NewDoor;
+import org.quorate.base.testing.Eventually;
 import org.quorate.boardclient.health.UnfinishedStatus;
 import org.quorate.boardclient.reading.Proven;
 import org.quorate.net.Caller;
@@ -30,8 +30,8 @@ import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.protocol.line.Ticket;
 
-/** Authority 1 behind the new door: acks, seats, hours, and what rides on an open. */
-class SeatedDoorTest extends ClusterFixture {
+/** Authority 1 behind its door: acks, seats, hours, and what rides on an open. */
+class FrontDoorTest extends ClusterFixture {
   /** More than an idle server has. */
   private static final int SEATS = 80;
 
@@ -53,9 +53,7 @@ class SeatedDoorTest extends ClusterFixture {
   @BeforeEach
   void startCluster() {
     released = new CompletableFuture<>();
-    try (var _ = NewDoor.turnedOn()) {
-      super.startCluster();
-    }
+    super.startCluster();
   }
 
   /** Each member has a source and a connection of her own. */
@@ -97,6 +95,11 @@ class SeatedDoorTest extends ClusterFixture {
     eventually("their sessions", () -> gauge("booth.sessions") == SEATS);
     awaitTaken(SEATS);
     return inside;
+  }
+
+  /** The members whose masks the sealer has ordered from authority 2, but for those above. */
+  private List<Integer> ordered() {
+    return cluster.orderedBy(1).stream().filter(member -> member < 100).toList();
   }
 
   private CompletableFuture<Response> held(CompletableFuture<Response> reply) {
@@ -154,6 +157,38 @@ class SeatedDoorTest extends ClusterFixture {
   }
 
   @Test
+  void opensGoInTheOrderOfTheirComingWhateverTheirTicketsAndOneWhoLeftCostsNoMask() {
+    cluster.clock.now = Parties.OPENS.minus(Duration.ofDays(7));
+    Ticket weekOld = ticket(2, 12);
+    cluster.clock.now = Parties.OPENS;
+    Ticket old = ticket(2, 13);
+    cluster.clock.now = Parties.OPENS.plusSeconds(60);
+    List<Sent> inside = fillSeats();
+    Sent first = open(10, "/open", null, false);
+    open(11, "/open", null, false).hold.leave();
+    List<Sent> line =
+        List.of(first, open(12, "/open", weekOld, false), open(13, "/open", old, false));
+    inside.subList(0, SEATS - (int) gauge("door.seats") + 1).forEach(sent -> sent.hold.leave());
+    for (int seated = 1; seated <= line.size(); seated++) {
+      int count = seated;
+      Eventually.sees("the next order", this::ordered, members -> members.size() == count);
+      line.get(seated - 1).hold.leave();
+    }
+    assertEquals(List.of(10, 12, 13), ordered());
+  }
+
+  /** B2201. */
+  @Test
+  void theWaitAtHomeCountsForTheOperatorAndForTheOfficersClose() {
+    cluster.server(1).callsAfter(90_000);
+    cluster.pass(TICK);
+    assertEquals(90_000, cluster.line(1).quotedWaitMs());
+    assertEquals(90, gauge("line.longest.wait.seconds"));
+    Response status = cluster.handle(1, Request.get(UnfinishedStatus.PATH)).join();
+    assertEquals(90_000, Json.read(status.body(), UnfinishedStatus.class).longestWaitMs());
+  }
+
+  @Test
   void aPostTakesASeatOnceItIsASecondOldAndItsAckSaysIfNoReplicaAnswers() {
     cluster.runClock();
     byte[] ballot = ballot(3);
@@ -183,25 +218,6 @@ class SeatedDoorTest extends ClusterFixture {
   }
 
   @Test
-  void onlyHerOwnTicketFromBeforeTheDeadlineLetsHerStartInTheGracePeriod() {
-    cluster.runClock();
-    cluster.clock.now = Parties.OPENS.minusMillis(1);
-    assertEquals(OpenHeaders.TOO_EARLY, open(3, null).status());
-    cluster.clock.now = Parties.CLOSES.minusMillis(1);
-    Ticket inTime = ticket(2, 3);
-    cluster.clock.now = Parties.CLOSES;
-    Ticket backdated = new Ticket(2, inTime.time(), ticket(2, 6).signature());
-    for (Sent late :
-        List.of(open(4, inTime), open(5, ticket(2, 5)), open(6, backdated), open(7, null))) {
-      assertEquals(410, late.status());
-    }
-    assertEquals(200, open(3, inTime).status());
-    cluster.clock.now = Parties.CLOSES.plus(Parties.GRACE);
-    assertEquals(410, open(3, inTime).status());
-    awaitTaken(0);
-  }
-
-  @Test
   void aServerThatKeptAnyoneWaitingAtTheDeadlineRefusesNobodyAsLate() {
     cluster.clock.now = Parties.CLOSES.minusMillis(1);
     fillSeats();
@@ -213,14 +229,6 @@ class SeatedDoorTest extends ClusterFixture {
     cluster.runClock();
     assertEquals(List.of(200, 200), List.of(waited.status(), seatedLate.status()));
     assertEquals(Parties.CLOSES.toEpochMilli() - 1, ticket(1, 5).time());
-  }
-
-  @Test
-  void aServerThatStoodStillAtTheDeadlineLetsInThoseWithNoTicket() {
-    cluster.clock.now = Parties.CLOSES.plusSeconds(1);
-    cluster.pass(Duration.ofSeconds(5));
-    cluster.runClock();
-    assertEquals(200, open(7, null).status());
   }
 
   @Test
@@ -249,7 +257,9 @@ class SeatedDoorTest extends ClusterFixture {
     cluster.board.close();
     cluster.doChores();
     cluster.runClock();
-    for (Sent sent : List.of(inside.getFirst(), inside.getLast(), inLine)) {
+    inLine.reply.join();
+    Sent hello = new Sent(new Heartbeats(), cluster.handle(1, Request.get("/hello/5")), List.of());
+    for (Sent sent : List.of(inside.getFirst(), inside.getLast(), inLine, open(5, null), hello)) {
       Response reply = sent.reply.join();
       assertEquals(410, reply.status());
       assertEquals(1, Proven.decode(reply.body()).verify(parties.manifest.policy()).index());

@@ -1,13 +1,12 @@
-package org.quorate.authority.line.escrow;
+package org.quorate.authority.line;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.quorate.authority.line.DeliveryRule;
-import org.quorate.authority.line.Detector;
-import org.quorate.authority.line.Order;
 
 /**
- * A missing note becomes an escrow slot, if t authorities lack it. So once an order has enough
+ * When a sealer stops waiting for an order's notes.
+ *
+ * <p>A missing note becomes an escrow slot, if t authorities lack it. So once an order has enough
  * notes, it waits for each of the others only until that authority is a linger behind. Notes name
  * whom their authors would not wait for, so as a rule they bring her that word.
  *
@@ -18,32 +17,36 @@ import org.quorate.authority.line.Order;
  *
  * @param needed how many authorities' masks a ballot takes
  */
-public record LingerRule(int threshold, int needed) implements DeliveryRule {
+public record LingerRule(int threshold, int needed) {
   /**
    * The linger, in ms. One who is reviewing gets no more, since she may press Cast at any moment.
    */
   public static final int SHORT = 250;
 
-  /** The linger at a server that has lately had a line, and so has no CPU to spare for escrow. */
+  /**
+   * The linger at a server that has lately had a line, and so has no CPU to spare for escrow. An
+   * authority that is further behind is silent, and gets only probes.
+   */
   public static final int LONG = 1_000;
 
   /** How much longer the others may take to find an authority late too, and to say so. */
   public static final int AGREEMENT = 250;
 
-  /** A line of this much work keeps the cores busy, and is hidden by most members' review. */
-  private static final int BACKLOG = 4_000;
+  /** What is to become of an order just now. */
+  sealed interface Decision {
+    Decision WAIT = new Wait();
 
-  /** No order waits for an authority past the long linger, so it is sent none past it either. */
-  private static final Limits LIMITS =
-      new Limits(SHORT, LONG, Detector.MOST_SPREAD + 500, 128, BACKLOG);
+    record Wait() implements Decision {}
 
-  @Override
-  public Limits limits() {
-    return LIMITS;
+    /** Its notes are dropped, and all are ordered anew. */
+    record Repeat() implements Decision {}
+
+    /** The notes of those in {@code leftOut} are kept back, if they have come. */
+    record Deliver(List<Integer> leftOut) implements Decision {}
   }
 
-  @Override
-  public Decision decide(Order<?> order, Detector<?> detector, long now) {
+  /** A session's order is put to it only once it has enough answers for a ballot. */
+  Decision decide(Order<?> order, Detector<?> detector, long now) {
     int good = 0;
     int notes = 0;
     int owed = 0;

@@ -13,12 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.voters.Cluster.Call;
-import org.quorate.base.NewDoor;
 import org.quorate.net.Response;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.lights.LightFile;
@@ -33,8 +31,8 @@ import org.quorate.voter.visit.Observer;
 import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.Verdict;
 
-/** The new member's driver, with real arithmetic, against real servers behind the new door. */
-class NewDoorMemberTest extends ClientFixture {
+/** A member's driver, with real arithmetic, against real servers, at a peak. */
+class MemberTest extends ClientFixture {
   private static final Duration SHORT = Duration.ZERO;
 
   /** Busy servers with no line, whose deadline is far off by any clock. */
@@ -68,22 +66,6 @@ class NewDoorMemberTest extends ClientFixture {
     @Override
     public void foundNoBallot() {
       checked.complete(true);
-    }
-  }
-
-  @Override
-  @BeforeEach
-  void startCluster() {
-    try (var _ = NewDoor.turnedOn()) {
-      super.startCluster();
-    }
-  }
-
-  @Override
-  @BeforeEach
-  void startClient() {
-    try (var _ = NewDoor.turnedOn()) {
-      super.startClient();
     }
   }
 
