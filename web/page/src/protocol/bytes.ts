@@ -73,6 +73,8 @@ export const Tag = {
   opened: 0x26,
   greeting: 0x29,
   notCast: 0x2a,
+  light: 0x2b,
+  lights: 0x2c,
   testReply: 0x2f,
 } as const;
 

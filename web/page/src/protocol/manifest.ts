@@ -52,6 +52,8 @@ export function readManifest(entry: Bytes, idHex: string) {
       signed: { draft, signatures },
       /** How many slots may be other than fresh. */
       maxAbsent: format.maxAbsent(authorities.length, threshold),
+      /** The most that the definition lists for one authority. Notices do not change it. */
+      mostServers: Math.max(...authorities.map(({ servers }) => servers.length)),
       origin: `quorate/${idHex}`,
       faults,
       quorum: Math.floor((replicas.length + faults) / 2) + 1,

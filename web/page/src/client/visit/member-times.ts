@@ -1,0 +1,21 @@
+// Every time that a member's rules use, in milliseconds. Java's MemberTimes explains each, and
+// test/visits.test.ts holds them equal.
+export const LEAST_ROUND_TRIP = 60;
+export const LONGEST_ROUND_TRIP = 1000;
+export const ACK = 100;
+export const LOOK_UP = 500;
+export const STEP = 1200;
+export const RECEIPT = 600;
+export const LIGHTS_LAG = 2000;
+export const CROWD = 250;
+export const UNHEARD_LIFE = 32_000;
+export const HEARD_LIFE = 60_000;
+export const FIRST_GAP = 2000;
+export const LONGEST_GAP = 12_000;
+export const SEARCH_GAP = 1000;
+export const WATCH_GAP = 1000;
+export const READING_GAP = 30_000;
+export const LIGHTS_WAIT = 500;
+export const LAST_MINUTE = 60_000;
+export const TICKET_MARGIN = 10_000;
+export const CHECKED_RESPOND = 8000;

@@ -1,0 +1,59 @@
+import { at } from "../bytes.ts";
+import { type Light, waitOf } from "./light.ts";
+
+/** A wait is far longer than another when it is over twice that, and this many milliseconds more. */
+export const SLACK = 1000;
+
+type Figure = (light: Light) => number;
+
+/** The t-th greatest figure. */
+export const proven = (lights: readonly Light[], threshold: number, figure: Figure) =>
+  at(
+    lights.map(figure).sort((a, b) => b - a),
+    threshold - 1,
+  );
+
+/** One light of each of at least t authorities, and what follows from them together. */
+export class ChosenLights {
+  readonly provenWait: number;
+  private readonly out: number[];
+  /** The wait against which others are far longer. Some authority that is not out has no more. */
+  private readonly fairWait: number;
+
+  constructor(
+    readonly lights: readonly Light[],
+    private readonly threshold: number,
+  ) {
+    this.provenWait = this.proven(waitOf);
+    const named = lights
+      .flatMap(({ silent }) => silent)
+      .filter((j) => this.isAgreed(({ silent }) => silent.includes(j)));
+    const waits = lights.filter(({ authority }) => !named.includes(authority)).map(waitOf);
+    // If all who have a light are named, the names tell her nothing.
+    const allNamed = waits.length === 0;
+    this.out = allNamed ? [] : named;
+    this.fairWait = allNamed ? this.provenWait : Math.max(Math.min(...waits), this.provenWait);
+  }
+
+  of(authority: number): Light | undefined {
+    return this.lights.find((light) => light.authority === authority);
+  }
+
+  isOut(authority: number): boolean {
+    return this.out.includes(authority);
+  }
+
+  isUsable(authority: number): boolean {
+    const light = this.of(authority);
+    return !this.isOut(authority) && (!light || waitOf(light) <= 2 * this.fairWait + SLACK);
+  }
+
+  /** Whether it holds for t of them. */
+  isAgreed(holds: (light: Light) => boolean): boolean {
+    return this.lights.filter(holds).length >= this.threshold;
+  }
+
+  proven(figure: Figure): number {
+    return proven(this.lights, this.threshold, figure);
+  }
+}
