@@ -35,6 +35,8 @@ function tour(screen: Screen, frame: Frame): void {
   const begin = () => {
     const form = new BallotForm(site, at(bands, band.selectedIndex), show, {
       member: 0,
+      castLabel: () => t("review.cast"),
+      nearEnd() {},
       review() {},
       check: (_, showMark) => showMark(new Uint8Array(32)),
       test: (showDisclosure) => showDisclosure(new Uint8Array(33)),

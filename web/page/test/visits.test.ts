@@ -133,7 +133,9 @@ function replay(trace: string): void {
   let task: Task;
   const seal = () => task as SealTask;
   const begin = (posting?: Posting) => {
-    task = posting ? new PostTask(outside, kept, lights, posting) : new SealTask(outside, kept, lights);
+    task = posting
+      ? new PostTask(outside, kept, lights, posting)
+      : new SealTask(outside, kept, lights);
     task.wake();
   };
   const events: Record<string, (first: string, rest: string[], request: Try) => void> = {

@@ -13,8 +13,8 @@ import {
   signedText,
 } from "../tlog/receipt.ts";
 import { Mailbox } from "./mailbox.ts";
-import { shuffled } from "./member/turns.ts";
 import type { Network, Reply } from "./network.ts";
+import { shuffled } from "./random.ts";
 import { NEXT_REPLICA, REQUEST } from "./timing.ts";
 import { firstInWaves } from "./waves.ts";
 

@@ -1,46 +1,38 @@
 // All that the pages ask of the protocol. It runs in a worker, so it takes and gives plain data.
 import { at, type Bytes, equal, unlessInvalid, utf8 } from "../protocol/bytes.ts";
-import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { readCode } from "../protocol/code.ts";
 import { memberKey } from "../protocol/credential.ts";
 import { checkEscrowKeys } from "../protocol/escrow/keys.ts";
 import { EscrowSession } from "../protocol/escrow/session.ts";
 import { checkSignature } from "../protocol/group.ts";
 import { isTicketFor, type Ticket } from "../protocol/line.ts";
-import { authorityOf, type Manifest } from "../protocol/manifest.ts";
+import type { Manifest } from "../protocol/manifest.ts";
 import { repeatsMasks } from "../protocol/old-ballot.ts";
 import { leafHash } from "../tlog/merkle.ts";
 import { checkLeaf, readReceipt } from "../tlog/receipt.ts";
 import { Board, type Verdict } from "./board.ts";
-import { disclosedAnswers, type LoggedMark, loggedMark, MarkedSessions } from "./device-check.ts";
-import {
-  addressOf,
-  type End,
-  ErrandRunner,
-  type Hooks,
-  helloPath,
-  type Made,
-} from "./errand-runner.ts";
-import { type Peer, server } from "./member/ask.ts";
-import { CheckingMaker } from "./member/checking-maker.ts";
-import { type Errand, patienceOn } from "./member/errand.ts";
-import { escrowRule } from "./member/escrow/rule.ts";
-import { Posting } from "./member/posting.ts";
-import { type Kept, Standing } from "./member/standing.ts";
-import { random, shuffled } from "./member/turns.ts";
-import { type Answer, type Carriers, FAILED, type World } from "./member/world.ts";
+import { disclosedAnswers, type LoggedMark, loggedMark } from "./device-check.ts";
+import { Entrances } from "./entrances.ts";
+import { type Hours, HoursWatch } from "./hours-watch.ts";
+import { MemberPage } from "./member-page.ts";
+import { MemberRequests } from "./member-requests.ts";
 import type { Network } from "./network.ts";
 import { fetchNodes, type Nodes } from "./nodes.ts";
 import { fetchPaper, type PaperNews } from "./paper.ts";
+import { random, shuffled } from "./random.ts";
 import { checkReceipt, type Finding } from "./receipt-check.ts";
 import { PublicRecord } from "./record.ts";
 import { ReplyJudge } from "./reply-judge.ts";
 import { type Ending, fetchEnding, fetchMirroredEnding, type Result } from "./result.ts";
+import { type Observer, Sealing, type Visit } from "./sealing.ts";
 import { SessionSteps } from "./session-steps.ts";
 import { SpareSession } from "./spare-session.ts";
-import { REQUEST, sleep } from "./timing.ts";
-import { type Observer, Visit } from "./visit.ts";
-import { type Sources, VotedCheck } from "./voted-check.ts";
+import { type ClientParts, type End, type Hooks, type Made, TaskRunner } from "./task-runner.ts";
+import { GIVE_UP, now, REQUEST, sleep } from "./timing.ts";
+import type { KeptState } from "./visit/kept.ts";
+import { LONGEST_ROUND_TRIP, LOOK_UP } from "./visit/member-times.ts";
+import { type Posting, PostTask } from "./visit/post-task.ts";
+import type { Surroundings } from "./visit/surroundings.ts";
 import { firstInWaves, waveOf } from "./waves.ts";
 
 /** For this many milliseconds, the board's word that she has not voted lets a ballot go out. */
@@ -50,30 +42,20 @@ const verdictOf = (end: End) => (end.kind === "made" || end.kind === "not-voted"
 
 export class Client {
   private readonly board: Board;
+  private readonly parts: ClientParts;
+  private readonly hoursWatch: HoursWatch;
+  /** Of the member at the screen, or of the first to come. */
+  private page: MemberPage;
   private visit: Visit | undefined;
-  private making: ErrandRunner<CheckingMaker> | undefined;
-  private votedCheck: VotedCheck | undefined;
-  /** Every errand that is under way, for any member. */
-  private readonly runners = new Set<ErrandRunner<Errand>>();
-  private marked: MarkedSessions | undefined;
+  private sealing: Sealing | undefined;
   private made: Made | undefined;
   private sawNotices = false;
-  /** The server that was last asked for the hours, to which the page may still be connected. */
-  private connected: Peer | undefined;
-  /** Her sealer, once it has failed to tell them. */
-  private silent: Peer | undefined;
-  /** The authority that was last asked for a second word on them. */
-  private another: number | undefined;
 
   /**
    * Throws Invalid unless every authority has signed the manifest. `roundTrip` is what the page knows
    * of her link, in milliseconds.
    */
-  constructor(
-    manifest: Manifest,
-    network: Network,
-    private readonly roundTrip: number,
-  ) {
+  constructor(manifest: Manifest, network: Network, roundTrip: number) {
     const { draft, signatures } = manifest.signed;
     for (const [i, { signingKey }] of manifest.authorities.entries()) {
       checkSignature(signingKey, "manifest", draft, at(signatures, i));
@@ -86,78 +68,38 @@ export class Client {
       this.sawNotices ||= Boolean(reply.notices);
       return reply;
     });
-  }
-
-  private get maker(): CheckingMaker | undefined {
-    return this.making?.errand;
-  }
-
-  /**
-   * This member is at the screen, and whatever the last one had begun is dropped. `kept` is her
-   * standing from before a reload.
-   */
-  attend(member: number, kept: Kept | undefined, observer: Observer): void {
-    this.making?.stop();
-    this.making = undefined;
-    this.votedCheck?.stop();
-    this.marked = undefined;
-    this.visit?.leave();
-    this.visit = new Visit(this.board, member, kept, observer);
+    const entrances = new Entrances(this.board.network);
+    this.parts = { board: this.board, entrances, roundTrip, running: new Set() };
+    this.hoursWatch = new HoursWatch(this.parts);
+    this.page = new MemberPage(manifest);
   }
 
   /**
-   * Whether one server, her own if she has one, knows of a later deadline or of the close. Undefined
-   * if it is silent. Only her sealer hears her index.
+   * This member is at the screen, and whatever the last one had begun is dropped. `stored` is what
+   * she has kept from before a reload.
    */
-  async hoursMayHaveChanged(deadline: number): Promise<boolean | undefined> {
-    const { board, visit } = this;
-    const { manifest } = board;
-    // The server that holds her would tell her of the close.
-    if (visit?.isInLine) return false;
-    const hers = this.maker?.sealer;
-    const other = this.serverOf(1 + random(manifest.authorities.length));
-    const peer = hers && hers === this.silent ? (this.connected ?? other) : (hers ?? other);
-    this.connected = peer;
-    const { answer, reply } = await this.hello(peer, peer === hers ? (visit?.member ?? 0) : 0);
-    // With no sealer, each hello goes to another server, and costs a new connection.
-    visit?.saidHello(hers ? answer : FAILED, reply);
-    if (hers && answer.kind === "greeted") visit?.greeted(answer.ticket.time);
-    const changed = this.isNews(answer, deadline);
-    if (changed === undefined) {
-      this.connected = undefined;
-      if (peer === hers) this.silent = hers;
-    }
-    return changed;
-  }
-
-  /** The same question for each other authority in turn, without her index. Hers may be cut off from the board, or lie. */
-  async anotherKnowsMore(deadline: number): Promise<boolean> {
-    const { length } = this.board.manifest.authorities;
-    if (this.visit?.isInLine) return false;
-    const next = (number: number) => 1 + (number % length);
-    this.another = next(this.another ?? random(length));
-    if (this.another === this.connected?.number) this.another = next(this.another);
-    return (
-      this.isNews((await this.hello(this.serverOf(this.another), 0)).answer, deadline) ?? false
-    );
-  }
-
-  private serverOf(authority: number): Peer {
-    return server(authority, random(authorityOf(this.board.manifest, authority).servers.length));
-  }
-
-  private async hello(peer: Peer, member: number, lookUp = false) {
+  attend(member: number, stored: KeptState | undefined, observer: Observer): void {
     const { board } = this;
-    const address = addressOf(board.manifest, peer);
-    const path = helloPath(member, lookUp);
-    const reply = await board.network({ address, path, timeout: REQUEST });
-    return { reply, answer: new ReplyJudge(board, member).judge("hello", reply) };
+    this.sealing?.stop();
+    this.sealing = undefined;
+    if (stored || this.visit) this.page = new MemberPage(board.manifest, stored);
+    const { page } = this;
+    page.kept.notAfter(now());
+    let [kept, closes] = ["", board.manifest.closes];
+    const report = () => {
+      if (board.closes > closes) observer.deadlineMoved(board.closes);
+      const latest = JSON.stringify(page.kept.state);
+      if (latest !== kept) observer.keep(JSON.parse(latest));
+      [kept, closes] = [latest, board.closes];
+    };
+    this.visit = { member, page, observer, report };
   }
 
-  private isNews({ kind }: Answer, deadline: number): boolean | undefined {
-    if (kind === "greeted") return this.board.closes > deadline;
-    // Without a look-up, a server tells of her ballot or her code only after the close.
-    return kind === "settled" || kind === "refused" ? true : undefined;
+  /** Undefined if nobody answers. With `another` it does not ask the server that it asked before. */
+  hours(another = false): Promise<Hours | undefined> {
+    const { hoursWatch, sealing } = this;
+    if (sealing?.server) [hoursWatch.connected, sealing.server] = [sealing.server, undefined];
+    return hoursWatch.ask(this.page, another);
   }
 
   /**
@@ -165,113 +107,62 @@ export class Client {
    * `ticket` is from an earlier visit. In an election of version 1 or 2 only the proof can come.
    */
   async make(code: string, ticket?: Ticket): Promise<Bytes | Verdict> {
-    const { board, visit, connected } = this;
-    const read = readCode(board.manifest, code);
+    const { board, visit } = this;
+    const { manifest } = board;
+    const read = readCode(manifest, code);
     if ("slip" in read || read.member !== visit?.member) throw new Error("the code is not hers");
-    if (ticket && unlessInvalid(() => isTicketFor(board.manifest, read.member, ticket))) {
-      visit.standing.offer(ticket);
+    if (ticket && unlessInvalid(() => isTicketFor(manifest, read.member, ticket))) {
+      visit.page.kept.offer(ticket);
     }
-    const check = this.checkVoted(visit);
-    if (!board.manifest.format.isCurrent) {
-      check.askReplicas();
-      return check.verdict;
+    const judge = new ReplyJudge(board, read.member);
+    if (!manifest.format.isCurrent) {
+      const verdict = verdictOf(await this.askReplicas(judge).result);
+      if (verdict === undefined) visit.observer.checked?.("yes");
+      return verdict ?? new Promise<never>(() => {});
     }
     const spare = new SpareSession(
-      () =>
-        new SessionSteps(
-          board.manifest,
-          new EscrowSession(board.manifest, memberKey(board.manifest, read)),
-        ),
+      () => new SessionSteps(manifest, new EscrowSession(manifest, memberKey(manifest, read))),
     );
-    const hooks: Hooks = {
-      delayed: (cause, quote) => visit.delayed(cause, quote),
-      answered: (ask, answer, reply) => {
-        visit.answered(ask, answer, reply);
-        if (answer.kind !== "greeted") return;
-        if (reply.foundNoBallot || visit.isEarly) check.hear({ kind: "not-voted" });
-        else check.missed();
-        if (!visit.hasReviewed) spare.warmUp();
-      },
-      newSession: () => spare.take(),
-    };
-    const runner = new ErrandRunner(
-      new ReplyJudge(board, read.member),
-      this.roundTrip,
-      hooks,
-      this.runners,
-      (world) =>
-        new CheckingMaker(
-          world,
-          visit.standing,
-          read.member,
-          escrowRule(world, read.member),
-          connected?.number,
-        ),
-    );
-    this.making = runner;
-    visit.arrive();
-    const end = await Promise.race([runner.result, check.verdict]).finally(() => {
-      runner.stop();
-      check.stop();
-      visit.leave();
-    });
-    this.making = undefined;
-    if (end.kind === "made") {
-      this.made = end;
-      return end.ballot;
-    }
-    // One node can prove the close, but not that she has no ballot.
-    return end.kind === "closed" || end.kind === "not-voted" ? { kind: "ended" } : end;
+    const requests = new MemberRequests(judge, () => spare.take());
+    this.sealing = new Sealing(this.parts, visit, requests, () => this.askReplicas(judge));
+    void spare.warmUp();
+    const end = await this.sealing.result;
+    if (end.kind !== "made") return end;
+    this.made = end;
+    return end.ballot;
   }
 
-  private checkVoted(visit: Visit): VotedCheck {
-    const sources: Sources = {
-      isCrowded: () => visit.isCrowded,
-      askSealer: async () => {
-        const sealer = this.maker?.sealer;
-        if (sealer === undefined) return undefined;
-        const { answer, reply } = await this.hello(sealer, visit.member, true);
-        if (answer.kind === "settled") return answer.verdict;
-        return answer.kind === "greeted" && reply.foundNoBallot ? { kind: "not-voted" } : undefined;
-      },
-      askReplicas: () => this.askBoard(new ReplyJudge(this.board, visit.member), "look-up"),
-    };
-    this.votedCheck = new VotedCheck(sources, (isChecked) => visit.checked(isChecked));
-    return this.votedCheck;
-  }
-
-  /** She wants to know whether she has voted, whatever the crowd. */
-  askReplicas(): void {
-    this.votedCheck?.askReplicas();
+  /** She wants to know now whether she has voted, whatever the crowd. */
+  checkNow(): void {
+    this.sealing?.lookUp();
   }
 
   /** She has returned to the page, or with `isReconnected` her connection has. No try waits for its gap. */
   tryNow(isReconnected: boolean): void {
-    for (const runner of this.runners) runner.tryNow(isReconnected);
-    this.votedCheck?.tryNow();
+    for (const runner of this.parts.running) runner.tryNow(isReconnected);
+  }
+
+  /** So few questions are left that it is time to connect. */
+  nearEnd(): void {
+    this.sealing?.nearEnd();
   }
 
   /** She is shown these answers, and may still change them. There is a bit for each. */
   review(answers: boolean[]): void {
-    if (this.visit) this.visit.hasReviewed = true;
-    this.maker?.review(answers);
+    this.sealing?.review(answers);
   }
 
   cast(answers: boolean[]): void {
-    if (this.visit) this.visit.hasReviewed = true;
-    // Her post finds an earlier ballot too.
-    this.votedCheck?.stop();
-    this.maker?.cast(answers);
+    this.sealing?.cast(answers);
   }
 
   /** From now until her next review, each session stops at its mark, until she tests or casts it. */
   checkDevice(answers: boolean[], show: (mark: Bytes) => void): void {
-    this.marked = new MarkedSessions(this.board);
-    if (this.making) this.marked.begin(this.making, answers, show);
+    this.sealing?.check(answers, show);
   }
 
   async testMark(): Promise<Bytes | undefined> {
-    return this.marked?.test();
+    return this.sealing?.marks.test();
   }
 
   disclosedAnswers(member: number, mark: Bytes, disclosure: Bytes): boolean[] | undefined {
@@ -287,31 +178,39 @@ export class Client {
     const { made, board } = this;
     const judge = new ReplyJudge(board, member, ballot);
     const visit = this.visit?.member === member ? this.visit : undefined;
+    const held = () => visit?.observer.held?.(runner.task.holders > 0);
     const hooks: Hooks = {
-      delayed: (cause, quote) => visit?.delayed(cause, quote),
+      acked: held,
+      ended: held,
+      changed: visit?.report,
       beforePost: repeatsMasks(board.manifest, ballot) ? this.freshLookUp(judge) : undefined,
     };
-    const carriers = made && equal(made.ballot, ballot) ? made.carriers : undefined;
-    const end = await this.askBoard(judge, "post", visit?.standing, hooks, carriers).result;
-    const verdict = verdictOf(end);
+    const sealer = made && equal(made.ballot, ballot) ? made.sealer : undefined;
+    const runner = this.askBoard(judge, { ballotBytes: ballot.length, sealer }, visit?.page, hooks);
+    const verdict = verdictOf(await runner.result);
     if (verdict === undefined) throw new Error("a post ended without a verdict");
     return verdict;
   }
 
   /** Undefined if she has not voted, or if the board does not say soon. */
   async lookUp(member: number): Promise<Verdict | undefined> {
-    if (this.making === undefined) void this.reachAnAuthority();
-    const runner = this.askBoard(new ReplyJudge(this.board, member), "look-up");
-    const turns = this.board.manifest.replicas.length * patienceOn(this.roundTrip);
+    if (this.sealing === undefined) void this.reachAnAuthority();
+    const runner = this.askReplicas(new ReplyJudge(this.board, member));
+    const turns = this.board.manifest.replicas.length * this.patience;
     const end = await Promise.race([runner.result, sleep(GIVE_UP + turns)]);
     runner.stop();
     return end ? verdictOf(end) : undefined;
   }
 
+  /** The milliseconds that she allows for a first answer on a new connection. */
+  private get patience(): number {
+    return 3 * Math.min(this.parts.roundTrip, LONGEST_ROUND_TRIP) + LOOK_UP;
+  }
+
   /** Any answer of theirs brings the notices, which a reload has forgotten. */
   private async reachAnAuthority(): Promise<void> {
     const { manifest, network } = this.board;
-    const patience = patienceOn(this.roundTrip);
+    const { patience } = this;
     const servers = shuffled(manifest.authorities.flatMap(({ servers }) => servers));
     const reached = firstInWaves(servers, patience, async (address) => {
       const { status } = await network({ address, path: "/health", timeout: REQUEST });
@@ -337,7 +236,7 @@ export class Client {
       // The wall clock, since the other stands still while a laptop sleeps.
       if (Date.now() <= goodUntil) return found;
       goodUntil = Number.POSITIVE_INFINITY;
-      found = this.askBoard(judge, "look-up").result.then((end) => {
+      found = this.askReplicas(judge).result.then((end) => {
         goodUntil = Date.now() + LOOK_UP_LIFE;
         return verdictOf(end);
       });
@@ -345,15 +244,20 @@ export class Client {
     };
   }
 
+  /** Asks whether she has voted. */
+  private askReplicas(judge: ReplyJudge): TaskRunner<PostTask> {
+    return this.askBoard(judge, { replica: 1 + random(this.board.manifest.replicas.length) });
+  }
+
   private askBoard(
     judge: ReplyJudge,
-    kind: "post" | "look-up",
-    standing = new Standing(),
+    posting: Posting,
+    page = new MemberPage(this.board.manifest),
     hooks: Hooks = {},
-    first: Carriers | number = 1 + random(this.board.manifest.replicas.length),
-  ) {
-    const errand = (world: World) => new Posting(world, standing, judge.member, kind, first);
-    return new ErrandRunner(judge, this.roundTrip, hooks, this.runners, errand);
+  ): TaskRunner<PostTask> {
+    const newTask = (outside: Surroundings) =>
+      new PostTask(outside, page.kept, page.lights, posting);
+    return new TaskRunner(this.parts, page, new MemberRequests(judge), hooks, newTask);
   }
 
   checkReceipt(proof: string): Promise<Finding> {

@@ -1,34 +1,33 @@
 // Both devices' parts in "Check this device".
 import { type Bytes, equal, unlessInvalid } from "../protocol/bytes.ts";
-import { GIVE_UP } from "../protocol/casting-limits.ts";
 import { markOfBallot, openMark } from "../protocol/escrow/mark.ts";
 import type { EscrowSession } from "../protocol/escrow/session.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { shapeOf } from "../protocol/shape.ts";
-import type { Board, Verdict } from "./board.ts";
-import { addressOf, type ErrandRunner } from "./errand-runner.ts";
-import type { CheckingMaker } from "./member/checking-maker.ts";
+import type { Verdict } from "./board.ts";
+import type { TaskRunner } from "./task-runner.ts";
+import { GIVE_UP } from "./timing.ts";
+import type { Task } from "./visit/task.ts";
+import type { Peer } from "./visit/try.ts";
 
 /** On the device that is being checked. */
 export class MarkedSessions {
-  private latest: { address: string; test(): ReturnType<EscrowSession["test"]> } | undefined;
+  private latest: { sealer: Peer; test(): ReturnType<EscrowSession["test"]> } | undefined;
+  private show = (_: Bytes) => {};
 
-  constructor(private readonly board: Board) {}
+  constructor(private readonly runner: TaskRunner<Task>) {}
 
-  begin(
-    runner: ErrandRunner<CheckingMaker>,
-    answers: boolean[],
-    show: (mark: Bytes) => void,
-  ): void {
+  begin(show: (mark: Bytes) => void): void {
     this.latest = undefined;
-    runner.errand.check(answers, (sealer, number) => {
-      const session = runner.sessions.get(number)?.session;
-      if (session === undefined) throw new Error("the marked session is gone");
-      let made: ReturnType<EscrowSession["test"]> | undefined;
-      const test = () => (made ??= session.test());
-      this.latest = { address: addressOf(this.board.manifest, sealer), test };
-      show(session.mark());
-    });
+    this.show = show;
+  }
+
+  marked(sealer: Peer, number: number): void {
+    const session = this.runner.requests.sessions.get(number)?.session;
+    if (session === undefined) throw new Error("the marked session is gone");
+    let made: ReturnType<EscrowSession["test"]> | undefined;
+    this.latest = { sealer, test: () => (made ??= session.test()) };
+    this.show(session.mark());
   }
 
   /** What opens the latest mark. Undefined if the sealer does not give its part. She may ask again. */
@@ -36,13 +35,8 @@ export class MarkedSessions {
     const { latest } = this;
     if (latest === undefined) return undefined;
     const { body, disclose } = latest.test();
-    const reply = await this.board.network({
-      address: latest.address,
-      path: "/test",
-      body,
-      timeout: GIVE_UP,
-      onBeat() {},
-    });
+    const call = { path: "/test", body, timeout: GIVE_UP };
+    const reply = await this.runner.call(latest.sealer, "connected", call);
     return reply.status === 200 ? unlessInvalid(() => disclose(reply.body)) : undefined;
   }
 }

@@ -10,11 +10,9 @@ export interface Reply {
   readonly isText?: boolean;
   /** Names the set of notices that the node has, if it has any. */
   readonly notices?: string | null;
-  /** The node asks not to be asked again soon. */
-  readonly isBusy?: boolean;
-  /** The milliseconds that the node asks her to leave between hellos, or 0. */
-  readonly hoursGap?: number;
-  /** With a greeting: the server has asked a replica, which has no ballot of hers. */
+  /** With the answer to an open: her ticket, in base64. */
+  readonly ticket?: string | null;
+  /** With a greeting or masks: the server has asked a replica, which has no ballot of hers. */
   readonly foundNoBallot?: boolean;
   /** The id of the election that the node serves. */
   readonly election?: string | null;
@@ -25,6 +23,8 @@ export interface Reply {
 export interface Call {
   /** The node's host:port, from the manifest, or MIRROR. */
   readonly address: string;
+  /** Calls a server by its name for members who have pressed Cast. */
+  readonly byCastName?: boolean;
   readonly path: string;
   /** Makes it a POST. */
   readonly body?: Bytes;
@@ -48,9 +48,21 @@ export const MIRROR = "record";
 
 export const NO_REPLY: Reply = { status: 0, body: new Uint8Array() };
 
+export const replyOf = ({ headers, ...answer }: Awaited<ReturnType<typeof readAnswer>>): Reply => ({
+  ...answer,
+  isText: headers.get("content-type")?.startsWith("text/plain"),
+  ticket: headers.get("ticket"),
+  foundNoBallot: headers.get("look-up") === "no-ballot",
+  faults: headers.get("quorate-faults")?.split(","),
+  election: headers.get("quorate-election"),
+  notices: headers.get("notices"),
+});
+
 /** Reaches a node at `prefix + address`: directly when the prefix is "https://". */
 export function httpNetwork(prefix: string): Network {
-  return async ({ address, path, body, timeout, limit = MAX_REPLY_BYTES, signal, onBeat }) => {
+  return async (call) => {
+    const { address, path, body, timeout, limit = MAX_REPLY_BYTES, signal, onBeat } = call;
+    const host = address === MIRROR ? address : prefix + (call.byCastName ? "cast." : "") + address;
     const own = new AbortController();
     const abort = () => own.abort();
     let timer = setTimeout(abort, timeout);
@@ -62,7 +74,7 @@ export function httpNetwork(prefix: string): Network {
     try {
       if (signal?.aborted) return NO_REPLY;
       // With no content type, a POST needs no CORS preflight.
-      const response = await fetch((address === MIRROR ? "" : prefix) + address + path, {
+      const response = await fetch(host + path, {
         method: body === undefined ? "GET" : "POST",
         body: body?.slice() ?? null,
         cache: "no-store",
@@ -76,20 +88,7 @@ export function httpNetwork(prefix: string): Network {
         onBeat(beat);
       };
       const onPiece = address === MIRROR ? restart : undefined;
-      const { headers, ...answer } = await readAnswer(response, limit, hear, onPiece);
-      const isText = headers.get("content-type")?.startsWith("text/plain");
-      const isBusy = Number(headers.get("retry-after-ms")) > 0;
-      const faults = headers.get("quorate-faults")?.split(",");
-      return {
-        ...answer,
-        isText,
-        isBusy,
-        hoursGap: Number(headers.get("hours-gap-ms")) || 0,
-        foundNoBallot: headers.get("look-up") === "no-ballot",
-        faults,
-        election: headers.get("quorate-election"),
-        notices: headers.get("notices"),
-      };
+      return replyOf(await readAnswer(response, limit, hear, onPiece));
     } catch {
       abort();
       return NO_REPLY;

@@ -1,12 +1,23 @@
 // Follows the notices by which organisations add or remove processes, or change their addresses.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { at, type Bytes, check, concat, Reader, times, u16 } from "../protocol/bytes.ts";
-import { FIRST_CONNECTION_GAP, GIVE_UP } from "../protocol/casting-limits.ts";
+import {
+  at,
+  type Bytes,
+  check,
+  concat,
+  Reader,
+  times,
+  u16,
+  unlessInvalid,
+} from "../protocol/bytes.ts";
 import { checkSignature } from "../protocol/group.ts";
+import { readLightFile } from "../protocol/lights/light.ts";
 import type { Manifest } from "../protocol/manifest.ts";
-import { shuffled } from "./member/turns.ts";
 import { type Call, MIRROR, type Network, type Reply } from "./network.ts";
+import { shuffled } from "./random.ts";
+import { GIVE_UP } from "./timing.ts";
+import { FIRST_GAP } from "./visit/member-times.ts";
 import { firstInWaves } from "./waves.ts";
 
 const NOTICE = 0x40;
@@ -18,6 +29,11 @@ const ADDRESS = /^([A-Za-z0-9._-]{1,253}|\[[0-9A-Fa-f:.]{2,45}\]):[0-9]{1,5}$/;
 
 /** One server is asked no more often, whatever it claims to have, and holds up an answer no longer. */
 const ASK_EVERY = 2000;
+
+const SITES_NOTICES = "/../notices";
+
+/** The number by which its operator runs a server that a notice added. */
+export const serverNumber = (name: string) => Number(name.split("/")[1]) || undefined;
 
 /**
  * A network on which each process keeps one name for good: its address in the manifest, or a made-up
@@ -37,6 +53,7 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
   /** Requests since any node last answered. */
   let silent = 0;
   let heard = false;
+  let lightsTag = "";
   let fromSite: Promise<boolean> | undefined;
 
   async function send(call: Call): Promise<Reply> {
@@ -80,7 +97,8 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     // It need not begin with the changes of the last, so it starts again from the manifest.
     for (const name of [...defined, ...others]) places.delete(name);
     names.splice(0, names.length, ...defined);
-    for (const [i, { kind, addresses }] of changes.entries()) {
+    let processes = defined.length;
+    for (const { kind, addresses } of changes) {
       const first = at(addresses, 0);
       // Nothing is found for an address that only other replicas use.
       const name = [...names, ...others].find((name) => (places.get(name) ?? name) === first);
@@ -89,8 +107,9 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
       } else if (kind === REMOVE_SERVER) {
         if (name?.startsWith(`${party}/`)) names.splice(names.indexOf(name), 1);
       } else {
-        places.set(`${party}/${i}`, first);
-        names.push(`${party}/${i}`);
+        const made = `${party}/${++processes}`;
+        places.set(made, first);
+        names.push(made);
       }
     }
     applied.set(party, rank);
@@ -121,9 +140,17 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
     const servers = shuffled(manifest.authorities.flatMap(({ servers }) => servers));
     await firstInWaves(
       servers,
-      FIRST_CONNECTION_GAP,
+      FIRST_GAP,
       async (address) => (await ask(address, GIVE_UP)) || undefined,
     );
+  }
+
+  /** Lights name the site's notices. She reads new ones, or no member would use an added server. */
+  async function followLights({ body }: Reply): Promise<void> {
+    const tag = unlessInvalid(() => readLightFile(manifest, body).notices);
+    if (!tag || seen.has(tag) || tag === lightsTag) return;
+    lightsTag = tag;
+    await ask(MIRROR, ASK_EVERY, SITES_NOTICES);
   }
 
   // An answer that names new notices is held until they are in, so that its reader can use them.
@@ -139,7 +166,7 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
       heard ||= reply.status !== 0;
       // Where nobody answers, only the site can say that all have moved.
       if (silent > 0 && (silent % manifest.authorities.length === 0 || !(heard || fromSite))) {
-        fromSite = ask(MIRROR, GIVE_UP, "/../notices");
+        fromSite = ask(MIRROR, GIVE_UP, SITES_NOTICES);
       }
       // A post is its sender's to repeat.
       if (reply.status === 0 && call.body === undefined) {
@@ -148,6 +175,7 @@ export function followNotices(manifest: Manifest, listed: Network, beyond: Netwo
         if (places.get(call.address) !== place) reply = await send(call);
       }
     }
+    if (call.address === MIRROR && call.path.startsWith("/../lights")) await followLights(reply);
     const lately = performance.now() - (askedAt.get(call.address) ?? -ASK_EVERY) < ASK_EVERY;
     if (reply.notices && !seen.has(reply.notices) && !lately) await ask(call.address, ASK_EVERY);
     return reply;

@@ -5,8 +5,8 @@ import type { Manifest } from "../protocol/manifest.ts";
 import { certifiedHead, signedText, writeReceipt } from "../tlog/receipt.ts";
 import { type Files, TiledLog } from "../tlog/tiles.ts";
 import { Mailbox } from "./mailbox.ts";
-import { shuffled } from "./member/turns.ts";
 import { MIRROR, type Network } from "./network.ts";
+import { shuffled } from "./random.ts";
 import { NEXT_REPLICA, REQUEST } from "./timing.ts";
 import { firstInWaves } from "./waves.ts";
 

@@ -1,15 +1,16 @@
 import { bytesToHex } from "@noble/hashes/utils.js";
 import { type Bytes, check, equal, Invalid, Reader, Tag, times } from "../protocol/bytes.ts";
 import { readAmendment, voterOf } from "../protocol/entries.ts";
-import { COME_BACK, isTicketFor, readBeat, readGreeting } from "../protocol/line.ts";
+import { isTicketFor, readGreeting } from "../protocol/line.ts";
 import { leafHash } from "../tlog/merkle.ts";
 import { isStated } from "../tlog/receipt.ts";
 import type { Board, Logged, Verdict } from "./board.ts";
-import type { Question } from "./member/ask.ts";
-import { type Answer, FAILED } from "./member/world.ts";
 import type { Reply } from "./network.ts";
+import { type Answer, FAILED } from "./visit/answer.ts";
+import type { Question } from "./visit/try.ts";
 
 const NOT_CAST = 412;
+const TOO_EARLY = 425;
 
 const settled = (verdict: Verdict): Answer => ({ kind: "settled", verdict });
 
@@ -31,16 +32,17 @@ export class ReplyJudge {
     }
   }
 
-  private proven(asked: Question["kind"], { status, body, isText, isBusy }: Reply): Answer {
+  private proven(asked: Question["kind"], { status, body, isText }: Reply): Answer {
     const { board, ballot } = this;
+    if (asked === "open" && (status === TOO_EARLY || (status === 410 && isText))) {
+      return { kind: "out-of-hours", early: status === TOO_EARLY };
+    }
     switch (status) {
       case 200:
-        if (asked === "hello") return this.greeted(body, isBusy ?? false);
+        if (asked === "hello") return this.greeted(body);
         return this.logged(
           ballot && asked === "post" ? board.logged(ballot, body) : board.proven(body),
         );
-      case COME_BACK:
-        return { kind: "come-back", beat: readBeat(body) };
       case 409:
         return this.logged(board.proven(body));
       case 403:
@@ -65,11 +67,11 @@ export class ReplyJudge {
     }
   }
 
-  private greeted(body: Bytes, crowded: boolean): Answer {
-    const { ticket, silent, extension } = readGreeting(this.board.manifest, body);
+  private greeted(body: Bytes): Answer {
+    const { ticket, extension } = readGreeting(this.board.manifest, body);
     check(isTicketFor(this.board.manifest, this.member, ticket), "the ticket is not hers");
     if (extension.length > 0) this.board.takeExtension(extension);
-    return { kind: "greeted", ticket, silent, crowded };
+    return { kind: "greeted", ticket };
   }
 
   private logged(logged: Logged): Answer {

@@ -3,8 +3,8 @@ import type { EscrowSession } from "../protocol/escrow/session.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { type Delivery, readMasks, readNote, readOpened, UnwrapKey } from "../protocol/relay.ts";
 import { FalseMasks } from "../protocol/session.ts";
-import type { Question } from "./member/ask.ts";
-import { type Answer, FAILED, type Masks } from "./member/world.ts";
+import { type Answer, FAILED, type Masks } from "./visit/answer.ts";
+import type { Question } from "./visit/try.ts";
 
 /** A request that is ready to send. */
 export interface Exchange {
@@ -26,7 +26,6 @@ const pathOf = (step: string, ahead: boolean) => (ahead ? `/ahead${step}` : step
  */
 export class SessionSteps {
   private readonly key: UnwrapKey;
-  private opening: Exchange | undefined;
   private response: Bytes | undefined;
 
   constructor(
@@ -47,9 +46,7 @@ export class SessionSteps {
     const { session } = this;
     switch (step.kind) {
       case "open":
-        // A member who was told to come back sends the same open again.
-        this.opening ??= this.open(to, step);
-        return this.opening;
+        return this.open(to, step);
       case "fetch": {
         const key = new UnwrapKey(this.manifest);
         const read = (reply: Bytes) => {

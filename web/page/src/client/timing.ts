@@ -5,28 +5,13 @@ export const REQUEST = 5000;
 /** Silence after which she also asks another replica. */
 export const NEXT_REPLICA = 800;
 
+/** How long any one node may keep her, where she has no task to try others. */
+export const GIVE_UP = 8000;
+
 export const sleep = (ms: number) => new Promise<void>((wake) => setTimeout(wake, ms));
 
-/** A sleep that can be cut short. */
-export class Pause {
-  private readonly sleepers = new Set<() => void>();
-
-  wait(ms: number): Promise<void> {
-    return new Promise((resolve) => {
-      const wake = () => {
-        clearTimeout(timer);
-        this.sleepers.delete(wake);
-        resolve();
-      };
-      const timer = setTimeout(wake, ms);
-      this.sleepers.add(wake);
-    });
-  }
-
-  end(): void {
-    for (const wake of this.sleepers) wake();
-  }
-}
+/** Since 1970. Unlike the wall clock, this never jumps. */
+export const now = () => Math.floor(performance.timeOrigin + performance.now());
 
 /** A timer that fires this late has been held up by her own arithmetic. */
 const HELD_UP = 10;

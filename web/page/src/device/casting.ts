@@ -3,8 +3,8 @@
 import { bytesToHex, hexToBytes } from "@noble/hashes/utils.js";
 import { proxy } from "comlink";
 import type { Verdict } from "../client/board.ts";
+import type { Observer } from "../client/sealing.ts";
 import { sleep } from "../client/timing.ts";
-import type { Observer } from "../client/visit.ts";
 import { type Bytes, equal } from "../protocol/bytes.ts";
 import type { Outbox } from "./outbox.ts";
 import type { HeldReceipt } from "./saved-ballots.ts";
@@ -38,8 +38,6 @@ export interface CastingListener extends Omit<Observer, "keep"> {
 }
 
 export class Casting {
-  /** How often her sealer may be asked for the hours, once one has been tried. */
-  hoursGap: number | undefined;
   private left = false;
   /** The ballot that she cast in this tab. */
   private made: Bytes | undefined;
@@ -96,25 +94,23 @@ export class Casting {
   /** It comes before the outbox's first post, which keeps to the pace of her tries too. */
   private async attend(): Promise<void> {
     const { tab, member, listener } = this;
-    let kept: number | undefined;
+    let ticketTime: number | undefined;
     const isOver = () => this.left || this.outcome !== undefined;
     const observer: Observer = {
-      delayed: (delay, seconds) => void (isOver() || listener.delayed(delay, seconds)),
-      checked: (isChecked) => void (isOver() || listener.checked?.(isChecked)),
+      delayed: (delay, line) => void (isOver() || listener.delayed(delay, line)),
+      checked: (checked) => void (isOver() || listener.checked?.(checked)),
+      held: (isHeld) => void (isOver() || listener.held?.(isHeld)),
       deadlineMoved: (deadline) => listener.deadlineMoved(deadline),
-      hoursGap: (gap) => {
-        this.hoursGap = gap;
-      },
-      keep: (standing) => {
+      keep: (kept) => {
         if (isOver()) return;
-        if (tab.visit.member === member) tab.update({ standing });
-        if (standing.ticket === undefined || standing.ticket.time === kept) return;
-        kept = standing.ticket.time;
-        if (!this.ballot) void this.outbox.ballots.keepTicket(member, standing.ticket);
+        if (tab.visit.member === member) tab.update({ kept });
+        if (kept.ticket === undefined || kept.ticket.time === ticketTime) return;
+        ticketTime = kept.ticket.time;
+        if (!this.ballot) void this.outbox.ballots.keepTicket(member, kept.ticket);
       },
     };
-    const { standing } = tab.visit;
-    await (await this.client).attend(member, standing, proxy(observer));
+    const { kept } = tab.visit;
+    await (await this.client).attend(member, kept, proxy(observer));
   }
 
   /** Takes up a ballot of hers that another tab has made: the one given, or else any that is saved. */
@@ -129,8 +125,8 @@ export class Casting {
     await (verdict ? this.hear("board", verdict) : this.searchCopy());
   }
 
-  async askReplicas(): Promise<void> {
-    await (await this.client).askReplicas();
+  async checkNow(): Promise<void> {
+    await (await this.client).checkNow();
   }
 
   async searchCopy(): Promise<void> {
@@ -149,6 +145,10 @@ export class Casting {
   /** A new visit drops the ballot that this tab was making, with its answers. */
   dropAnswers(): void {
     if (this.isAsking) this.attend().catch(() => {});
+  }
+
+  async nearEnd(): Promise<void> {
+    await (await this.client).nearEnd();
   }
 
   async review(answers: boolean[]): Promise<void> {
@@ -263,7 +263,7 @@ export class Casting {
 
   private end(outcome: Outcome): void {
     this.outcome = outcome;
-    this.tab.update({ standing: undefined });
+    this.tab.update({ kept: undefined });
     this.outbox.attend(undefined, this.member);
     this.listener.ended(outcome);
   }

@@ -1,4 +1,4 @@
-import type { Kept } from "../client/member/standing.ts";
+import type { KeptState } from "../client/visit/kept.ts";
 import type { Ticket } from "../protocol/line.ts";
 import { entry, replaceEntry } from "./address.ts";
 import { permitted, storageKey } from "./storage.ts";
@@ -24,8 +24,8 @@ export interface Visit {
   readonly made?: string;
   /** Somebody else may be here, so nothing is shown of her until a code is given. */
   readonly away?: boolean;
-  /** Her ticket and the pace of her tries, until she has an outcome. */
-  readonly standing?: Kept;
+  /** Her ticket, her place in line and the pace of her tries, until she has an outcome. */
+  readonly kept?: KeptState;
 }
 
 /** By election and member. */
@@ -80,7 +80,7 @@ export class TabMemory {
     try {
       sessionStorage.setItem(this.key, JSON.stringify(visit));
     } catch {
-      const [hers, ticket] = [`${this.key}/${visit.member}`, visit.standing?.ticket];
+      const [hers, ticket] = [`${this.key}/${visit.member}`, visit.kept?.ticket];
       if (visit.made) delete this.tickets[hers];
       else if (ticket) this.tickets[hers] = ticket;
       keepInHistory(visit, this.tickets);

@@ -1,5 +1,5 @@
 // The views between her code and a finished ballot, and which of them she sees.
-import type { Delay } from "../client/visit.ts";
+import type { Delay, Line } from "../client/delays.ts";
 import { entry, pushEntry } from "../device/address.ts";
 import { factsOf, tell } from "../device/told.ts";
 import { sheReloaded } from "../device/unstored-page.ts";
@@ -26,6 +26,17 @@ const isAtReview = () => (entry() as Place | null)?.review === true;
 
 /** While "checking" her device she can test or cast. While "sealing", the page only reports. */
 export type Step = "questions" | "review" | "checking" | "sealing";
+
+/** She connects once an answer leaves so few questions, so that her masks are in by her review. */
+const NEAR_END = 2;
+
+interface FormListener extends MarkSource {
+  /** The words on the button that casts. They change in place. */
+  castLabel(): Node | string;
+  nearEnd(): void;
+  review(answers: boolean[]): void;
+  cast(answers: boolean[]): void;
+}
 
 /** What stands in the ballot's place. With no text it is a spinner. */
 interface Held {
@@ -54,7 +65,7 @@ export class BallotForm {
   private current: Step = "questions";
   /** "unasked" lasts until the authorities have either given her a session or failed to. */
   private delay: Delay | "unasked" | undefined = "unasked";
-  private secondsInLine: number | undefined;
+  private line: Line | undefined;
   private shown = "";
   /** From the start of a check until she goes back, since a lost session brings a new mark. */
   private marks: MarkViews | undefined;
@@ -66,7 +77,7 @@ export class BallotForm {
     private readonly band: Band,
     /** `isWait` says that the view stands in the place of a ballot which may yet come. */
     private readonly show: (view: View, isWait: boolean) => void,
-    private readonly hear: Record<"review" | "cast", (answers: boolean[]) => void> & MarkSource,
+    private readonly hear: FormListener,
   ) {
     this.asked = questionsOf(site.manifest.sections, band.section);
     this.orders = drawOrders(site.manifest);
@@ -88,9 +99,9 @@ export class BallotForm {
     else if (this.step === "review") this.go("questions");
   }
 
-  delayed(delay: Delay | undefined, secondsInLine?: number): void {
+  delayed(delay: Delay | undefined, line?: Line): void {
     this.delay = delay;
-    this.secondsInLine = secondsInLine;
+    this.line = line;
     this.draw();
   }
 
@@ -114,9 +125,9 @@ export class BallotForm {
       return this.site.explainSilence(t("wait.few"));
     }
     if (delay === "late") return t("wait.late");
-    if (delay !== "busy")
+    if (this.line === undefined)
       return this.site.overdue && this.step !== "sealing" ? t("wait.overdue") : "";
-    const line = lineText(this.secondsInLine);
+    const line = lineText(this.line);
     return this.step === "sealing" ? line : `${line} ${t("line.meanwhile")}`;
   }
 
@@ -172,6 +183,7 @@ export class BallotForm {
             this.orders,
             this.site.explanations,
             this.choices,
+            () => this.answered(),
             () => this.review(),
           )
         : reviewView(
@@ -179,6 +191,7 @@ export class BallotForm {
             this.asked,
             this.orders,
             this.choices,
+            this.hear.castLabel(),
             () => this.seal(),
             () => this.change(),
             () => this.check(),
@@ -187,6 +200,11 @@ export class BallotForm {
       ...view,
       body: [this.trouble, ...bandNotes(this.site.manifest, this.band), ...view.body],
     };
+  }
+
+  private answered(): void {
+    const left = this.asked.filter((q) => this.choices[q] === undefined);
+    if (left.length <= NEAR_END) this.hear.nearEnd();
   }
 
   private review(): void {

@@ -136,6 +136,7 @@ export function questionsView(
   orders: Orders,
   about: Explanations | undefined,
   choices: Choices,
+  answered: () => void,
   review: () => void,
 ): View {
   const summary = h("p", { class: "error", role: "alert" });
@@ -161,6 +162,7 @@ export function questionsView(
       error.textContent = complaint(rule, choices[q], false);
       markGrades(rule, group, false);
       summary.textContent = "";
+      answered();
     };
     const group = h(
       "fieldset",
@@ -259,12 +261,13 @@ export function reviewView(
   asked: number[],
   orders: Orders,
   choices: Choices,
+  castLabel: Node | string,
   cast: () => void,
   back: () => void,
   check: () => void,
 ): View {
   const buttons = actions(
-    button(t("review.cast"), cast),
+    button(castLabel, cast),
     button(t("review.back"), back, true),
     manifest.checker !== undefined && button(t("device.title"), check, true),
   );

@@ -9,7 +9,6 @@ import { hasLink, peekLink, takeLink } from "../device/address.ts";
 import { permitted, storageKey } from "../device/storage.ts";
 import type { TabMemory } from "../device/tab-memory.ts";
 import type { Bytes } from "../protocol/bytes.ts";
-import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import { readCheckLink } from "../protocol/check-link.ts";
 import { readIndex } from "../protocol/code.ts";
 import { decryptDisclosure } from "../protocol/disclosure-key.ts";
@@ -18,7 +17,7 @@ import { shapeOf } from "../protocol/shape.ts";
 import { answerList, type Choices } from "./ballot-views.ts";
 import { actions, button, type Child, form, h, hint, notice, setText, submit } from "./dom.ts";
 import type { Screen } from "./screen.ts";
-import type { Site } from "./site.ts";
+import { HOURS_GAP, type Site } from "./site.ts";
 import { type Key, t, withConnection } from "./texts.ts";
 
 /** Milliseconds between looks for her ballot: at first, and at most. */
@@ -71,7 +70,7 @@ export class CheckerPage {
     window.addEventListener("pagehide", hideAnswers);
     setInterval(() => this.tab.isIdle && hideAnswers(), 1000);
     this.run(this.watchHours());
-    setInterval(() => this.run(this.watchHours()), CROWDED_HOURS_GAP);
+    setInterval(() => this.run(this.watchHours()), HOURS_GAP.most);
     this.go(this.check);
     this.hear(takeLink());
     collect();

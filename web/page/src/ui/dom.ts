@@ -27,7 +27,7 @@ export function setText(element: HTMLElement, text: string): void {
   if (element.textContent !== text) element.textContent = text;
 }
 
-export function button(label: string, onClick: () => void, quiet = false): HTMLButtonElement {
+export function button(label: Child, onClick: () => void, quiet = false): HTMLButtonElement {
   const element = h("button", { type: "button", class: quiet ? "button quiet" : "button" }, label);
   element.addEventListener("click", onClick);
   return element;

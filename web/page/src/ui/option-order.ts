@@ -1,4 +1,4 @@
-import { shuffled } from "../client/member/turns.ts";
+import { shuffled } from "../client/random.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 
 /** For each question, its options' indexes in the order in which one member sees them. */

@@ -1,7 +1,6 @@
 import { SLOW_POST } from "../device/casting.ts";
 import { factsOf, tell } from "../device/told.ts";
 import { actions, button, h, notice, setText } from "./dom.ts";
-import { lineText } from "./line-view.ts";
 import type { View } from "./screen.ts";
 import type { Site } from "./site.ts";
 import { type Key, t } from "./texts.ts";
@@ -9,9 +8,10 @@ import { type Key, t } from "./texts.ts";
 /** The wait between a finished ballot and the verdict on it. */
 export class PostingView {
   private readonly progress = h("p", { role: "status" });
-  private readonly line = h("p", { role: "status" });
+  private readonly holder = h("p", { role: "status" });
   private readonly silence = h("p", { class: "notice warn", role: "status" });
   private slow = false;
+  private isHeld = false;
   private unsaved = false;
   private gaveUp: boolean | undefined;
   private readonly leaving = h("div");
@@ -31,8 +31,9 @@ export class PostingView {
     }, SLOW_POST);
   }
 
-  inLine(waiting: boolean, seconds?: number): void {
-    this.line.textContent = waiting ? lineText(seconds) : "";
+  held(isHeld: boolean): void {
+    this.isHeld = isHeld;
+    this.drawProgress();
   }
 
   /**
@@ -58,7 +59,7 @@ export class PostingView {
         unused,
         notice("warn", t("posting.unknown")),
         this.silence,
-        this.line,
+        this.holder,
         this.progress,
         this.leaving,
       ];
@@ -68,6 +69,7 @@ export class PostingView {
 
   private drawProgress(): void {
     setText(this.progress, t(this.progressKey()));
+    setText(this.holder, this.slow && this.isHeld ? t("wait.held") : "");
     setText(this.silence, this.silenceText());
     if (!this.slow || this.unsaved || this.leaving.hasChildNodes()) return;
     this.leaving.append(actions(button(t("leave.posting"), this.leave, true)));
@@ -83,8 +85,7 @@ export class PostingView {
   private silenceText(): string {
     const { site } = this;
     if (site.seemsOver) return t("silent.late");
-    // A line is the word of a server that she has reached.
-    const isSilent = this.slow && this.line.textContent === "";
+    const isSilent = this.slow && !this.isHeld;
     return isSilent || site.connection.isLost ? site.explainSilence(t("wait.network")) : "";
   }
 }

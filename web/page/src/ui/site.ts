@@ -5,11 +5,16 @@ import { finalDeadline, hasEnded, KnownEnding } from "../device/known-ending.ts"
 import { type Fate, Outbox } from "../device/outbox.ts";
 import { SavedBallots } from "../device/saved-ballots.ts";
 import type { RemoteClient } from "../device/worker-link.ts";
-import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { h, setText } from "./dom.ts";
 import type { Explanations } from "./explanations.ts";
 import { closingMoment, moment, t } from "./texts.ts";
+
+/** The least and the most milliseconds between an open page's questions about the hours. */
+export const HOURS_GAP = { least: 10_000, most: 120_000 };
+
+/** Without lights each such question is a hello. A whole roll of readers says so many a second. */
+const HELLOS_A_SECOND = 100;
 
 /** What the three pages share: the election, the client, and the latest word on the close. */
 export class Site {
@@ -79,21 +84,32 @@ export class Site {
     return this.endings.soFar;
   }
 
-  /** Learns of a close or an extension. While there is none, it asks one server, and now and then a second. */
-  async checkHours(): Promise<void> {
-    if (this.ended) return;
+  get hoursGap(): number {
+    const shared = (1000 * this.manifest.members) / HELLOS_A_SECOND;
+    return Math.min(Math.max(shared, HOURS_GAP.least), HOURS_GAP.most);
+  }
+
+  /**
+   * Learns of a close or an extension: from the lights, or else from one server and now and then a
+   * second. It says whether t authorities vouch for the deadline.
+   */
+  async checkHours(): Promise<boolean> {
+    if (this.ended) return false;
     const client = await this.client;
-    let changed = await client.hoursMayHaveChanged(this.deadline);
-    if (changed === false && Math.abs(Date.now() - this.compared) >= CROWDED_HOURS_GAP) {
+    let hours = await client.hours();
+    const isLone = hours && !hours.isAgreed && !hours.seemsClosed;
+    if (isLone && Math.abs(Date.now() - this.compared) >= HOURS_GAP.most) {
       this.compared = Date.now();
-      changed = await client.anotherKnowsMore(this.deadline);
+      hours = (await client.hours(true)) ?? hours;
     }
-    if (changed === undefined) {
+    if (hours) this.extend(hours.deadline);
+    else {
       await this.askMirror();
-      if (this.ended || !this.overdue) return;
+      if (this.ended || !this.overdue) return false;
     }
-    if (changed === false) this.silent = false;
+    if (hours?.seemsClosed === false) this.silent = false;
     else await Promise.all([this.refreshEnding(), this.refreshDeadline()]);
+    return hours?.isAgreed ?? false;
   }
 
   async refreshDeadline(): Promise<void> {

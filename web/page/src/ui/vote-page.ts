@@ -1,5 +1,5 @@
 // From her code to her receipt, and who may use this tab on the way.
-import type { Delay } from "../client/visit.ts";
+import type { Delay, Line } from "../client/delays.ts";
 import { hasLink, takeLink } from "../device/address.ts";
 import { Casting, type Outcome } from "../device/casting.ts";
 import { reachesSite } from "../device/connection.ts";
@@ -8,7 +8,6 @@ import { hasEnded } from "../device/known-ending.ts";
 import { OtherTabs, type TabNews } from "../device/other-tabs.ts";
 import type { TabMemory, Visit } from "../device/tab-memory.ts";
 import type { Bytes } from "../protocol/bytes.ts";
-import { CROWDED_HOURS_GAP } from "../protocol/casting-limits.ts";
 import { findSlip, type Mistyped, readCode, readOneCode } from "../protocol/code.ts";
 import { bandOf } from "../protocol/sections.ts";
 import { BallotForm } from "./ballot-form.ts";
@@ -106,9 +105,9 @@ export class VotePage {
 
   private async welcome(): Promise<void> {
     this.askCodeAgain();
-    await this.site.checkHours();
+    const isAgreed = await this.site.checkHours();
     // One server may lag behind the board, and a deadline that has passed would send her away.
-    if (this.site.overdue && !this.site.ended) await this.site.refreshDeadline();
+    if (!isAgreed && this.site.overdue && !this.site.ended) await this.site.refreshDeadline();
     this.drawHours();
   }
 
@@ -179,9 +178,9 @@ export class VotePage {
   }
 
   private checkGap(): number {
-    const { site, posting, casting } = this;
-    const longest = posting || site.overdue ? URGENT_HOURS_GAP : CROWDED_HOURS_GAP;
-    return posting || site.ended ? longest : Math.min(longest, casting?.hoursGap ?? longest);
+    const { site, posting } = this;
+    if (posting) return URGENT_HOURS_GAP;
+    return site.overdue ? Math.min(site.hoursGap, URGENT_HOURS_GAP) : site.hoursGap;
   }
 
   private followLink(): void {
@@ -338,7 +337,7 @@ export class VotePage {
     // In an old election she says no hello, which would tell her of the close.
     this.checked = this.site.manifest.format.isCurrent ? Date.now() : 0;
     this.showWorking();
-    const voted = new VotedLine(() => this.run(casting.askReplicas()));
+    const voted = new VotedLine(() => this.run(casting.checkNow()));
     this.ending = code?.replace(/[^\p{L}\p{N}]/gu, "").slice(-SHOWN_LETTERS) ?? "";
     this.cleared = hasUncast(this.tab.visit);
     const casting: Casting = new Casting(this.site.client, this.site.outbox, this.tab, member, {
@@ -351,6 +350,8 @@ export class VotePage {
           (view, isWait) => this.showForm(view, isWait),
           {
             member,
+            castLabel: () => voted.castLabel(),
+            nearEnd: () => this.run(casting.nearEnd()),
             review: (answers) => this.run(casting.review(answers)),
             cast: (answers) => this.run(casting.cast(answers)),
             check: (answers, show) => this.run(casting.check(answers, show)),
@@ -360,8 +361,9 @@ export class VotePage {
         this.state = { name: "ballot", casting, form, voted, secret };
         form.draw();
       },
-      delayed: (delay, seconds) => this.run(this.delayed(delay, seconds)),
-      checked: (isChecked) => voted.checked(isChecked),
+      delayed: (delay, line) => this.run(this.delayed(delay, line)),
+      checked: (checked) => voted.checked(checked),
+      held: (isHeld) => this.posting?.held(isHeld),
       deadlineMoved: (deadline) => this.site.extend(deadline),
       askCode: () => {
         this.forgetMember("code");
@@ -387,9 +389,8 @@ export class VotePage {
   }
 
   /** Where no server answers, the mirror may know that voting has ended, and hold her ballot. */
-  private async delayed(delay: Delay | undefined, seconds?: number): Promise<void> {
-    this.form?.delayed(delay, seconds);
-    this.posting?.inLine(delay === "busy", seconds);
+  private async delayed(delay: Delay | undefined, line?: Line): Promise<void> {
+    this.form?.delayed(delay, line);
     if (delay !== "unreachable" && delay !== "few") return;
     if (!this.site.ended) await this.site.askMirror();
     this.form?.draw();

@@ -1,31 +1,42 @@
-import { actions, button, h, notice } from "./dom.ts";
+import type { Checked } from "../client/sealing.ts";
+import { actions, button, h, notice, setText } from "./dom.ts";
 import { t } from "./texts.ts";
 
 /** Says that the page does not know whether her code has voted, for as long as that is so. */
 export class VotedLine {
   readonly element = h("div", { class: "unchecked", role: "status" });
-  private state: "first-try" | "missed" | "pressed" | "checked" = "first-try";
+  private readonly label = h("span");
+  private state: Checked | "first-try" = "first-try";
+  private isPressed = false;
 
   constructor(private readonly askNow: () => void) {}
 
-  checked(isChecked: boolean): void {
-    this.state = isChecked ? "checked" : "missed";
+  checked(state: Checked): void {
+    this.state = state;
+    this.isPressed = false;
     this.draw();
+    this.castLabel();
+  }
+
+  /** She is offered a plain Cast only once it is known that she has not voted. */
+  castLabel(): HTMLElement {
+    setText(this.label, t(this.state === "yes" ? "review.cast" : "review.cast.unchecked"));
+    return this.label;
   }
 
   draw(): HTMLElement {
     const { element, state } = this;
     const press = () => {
-      this.state = "pressed";
+      this.isPressed = true;
       this.draw();
       this.askNow();
     };
-    const next =
-      state === "missed"
-        ? actions(button(t("closed.ask"), press, true))
-        : h("p", {}, t("check.working"));
-    if (state === "checked") element.replaceChildren();
+    const next = this.isPressed
+      ? h("p", {}, t("check.working"))
+      : actions(button(t("closed.ask"), press, true));
+    if (state === "yes") element.replaceChildren();
     else if (state === "first-try") element.replaceChildren(t("unchecked.first"));
+    else if (state === "later") element.replaceChildren(h("p", {}, t("unchecked.later")), next);
     else element.replaceChildren(notice("warn", t("unchecked.text")), next);
     return element;
   }

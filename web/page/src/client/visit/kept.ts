@@ -47,6 +47,15 @@ export class Kept {
     this.replicas = new Rotation(state.replicas, election.faults + 1);
   }
 
+  /** Her device's clock may have been put back since the last page kept these times. */
+  notAfter(now: number): void {
+    const { state } = this;
+    if (state.since !== undefined) state.since = Math.min(state.since, now);
+    for (const one of [state.sealers, state.carriers, state.replicas]) {
+      one.triedAt = Math.min(one.triedAt, now);
+    }
+  }
+
   /** Keeps the earliest ticket. The caller has checked that each is hers. */
   offer(offered: Ticket): void {
     const { ticket } = this.state;

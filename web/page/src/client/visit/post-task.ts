@@ -2,7 +2,7 @@ import { at } from "../../protocol/bytes.ts";
 import type { LightView } from "../../protocol/lights/light-view.ts";
 import type { Answer } from "./answer.ts";
 import type { Kept } from "./kept.ts";
-import { ACK, FIRST_GAP, LOOK_UP, RECEIPT, SEARCH_GAP, STEP } from "./member-times.ts";
+import { ACK, LOOK_UP, RECEIPT, SEARCH_GAP, STEP } from "./member-times.ts";
 import type { Rotation } from "./rotation.ts";
 import { enough, type Surroundings } from "./surroundings.ts";
 import { Task } from "./task.ts";
@@ -105,7 +105,10 @@ export class PostTask extends Task {
     if (this.wasLastPreferred === prefersAuthorities) {
       // Sites fail together. So when her sealer is silent she starts two, unless there is a crowd.
       const isSealerSilent =
-        this.turns === 0 && this.unansweredTries === 1 && this.holders === 0 && !this.isCrowded(now);
+        this.turns === 0 &&
+        this.unansweredTries === 1 &&
+        this.holders === 0 &&
+        !this.isCrowded(now);
       this.tryAuthority(now);
       if (isSealerSilent && now >= this.nextTryAt(true, now)) this.tryAuthority(now);
     } else this.tryReplica(now);
@@ -123,7 +126,8 @@ export class PostTask extends Task {
 
   private candidates(authorities: boolean, now: number): number[] {
     const { carriers, replicas } = this.kept;
-    if (!authorities) return replicas.among((r) => !this.said.has(r) && !this.awaitsWordOf(false, r));
+    if (!authorities)
+      return replicas.among((r) => !this.said.has(r) && !this.awaitsWordOf(false, r));
     if (this.question.kind !== "post") return [];
     const order = carriers.among((j) => !this.awaitsWordOf(true, j));
     return this.lights.usable(order, now);
@@ -193,7 +197,8 @@ export class PostTask extends Task {
     else if (answer?.kind === "settled") this.settle(answer.verdict);
     else if (answer?.kind === "refused" && !to.isAuthority) {
       const { sayClosed } = this.kept.state;
-      if (answer.verdict.kind === "closed" && !sayClosed.includes(to.number)) sayClosed.push(to.number);
+      if (answer.verdict.kind === "closed" && !sayClosed.includes(to.number))
+        sayClosed.push(to.number);
       if (this.isAgreed(to.number, answer.verdict.kind)) this.settle(answer.verdict);
     } else if (answer?.kind === "no-ballot" && this.isAgreed(to.number, answer.kind)) {
       this.end();
@@ -210,13 +215,5 @@ export class PostTask extends Task {
   /** How many nodes have said that they are at work on her post. */
   get holders(): number {
     return this.tries.filter((one) => one.isHeld).length;
-  }
-
-  private isLoadProven(now: number): boolean {
-    return this.isCrowded(now) || this.isBoardSlow(now);
-  }
-
-  private isBoardSlow(now: number): boolean {
-    return this.lights.provenBoard(FIRST_GAP, now) > FIRST_GAP;
   }
 }

@@ -264,7 +264,10 @@ export class SealTask extends Task {
 
   protected take(ended: Try, answer: Answer | undefined): void {
     const { to, question } = ended;
-    if (answer?.kind === "settled" || (answer?.kind === "refused" && answer.verdict.kind === "closed")) {
+    if (
+      answer?.kind === "settled" ||
+      (answer?.kind === "refused" && answer.verdict.kind === "closed")
+    ) {
       this.settle(answer.verdict);
       return;
     }

@@ -6,6 +6,7 @@ import type { Answer } from "./answer.ts";
 import type { Kept } from "./kept.ts";
 import {
   CROWD,
+  FIRST_GAP,
   LEAST_ROUND_TRIP,
   LIGHTS_LAG,
   LIGHTS_WAIT,
@@ -282,8 +283,16 @@ export abstract class Task {
     return way === "connected" ? trip : TRIPS_TO_CONNECT * trip;
   }
 
-  isCrowded(now: number): boolean {
+  protected isCrowded(now: number): boolean {
     return this.lights.provenWait(now) >= CROWD;
+  }
+
+  protected isBoardSlow(now: number): boolean {
+    return this.lights.provenBoard(FIRST_GAP, now) > FIRST_GAP;
+  }
+
+  isLoadProven(now: number): boolean {
+    return this.isCrowded(now) || this.isBoardSlow(now);
   }
 
   /** Tells her of this, unless nothing answers her at all. Her own link is then the likely cause. */

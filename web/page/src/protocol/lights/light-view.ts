@@ -123,7 +123,9 @@ export class LightView {
 
   /** The proven deadline, or the one that she knows if that is later. */
   deadline(known: number, now: number): number {
-    return this.believed(now, known, (lights) => lights.proven((it) => Math.max(known, it.deadline)));
+    return this.believed(now, known, (lights) =>
+      lights.proven((it) => Math.max(known, it.deadline)),
+    );
   }
 
   /** The answer by her live lights. Any but the harmless one must follow from signed ones alone. */
