@@ -90,6 +90,12 @@ export function moment(millis: number, timeZone: string, device = DEVICE_LOCALE)
   return format({ ...DAY, ...CLOCK }, timeZone, device).format(millis);
 }
 
+/** As her own device's clock shows it. */
+export function timeOfDay(millis: number): string {
+  const { timeZone } = new Intl.DateTimeFormat().resolvedOptions();
+  return format({ timeStyle: "medium" }, timeZone, DEVICE_LOCALE).format(millis);
+}
+
 /** Midnight belongs to the day that it ends, since "Saturday, 12:00 AM" seems to leave her Saturday. */
 export function closingMoment(millis: number, timeZone: string, device = DEVICE_LOCALE): string {
   const days = format(DAY, timeZone, device);

@@ -14,7 +14,8 @@ export class VotedLine {
   checked(state: Checked): void {
     this.state = state;
     this.isPressed = false;
-    this.draw();
+    // The answers below it must not move under her finger.
+    this.draw(`${this.element.offsetHeight}px`);
     this.castLabel();
   }
 
@@ -24,8 +25,9 @@ export class VotedLine {
     return this.label;
   }
 
-  draw(): HTMLElement {
+  draw(minHeight = ""): HTMLElement {
     const { element, state } = this;
+    element.style.minHeight = minHeight;
     const press = () => {
       this.isPressed = true;
       this.draw();

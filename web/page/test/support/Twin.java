@@ -4,7 +4,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import org.quorate.boardclient.addresses.AddressBook;
+import org.quorate.boardboardclient.addresses.AddressBook;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
@@ -19,8 +19,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
-import org.quorate.voter.member.Observer;
-import org.quorate.voter.member.Standing;
+import org.quorate.voter.visit.Observer;
 
 /**
  * Plays one of a drill's voters at home on a slow link: she arrives, reviews, changes her answers,
@@ -41,7 +40,7 @@ final class Twin {
             .join();
       }
       SlowLink link = new SlowLink(real, roundTrip, new LinkedBlockingQueue<>());
-      VotingClient home = client.atHome(link, roundTrip, new Standing());
+      VotingClient home = client.atHome(link, roundTrip);
       boolean[] answers = manifest.parameters().layout().unmarked();
       Visit visit = home.arrive(Credential.parse(manifest, args[1]), Observer.NONE);
       link.awaitReplyTo("/hello/");

@@ -4,7 +4,14 @@ import { request } from "node:https";
 import { Readable } from "node:stream";
 import { Client } from "../../src/client/client.ts";
 import { readAnswer } from "../../src/client/held-answer.ts";
-import { type Call, type Network, NO_REPLY, type Reply } from "../../src/client/network.ts";
+import {
+  type Call,
+  MIRROR,
+  type Network,
+  NO_REPLY,
+  type Reply,
+  replyOf,
+} from "../../src/client/network.ts";
 import { at } from "../../src/protocol/bytes.ts";
 import { type Manifest, readManifest } from "../../src/protocol/manifest.ts";
 import type { Cluster } from "./cluster.ts";
@@ -28,8 +35,7 @@ export function nodeNetwork(cluster: Cluster): Network {
           1 << 20,
           onBeat,
         ).then(
-          ({ headers, ...answer }) =>
-            give({ ...answer, isText: /^text/.test(headers.get("content-type") ?? "") }),
+          (answer) => give(replyOf(answer)),
           () => give(NO_REPLY),
         );
       });
@@ -52,7 +58,7 @@ export async function amend(cluster: Cluster, ...pairs: number[]): Promise<void>
 export const manifestOf = (cluster: Cluster): Manifest =>
   readManifest(Uint8Array.from(readFileSync(cluster.path("site", "manifest"))), cluster.id);
 
-/** A member who has just arrived. `ready` is when a sealer has greeted her. */
+/** A member who has just arrived, at a site with no lights. `ready` is when a sealer has greeted her. */
 export function arrive(
   cluster: Cluster,
   member: number,
@@ -62,6 +68,7 @@ export function arrive(
   const calls: Call[] = [];
   const send = nodeNetwork(cluster);
   const network: Network = (call) => {
+    if (call.address === MIRROR) return Promise.resolve({ ...NO_REPLY, status: 404 });
     calls.push(call);
     return meddle(call, send);
   };

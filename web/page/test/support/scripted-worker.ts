@@ -14,19 +14,19 @@ const client: Partial<Client> = {
   attend(_member, _kept, observer) {
     Object.assign(script, { observer });
     observer.delayed(undefined);
-    observer.checked?.(true);
+    observer.checked?.("yes");
   },
   make: finished,
   tryNow() {},
-  askReplicas() {},
+  checkNow() {},
+  nearEnd() {},
   review() {},
   cast() {},
   post: finished,
   findInMirror: async () => undefined,
   knowsNotices: () => false,
   showsFork: async () => false,
-  hoursMayHaveChanged: async () => false,
-  anotherKnowsMore: async () => false,
+  hours: async () => ({ deadline: 0, seemsClosed: false, isAgreed: false }),
   deadline: async () => 0,
   ending: async () => script.ending,
   mirroredEnding: async () => script.ending,

@@ -26,6 +26,8 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.line.Greeting;
+import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.voter.site.Site;
 
 /**
@@ -50,6 +52,9 @@ public final class DemoSite implements AutoCloseable {
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Set<String> PROBES = Set.of("/status", "/health");
+
+  private static final Set<String> RELAYED_HEADERS =
+      Set.of(Greeting.LOOK_UP_HEADER, OpenHeaders.TICKET);
 
   private static final Map<String, String> TYPES =
       Map.of(
@@ -155,9 +160,11 @@ public final class DemoSite implements AutoCloseable {
     try {
       Response reply =
           network.send(node, request.allowingAnswerOf(Request.LONGEST_ANSWER), timeout).join();
-      // Always as bytes, so that a node cannot put a page on this origin.
-      return Response.bytes(reply.status(), reply.body())
-          .withHeader("retry-after-ms", Long.toString(reply.retryAfter().toMillis()));
+      // Always as bytes or plain text, so that a node cannot put a page on this origin.
+      String type = reply.type().equals(Response.TEXT) ? Response.TEXT : Response.BINARY;
+      Map<String, String> headers = new HashMap<>(reply.headers());
+      headers.keySet().retainAll(RELAYED_HEADERS);
+      return new Response(reply.status(), type, reply.body(), headers);
     } catch (CompletionException unreachable) {
       return Response.text(502, "that node does not answer");
     }

@@ -23,6 +23,7 @@ import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Endpoints;
 import org.quorate.election.SafeText;
 import org.quorate.net.Endpoint;
+import org.quorate.net.Entrance;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.tlog.Sha256;
@@ -39,6 +40,9 @@ public final class Site {
 
   /** What may stand in a policy and in an HTML attribute without quoting. */
   private static final Pattern PLAIN_ADDRESS = Pattern.compile("[A-Za-z0-9.-]+:[0-9]+");
+
+  /** A server at such an address has no second name. */
+  private static final Pattern NUMBERED_ADDRESS = Pattern.compile("[0-9.]+:[0-9]+");
 
   /** The slots that explanations change, and the only values that they can have in a page. */
   private static final Map<String, Pattern> BY_EXPLANATIONS =
@@ -135,6 +139,10 @@ public final class Site {
       }
       origins.add(" https://" + node.address());
     }
+    manifest.definition().authorities().stream()
+        .flatMap(authority -> authority.servers().stream())
+        .filter(address -> !NUMBERED_ADDRESS.matcher(address).matches())
+        .forEach(address -> origins.add(" https://" + Entrance.CAST_PREFIX + address));
     List<SiteLanguage> languages =
         SiteLanguage.all(manifest.definition(), translations, explanations);
     return new Site(manifest, languages, "", String.join("", origins));
