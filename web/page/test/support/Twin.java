@@ -4,7 +4,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import org.quorate.boardboardclient.addresses.AddressBook;
+import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.election.ElectionFolder;
 import org.quorate.net.Cancel;
 import org.quorate.net.Endpoint;
