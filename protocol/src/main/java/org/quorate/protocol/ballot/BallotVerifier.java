@@ -34,16 +34,17 @@ public final class BallotVerifier {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   /**
-   * A run is first tried as one sum. After one that fails, so many times as many ballots are
-   * screened first, which bounds the work that bad ballots can waste.
+   * A run is first tried as one sum. After one with a bad ballot, so many times as many ballots are
+   * screened first, so a flood is screened throughout. Screening adds about an eighth to a run, so
+   * for this long it costs as much as the wasted sum did.
    */
-  private static final int SCREENED_PER_WASTED = 64;
+  private static final int SCREENED_PER_WASTED = 8;
 
   private record Sent(MemberMessage.Message<Ballot> message, @Nullable BallotRoots roots) {}
 
   private record Decoded(Sent sent, Point memberKey, BallotChecks.Statement statement) {}
 
-  /** The signatures are the seal, each fresh slot's, and hers unless it has been checked. */
+  /** The signatures are the seal, each fresh slot's, and hers. */
   private record Prepared(
       Point memberKey, BallotChecks.Statement statement, List<Schnorr.Equation> signatures) {
     void addAll(MultiScalar sum) {
@@ -100,16 +101,18 @@ public final class BallotVerifier {
   private List<Result<VerifiedBallot>> verifyRun(StagedBatch<Sent> run) {
     int size = run.left().size();
     if (toScreen.getAndUpdate(left -> Math.max(0, left - size)) == 0) {
-      StagedBatch<Prepared> all = prepare(run, true);
+      StagedBatch<Prepared> all = prepare(run);
       if (all.left().size() == size && !fails(sum -> all.left().forEach(b -> b.addAll(sum)))) {
         return all.each(Prepared::verified).results();
       }
-      toScreen.addAndGet(SCREENED_PER_WASTED * size);
     }
-    return prepare(screen(run), false)
-        .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)))
-        .each(Prepared::verified)
-        .results();
+    StagedBatch<Prepared> valid =
+        prepare(screen(run))
+            .check(Prepared::addAll, ballot -> Refusal.INVALID.because(diagnose(ballot)));
+    if (valid.left().size() < size) {
+      toScreen.accumulateAndGet(SCREENED_PER_WASTED * size, Math::max);
+    }
+    return valid.each(Prepared::verified).results();
   }
 
   /**
@@ -127,14 +130,14 @@ public final class BallotVerifier {
         .each(MemberMessage.Checked::item);
   }
 
-  private StagedBatch<Prepared> prepare(StagedBatch<Sent> run, boolean withHerSignature) {
+  private StagedBatch<Prepared> prepare(StagedBatch<Sent> run) {
     return run.pooled(
             sent -> points(sent.message),
             sent -> sent.roots == null ? null : sent.roots.points(),
             StagedBatch::decodeAll,
             (sent, points) -> decoded(sent, points.stream().map(Result::value).toList()))
         .pooled(
-            decoded -> claims(decoded, withHerSignature),
+            this::claims,
             decoded -> decoded.sent.roots == null ? null : decoded.sent.roots.nonces(),
             MemberMessage::prepare,
             BallotVerifier::prepared);
@@ -173,7 +176,7 @@ public final class BallotVerifier {
         sent, points.getLast(), checks.statement(sent.message.content(), points.subList(0, own)));
   }
 
-  private List<Schnorr.Claim> claims(Decoded decoded, boolean withHers) {
+  private List<Schnorr.Claim> claims(Decoded decoded) {
     Ballot ballot = decoded.statement.ballot();
     List<Schnorr.Claim> claims = new ArrayList<>(2 + ballot.slots().size());
     claims.add(decoded.statement.seal(manifest));
@@ -182,10 +185,8 @@ public final class BallotVerifier {
         claims.add(slot.claim(manifest, ballot.name(), j));
       }
     }
-    if (withHers) {
-      claims.add(
-          decoded.sent.message.claim(manifest, Label.BALLOT, VerifyingKey.of(decoded.memberKey)));
-    }
+    claims.add(
+        decoded.sent.message.claim(manifest, Label.BALLOT, VerifyingKey.of(decoded.memberKey)));
     return claims;
   }
 
