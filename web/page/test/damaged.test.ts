@@ -120,7 +120,10 @@ test("a sealer's damaged delivery is refused or read, and its notes never open",
     const cut = changed.slice(0, below(2) ? undefined : below(changed.length));
     readOpened(manifest, concat(header(Tag.opened), blob(2), cut));
     for (const [j, note] of readMasks(manifest, concat(header(Tag.delivery), cut))?.notes ?? []) {
-      assert.equal(key.unwrap(new Uint8Array(37), j, note), undefined);
+      assert.equal(
+        key.unwrap({ name: new Uint8Array(37), seedHash: () => new Uint8Array(32) }, j, note),
+        undefined,
+      );
       notes++;
     }
   }

@@ -29,8 +29,8 @@ const ABSENT = [[], [1], [3, 6, 7]];
 
 const election = smallElection();
 
-const opened = (absent: number[], errors?: Record<number, bigint>) =>
-  openedSession(election, absent, errors);
+const opened = (absent: number[], errors?: Record<number, bigint>, framed?: number) =>
+  openedSession(election, absent, errors, framed);
 
 /** A sealer cannot learn her `a`. One that did could make a public proof for other answers. */
 function shifted(session: EscrowSession, by: bigint[]): Lie["shift"] {
@@ -146,6 +146,12 @@ test("two liars whose errors cancel are both named, and nobody else is", () => {
     const { reply } = sealer.commit(session.commit(ANSWERS));
     assert.throws(() => session.respond(reply), new FalseMasks([3, 6]));
   }
+});
+
+test("a sealer that showed her a false hash of a seed gets no authority blamed", () => {
+  const { session, sealer } = opened([], { 3: 5n }, 3);
+  const { reply } = sealer.commit(session.commit(ANSWERS));
+  assert.throws(() => session.respond(reply), /seeds that are not the session's/);
 });
 
 test("a sealer that reveals its key for no cause, or another key, blames only itself", () => {

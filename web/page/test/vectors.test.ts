@@ -82,7 +82,7 @@ for (const vectors of JSON.parse(sessions)) {
     const { openReply, delivery } = readOpened(manifest, frozen("open_delivery")) ?? assert.fail();
     session.takeOpenReply(openReply);
     for (const [j, wrapped] of delivery.notes) {
-      const note = key.unwrap(session.name, j, wrapped) ?? assert.fail();
+      const note = key.unwrap(session, j, wrapped) ?? assert.fail();
       session.takeMask(j, readNote(manifest, note).maskReply);
     }
 

@@ -91,7 +91,7 @@ export class SessionSteps {
   private takeNotes(key: UnwrapKey, { notes }: Delivery): Masks {
     const masks: Masks = { kind: "masks", reports: [], liars: [], unopened: [] };
     for (const [j, wrapped] of notes) {
-      const opened = key.unwrap(this.session.name, j, wrapped);
+      const opened = key.unwrap(this.session, j, wrapped);
       if (opened === undefined) {
         masks.unopened.push(j);
         continue;

@@ -39,6 +39,21 @@ export const readScalars = (input: Reader, count: number) => times(count, () => 
 export const readPoint = (input: Reader) => decodePoint(input.bytes32());
 export const encodePoints = (...points: Point[]) => concat(...points.map((p) => p.toBytes()));
 
+/** The factor that gives what `encodeHalves` takes. */
+export const EIGHTH = invert(8n);
+
+/**
+ * The x and y of half of each element, given an eighth of it. Doubling twice leaves the one half of
+ * prime order. Any other would show the lowest bits of the scalars from which it was computed.
+ */
+export const encodeHalves = (eighths: Point[]): Bytes =>
+  concat(
+    ...eighths.flatMap((eighth) => {
+      const { x, y } = eighth.double().double().toAffine();
+      return [Point.Fp.toBytes(x), Point.Fp.toBytes(y)];
+    }),
+  );
+
 export function terms(scalars: readonly Scalar[], bases: readonly Point[]): Term[] {
   return bases.map((base, i) => [at(scalars, i), base]);
 }

@@ -6,6 +6,7 @@ import { decodePoint, Point, randomScalar, secretProduct } from "./group.ts";
 import { hash } from "./hash.ts";
 import { checkSet, readSet } from "./line.ts";
 import { authorityOf, type Manifest } from "./manifest.ts";
+import type { Session } from "./session.ts";
 
 const SERIAL_BYTES = 16;
 const CIPHERTEXT_BYTES = 1088;
@@ -77,22 +78,30 @@ export class UnwrapKey {
   }
 
   /** Undefined, which blames nobody, unless authority j wrapped this note for this session. */
-  unwrap(session: Bytes, j: number, wrapped: Bytes): Bytes | undefined {
+  unwrap(
+    session: Pick<Session, "name" | "seedHash">,
+    j: number,
+    wrapped: Bytes,
+  ): Bytes | undefined {
     const { manifest } = this;
     const shared = this.sharedWith(j);
     try {
       const input = new Reader(wrapped);
       const serial = input.raw(SERIAL_BYTES);
       const secret = ml_kem768.decapsulate(input.raw(CIPHERTEXT_BYTES), this.kem.secretKey);
+      const told = input.u8();
+      if (told > 1) return undefined;
       const key = hash(
         "wrap",
         manifest.id,
-        session,
+        session.name,
         u8(j),
         serial,
         this.publicKeys,
         shared,
         secret,
+        u8(told),
+        told ? session.seedHash(j) : new Uint8Array(),
       );
       return gcm(key.slice(0, 32), new Uint8Array(12)).decrypt(input.rest());
     } catch {

@@ -1,6 +1,7 @@
 // One attempt to make a ballot, with no I/O. This part has the requests' frame, the
 // open, the fresh slots and blame. A step that throws Invalid has caught the sealer in a lie.
 import {
+  at,
   type Bytes,
   check,
   concat,
@@ -40,6 +41,10 @@ export class FalseMasks extends Error {
   }
 }
 
+/** h_j, of s_j. */
+export const hashOfSeed = (manifest: Manifest, authority: number, seed: Bytes): Bytes =>
+  hash("hidden-seed", manifest.id, u8(authority), seed).slice(0, 32);
+
 export const Step = { open: 1, mask: 2, commit: 3, respond: 4, test: 5 } as const;
 
 export interface Opened {
@@ -49,6 +54,8 @@ export interface Opened {
   readonly name: Bytes;
   /** B_q. */
   readonly blinders: Point[];
+  /** h_j, for each authority in order. */
+  readonly seedHashes: Bytes[];
   /** By authority. They go with the rest when she commits, so they serve no other commit. */
   readonly fresh: Map<number, FreshSlot>;
 }
@@ -78,12 +85,17 @@ export abstract class Session {
   /** Builds the ballot from her own copies, verifies it and the sealer's proof to her, and signs. */
   abstract finish(sealReply: Bytes): Bytes;
 
-  /** Whether a slot's commitment holds her mask, given `shared`, which is d_j E. */
-  protected abstract maskHolds(name: Bytes, slot: FreshSlot, shared: Bytes): boolean;
+  /** Whether a slot's commitment holds her mask, given its hidden seed, s_j. */
+  protected abstract maskHolds(name: Bytes, slot: FreshSlot, hiddenSeed: Bytes): boolean;
 
   /** Member, sealer and E, encoded. */
   get name(): Bytes {
     return this.opened.peek().name;
+  }
+
+  /** h_j. */
+  seedHash(authority: number): Bytes {
+    return at(this.opened.peek().seedHashes, authority - 1);
   }
 
   openRequest(sealer: number, stamp: number, order: Bytes, ticket: Ticket | undefined): Bytes {
@@ -97,8 +109,9 @@ export abstract class Session {
       const id = input.bytes32();
       check(!decodePoint(id).is0(), "the session id is the identity");
       const blinders = times(this.shape.layout.bits, () => readPoint(input));
+      const seedHashes = this.manifest.authorities.map(() => input.bytes32());
       const name = concat(u32(this.key.member), u8(this.sealer), id);
-      return { id, name, blinders, fresh: new Map() };
+      return { id, name, blinders, seedHashes, fresh: new Map() };
     });
   }
 
@@ -120,7 +133,7 @@ export abstract class Session {
 
   /** Reads the sealer's first move, or throws at whoever the session's revealed key shows to have lied. */
   protected readCommitReply<T>(
-    { id, name }: Opened,
+    { id, name, seedHashes }: Opened,
     slots: FreshSlot[],
     reply: Bytes,
     read: (input: Reader) => T,
@@ -132,10 +145,16 @@ export abstract class Session {
       const k = readScalar(input);
       const revealed = secretProduct(k, Point.BASE).toBytes();
       check(equal(revealed, id), "the revealed key is not the session's");
-      const liars = slots.filter((slot) => {
-        const sessionKey = decodePoint(authorityOf(this.manifest, slot.authority).sessionKey);
-        return !this.maskHolds(name, slot, secretProduct(k, sessionKey).toBytes());
-      });
+      const seeds = this.manifest.authorities.map(({ sessionKey }) =>
+        secretProduct(k, decodePoint(sessionKey)).toBytes(),
+      );
+      const told = seeds.every((seed, i) =>
+        equal(hashOfSeed(this.manifest, i + 1, seed), at(seedHashes, i)),
+      );
+      check(told, "the sealer gave out seeds that are not the session's");
+      const liars = slots.filter(
+        (slot) => !this.maskHolds(name, slot, at(seeds, slot.authority - 1)),
+      );
       check(liars.length > 0, "the sealer reported a mismatch where there is none");
       throw new FalseMasks(liars.map((slot) => slot.authority));
     });

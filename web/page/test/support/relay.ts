@@ -1,10 +1,12 @@
 // Seven authorities, and ways for a test to make a sealer or the authors of notes lie.
+
 import assert from "node:assert/strict";
 import { after, before, type TestContext } from "node:test";
 import type { Browser } from "playwright-core";
 import { at, type Bytes, concat, header, Tag, u8, u16 } from "../../src/protocol/bytes.ts";
 import type { Manifest } from "../../src/protocol/manifest.ts";
 import { readNote, readOpened, UnwrapKey } from "../../src/protocol/relay.ts";
+import type { Session } from "../../src/protocol/session.ts";
 import { notFresh } from "./ballots.ts";
 import { launch } from "./browser.ts";
 import { Cluster } from "./cluster.ts";
@@ -64,8 +66,8 @@ export function relayElection() {
     t.mock.method(
       UnwrapKey.prototype,
       "unwrap",
-      function (this: UnwrapKey, name: Bytes, j: number, wrapped: Bytes) {
-        const note = honest.call(this, name, j, wrapped);
+      function (this: UnwrapKey, session: Session, j: number, wrapped: Bytes) {
+        const note = honest.call(this, session, j, wrapped);
         if (note === undefined) return undefined;
         const { silent, maskReply } = change(j, readNote(manifestOf(cluster), note));
         return concat(u8(silent.length), Uint8Array.from(silent), maskReply);

@@ -33,6 +33,7 @@ import {
   terms,
 } from "../../src/protocol/group.ts";
 import { hash } from "../../src/protocol/hash.ts";
+import { hashOfSeed } from "../../src/protocol/session.ts";
 import { shapeOf } from "../../src/protocol/shape.ts";
 import { combine, dot, minus, pack, plus, weights } from "../../src/protocol/sharing.ts";
 import { keyPair, type SmallElection } from "./small-election.ts";
@@ -52,6 +53,11 @@ export interface Lie {
 }
 
 const B = Point.BASE;
+
+function readHalf(input: Reader): Point {
+  const [x, y] = [Point.Fp.fromBytes(input.bytes32()), Point.Fp.fromBytes(input.bytes32())];
+  return Point.fromAffine({ x, y }).double();
+}
 
 class Sealer {
   private readonly key = keyPair();
@@ -76,19 +82,30 @@ class Sealer {
     this.beta = this.bases.u.map(randomScalar);
   }
 
-  openReply(): Bytes {
+  private hiddenSeed(j: number): Bytes {
+    return B.multiply(this.key.secret)
+      .multiply(at(this.election.session, j - 1).secret)
+      .toBytes();
+  }
+
+  /** It shows her a false hash of the seed of `framed`. */
+  openReply(framed = 0): Bytes {
+    const { manifest } = this.election;
+    const hashes = times(manifest.authorities.length, (i) =>
+      hashOfSeed(manifest, i + 1, i + 1 === framed ? B.toBytes() : this.hiddenSeed(i + 1)),
+    );
     const { bases, blind, beta } = this;
     const blinders = bases.u.map((u, q) => publicSum([at(blind, q), u], [at(beta, q), bases.h]));
-    return concat(header(Tag.openReply), this.key.publicKey, encodePoints(...blinders));
+    return concat(header(Tag.openReply), this.key.publicKey, encodePoints(...blinders), ...hashes);
   }
 
   /** `error` is added to the first lane of the mask that she is told. */
   maskReply(j: number, error = 0n): Bytes {
     const { name, lanes } = this;
-    const { manifest, signing, session } = this.election;
+    const { manifest, signing } = this.election;
     const serial = crypto.getRandomValues(new Uint8Array(16));
-    const shared = B.multiply(this.key.secret).multiply(at(session, j - 1).secret);
-    const seed = hash("hidden", manifest.id, name, u8(j), serial, shared.toBytes());
+
+    const seed = hash("hidden", manifest.id, name, u8(j), serial, this.hiddenSeed(j));
     const [part, whole] = [expand(seed, lanes + 1), times(lanes + 1, randomScalar)];
     const commitment = publicSum(...this.bases.com(whole, at(whole, lanes))).toBytes();
     const statement = concat(manifest.id, name, u8(j), serial, commitment);
@@ -117,7 +134,7 @@ class Sealer {
     const slots = new Slots(manifest, lanes, this.hidden);
     const ifEscrow = <T>(...fields: T[]) => (slots.hasEscrow ? fields : []);
     const input = new Reader(request.slice(FRAME_BYTES + slots.bare().length));
-    const [hv, hers] = [input.bytes32(), slots.readShares(input)];
+    const [hv, hers] = [input.bytes32(), slots.readShares(input, readHalf)];
     const [residue, x, y, z] = [
       readPoint(input),
       readPoint(input),
@@ -213,12 +230,13 @@ export function openedSession(
   election: SmallElection,
   absent: number[],
   errors: Record<number, bigint> = {},
+  framed = 0,
 ) {
   const member = 4;
   const session = new EscrowSession(election.manifest, { ...keyPair(), member });
   const sealer = new Sealer(election, member);
   session.openRequest(SEALER, 1, new Uint8Array(), undefined);
-  session.takeOpenReply(sealer.openReply());
+  session.takeOpenReply(sealer.openReply(framed));
   for (const j of times(election.signing.length, (i) => i + 1)) {
     if (!absent.includes(j)) session.takeMask(j, sealer.maskReply(j, errors[j]));
   }

@@ -2,6 +2,8 @@
 // A ballot with no escrow slot has none of this, and so no z4 or zc4 that could be chosen freely.
 import { at, type Bytes, check, concat, type Reader } from "../bytes.ts";
 import {
+  EIGHTH,
+  encodeHalves,
   encodePoints,
   encodeScalars,
   Point,
@@ -35,9 +37,9 @@ export interface EscrowNonces {
   readonly omega: Scalar;
 }
 
-/** Eph~, encoded. It needs neither a sealer nor her answers. */
+/** Eph~, as halves. It needs neither a sealer nor her answers. */
 export const ephemerals = ({ u }: EscrowNonces): Bytes =>
-  encodePoints(...u.map((ul) => secretProduct(ul, Point.BASE)));
+  encodeHalves(u.map((ul) => secretProduct(EIGHTH * ul, Point.BASE)));
 
 /** One escrow slot: EK_j, and share~_j. */
 export interface Escrowed {
@@ -45,12 +47,14 @@ export interface Escrowed {
   readonly share: Scalar[];
 }
 
-/** Enc~, encoded. */
+/** Enc~, as halves. */
 export function encrypt({ u }: EscrowNonces, slots: Escrowed[]): Bytes {
   const points = slots.flatMap(({ key, share }) =>
-    share.map((value, l) => secretProduct(value, Point.BASE).add(secretProduct(at(u, l), key))),
+    share.map((value, l) =>
+      secretProduct(EIGHTH * value, Point.BASE).add(secretProduct(EIGHTH * at(u, l), key)),
+    ),
   );
-  return encodePoints(...points);
+  return encodeHalves(points);
 }
 
 /** O' and CheckLink, from the commit reply. */

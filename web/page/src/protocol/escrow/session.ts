@@ -259,9 +259,9 @@ export class EscrowSession extends Session {
     return this.signedBallot(state.name, slots.signed(), state.veil, state.statement, proof, seal);
   }
 
-  protected maskHolds(name: Bytes, slot: FreshSlot, shared: Bytes): boolean {
+  protected maskHolds(name: Bytes, slot: FreshSlot, hiddenSeed: Bytes): boolean {
     const { authority, serial, mask, rho, commitment } = slot;
-    const seed = hash("hidden", this.manifest.id, name, u8(authority), serial, shared);
+    const seed = hash("hidden", this.manifest.id, name, u8(authority), serial, hiddenSeed);
     const [mu, sigma] = this.expandMask(seed);
     return secretSum(...this.bases.com(plus(mask, mu), rho + sigma)).equals(commitment);
   }

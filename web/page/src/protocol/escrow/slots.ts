@@ -64,9 +64,9 @@ export class Slots {
     return encodeScalars(...y.slice(this.anchors.length).flat());
   }
 
-  readShares(input: Reader): Shares {
+  readShares(input: Reader, readCiphertext = readPoint): Shares {
     const { lanes, anchors } = this;
-    const points = () => times(lanes, () => readPoint(input));
+    const points = () => times(lanes, () => readCiphertext(input));
     return {
       y: this.fresh.map((_, i) =>
         i < anchors.length ? times(lanes, () => 0n) : readScalars(input, lanes),

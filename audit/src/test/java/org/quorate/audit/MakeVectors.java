@@ -45,6 +45,7 @@ import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.HiddenSeeds;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.OpenReply;
@@ -219,7 +220,8 @@ public final class MakeVectors {
             HexFormat.of().parseHex(formats.get("open_delivery")));
     byte[] id =
         OpenReply.decode(parameters.shape(2), put("open_reply", opened.openReply())).session();
-    MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey());
+    byte[] seed = HiddenSeeds.of(manifest, channel.sealerSecret()).get(3);
+    MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey(), seed);
     put("relay_frame", new RelayFrame(1, List.of(job)).encode());
     byte[] note = opened.notes().get(3);
     put("relay_reply", new RelayFrame.Reply(List.of(), List.of(note)).encode());

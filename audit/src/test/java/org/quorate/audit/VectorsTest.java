@@ -153,9 +153,13 @@ class VectorsTest {
   @Test
   void eachMessageIsWrittenAsItWasRead() {
     Parameters p = manifest.parameters();
-    same("open_reply", OpenReply.decode(p.shape(2), vectors.bytes("open_reply")).encode());
+
     same("mask_reply", MaskReply.decode(p.shape(2), vectors.bytes("mask_reply")).encode());
     if (version == 3) {
+      same("open_reply", OpenReply.decode(p.shape(2), vectors.bytes("open_reply")).encode());
+      RelayFrame frame = RelayFrame.decode(p, vectors.bytes("relay_frame"));
+      same("relay_frame", frame.encode());
+      same("relay_reply", frame.decodeReply(p, vectors.bytes("relay_reply")).encode());
       for (String format : List.of("commit_reply", "commit_mismatch")) {
         same(format, EscrowCommitReply.decode(p.shape(2), 2, vectors.bytes(format)).encode());
       }
@@ -172,9 +176,7 @@ class VectorsTest {
     }
     Notice notice = Notice.decode(manifest, vectors.bytes("notice"));
     sameButSignature("notice", Notice.sign(manifest, 2, notice.changes(), secrets(2)).encode());
-    RelayFrame frame = RelayFrame.decode(p, vectors.bytes("relay_frame"));
-    same("relay_frame", frame.encode());
-    same("relay_reply", frame.decodeReply(p, vectors.bytes("relay_reply")).encode());
+
     Greeting greeting = Greeting.decode(p, vectors.bytes("greeting"));
     same("greeting", greeting.encode());
     assertTrue(greeting.ticket().isFor(manifest, 2));

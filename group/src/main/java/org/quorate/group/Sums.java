@@ -34,6 +34,8 @@ public final class Sums {
     private final List<Term<Point>> variable = new ArrayList<>();
     private final List<Point> plain = new ArrayList<>();
 
+    private final List<Point> halves = new ArrayList<>();
+
     private Sum() {}
 
     public Sum add(Scalar scalar, FixedBase base) {
@@ -48,6 +50,12 @@ public final class Sums {
 
     public Sum add(Point point) {
       plain.add(point);
+      return this;
+    }
+
+    /** Adds the element of which this is half. */
+    public Sum add(Half half) {
+      halves.add(half.point);
       return this;
     }
 
@@ -73,7 +81,7 @@ public final class Sums {
 
   /**
    * As {@link #evaluate}, and each value knows its encoding. That is several times cheaper than
-   * encoding afterwards, for a combination in which every point has a scalar.
+   * encoding afterwards, for a combination in which every point has a scalar or is a {@link Half}.
    */
   public Point[] evaluateAndEncode() {
     return evaluateAndEncode(Group.active());
@@ -98,7 +106,7 @@ public final class Sums {
     return results;
   }
 
-  /** With {@code halve}, it gives half of each combination in which every point has a scalar. */
+  /** With {@code halve}, it gives half of each combination that has no plain point. */
   Point[] evaluate(Backend<?> backend, boolean halve) {
     List<Comb.Terms> fixed = new ArrayList<>();
     List<List<ScaledPoint>> variable = new ArrayList<>();
@@ -129,6 +137,10 @@ public final class Sums {
     for (Sum sum : sums) {
       List<Point> parts = new ArrayList<>(sum.plain.size() + 2);
       parts.addAll(sum.plain);
+      parts.addAll(sum.halves);
+      if (!halve || !sum.plain.isEmpty()) {
+        parts.addAll(sum.halves);
+      }
       if (!sum.fixed.isEmpty()) {
         parts.add(fixedParts[nextFixed++]);
       }

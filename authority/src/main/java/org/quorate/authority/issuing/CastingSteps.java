@@ -220,7 +220,7 @@ final class CastingSteps implements AutoCloseable {
       var order = entrant.open().order();
       wishes.add(
           new Wish(
-              new MaskJob(session.member(), self.number(), session.id(), order.key()),
+              j -> opened.job(j, order.key()),
               order.wanted(),
               Order.Kind.SESSION,
               entrant.waiting(),
@@ -243,7 +243,7 @@ final class CastingSteps implements AutoCloseable {
   private Wish fetch(Job.Signed job) {
     MaskRequest request = MaskRequest.of(self.parameters(), job.request());
     return new Wish(
-        request.job(job.request()),
+        _ -> request.job(job.request()),
         request.order().wanted(),
         Order.Kind.FETCH,
         job.waiting(),

@@ -11,9 +11,9 @@ import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.scheme.BallotScheme;
 
 /**
- * Keeps a sealer stocked with prepared sessions, by the {@link StockRule}. They are made on a
- * thread of their own, so no waiting voter pays for them. When the stock runs out, an open prepares
- * its own.
+ * Keeps a sealer stocked with prepared sessions and kits, by the {@link StockRule}. They are made
+ * on a thread of their own, so no waiting voter pays for them. When the stock runs out, an open
+ * prepares its own.
  */
 final class SessionStock implements AutoCloseable {
   /** Nobody waits for a deeper stock, so it takes a quarter of the cores at most. */
@@ -33,8 +33,9 @@ final class SessionStock implements AutoCloseable {
         BallotScheme.of(self.manifest()).sealer(self.number(), self.election(), self.secrets());
     int servers = self.listing().servers().size();
     long heap = Runtime.getRuntime().maxMemory();
-    rule = StockRule.of(self.parameters(), servers, heap);
+    rule = StockRule.of(self.parameters(), servers, heap, sealer.kitBytes());
     metrics.gauge("quorate.booth.prepared", "Sessions prepared and unused", sealer::prepared);
+    metrics.gauge("quorate.booth.kits", "Kits for escrow slots, prepared and unused", sealer::kits);
     thread = Thread.ofPlatform().daemon().name("cast-stock").unstarted(this::refill);
     if (self.definition().makesBallots()) {
       thread.start();
@@ -73,14 +74,18 @@ final class SessionStock implements AutoCloseable {
       int prepared = sealer.prepared();
       long millis = TimeUnit.NANOSECONDS.toMillis(now - start);
       double busy = Math.max(cpu.share(), machine.share());
-      StockRule.Duty duty = rule.next(prepared, made - prepared, busy, millis);
+      StockRule.Duty duty = rule.next(prepared, made - prepared, sealer.kits(), busy, millis);
       if (duty == StockRule.Duty.REST || hours.closed() != null) {
         LockSupport.parkNanos(this, PERIOD);
         continue;
       }
-      sealer.prepare(StockRule.BULK);
-      made += StockRule.BULK;
-      if (duty == StockRule.Duty.DEEPEN) {
+      if (duty == StockRule.Duty.KITS) {
+        sealer.prepareKits(StockRule.BULK);
+      } else {
+        sealer.prepare(StockRule.BULK);
+        made += StockRule.BULK;
+      }
+      if (duty != StockRule.Duty.REPLACE) {
         LockSupport.parkNanos(this, Math.min(PERIOD, RESTS_PER_WORK * (System.nanoTime() - now)));
       }
     }

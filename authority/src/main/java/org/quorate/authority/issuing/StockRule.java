@@ -6,7 +6,9 @@ import org.quorate.protocol.masking.Sealer;
 /**
  * When a server prepares sessions. An idle server stocks its share of the members who have yet to
  * vote, and a reserve for other servers' failures. One with spare CPU replaces what is taken from
- * the reserve, and a busy one lives on it. It has no clock or thread. Times are in milliseconds.
+ * the reserve, and a busy one lives on it. An idle server with all its sessions stocks kits for the
+ * reserve, which pay only when an authority is absent. It has no clock or thread. Times are in
+ * milliseconds.
  */
 final class StockRule {
   /** Sessions prepared together: a few milliseconds of work. */
@@ -24,7 +26,7 @@ final class StockRule {
   /** Above this share of the cores in use, members begin to wait for CPU. */
   private static final double BUSY = 0.8;
 
-  /** The stock may fill one part in this many of the heap. */
+  /** Sessions may fill one part in this many of the heap, and kits another. */
   private static final int HEAP_PARTS = 8;
 
   /**
@@ -36,12 +38,14 @@ final class StockRule {
   enum Duty {
     REPLACE,
     DEEPEN,
+    KITS,
     REST
   }
 
   private final int reserve;
   private final int share;
   private final long fit;
+  private final long mostKits;
   private int depth = LEAST;
   private long periodEnd = PERIOD;
   private long takenBefore;
@@ -52,19 +56,22 @@ final class StockRule {
    *
    * @param share what this server opens if all members vote and no server fails
    * @param fit what its memory holds
+   * @param kitsFit how many kits it holds
    */
-  StockRule(int reserve, int share, long fit) {
+  StockRule(int reserve, int share, long fit, long kitsFit) {
+    mostKits = Math.min(reserve, kitsFit);
     this.reserve = reserve;
     this.share = share;
     this.fit = fit;
   }
 
   /** The rule for one of an authority's servers. What is left at the close is wasted. */
-  static StockRule of(Parameters parameters, int servers, long heapBytes) {
+  static StockRule of(Parameters parameters, int servers, long heapBytes, int kitBytes) {
     return new StockRule(
         parameters.voters() / ROLL_PARTS / parameters.threshold() / servers,
         parameters.voters() / parameters.authorities() / servers,
-        heapBytes / HEAP_PARTS / Sealer.preparedBytes(parameters));
+        heapBytes / HEAP_PARTS / Sealer.preparedBytes(parameters),
+        heapBytes / HEAP_PARTS / kitBytes);
   }
 
   /** The deepest stock, once so many sessions have been taken. */
@@ -73,10 +80,10 @@ final class StockRule {
   }
 
   /**
-   * Takes the sessions in stock, those taken from it so far, the share of the cores in use, and the
-   * time since the start.
+   * Takes the sessions in stock, those taken from it so far, the kits in stock, the share of the
+   * cores in use, and the time since the start.
    */
-  Duty next(int prepared, long taken, double cpuShare, long now) {
+  Duty next(int prepared, long taken, int kits, double cpuShare, long now) {
     if (now >= periodEnd) {
       idle = taken - takenBefore < IDLE_OPENS;
       takenBefore = taken;
@@ -87,6 +94,12 @@ final class StockRule {
     if (prepared + BULK <= (spare ? depth : LEAST)) {
       return Duty.REPLACE;
     }
-    return spare && idle && prepared + BULK <= deepest(taken) ? Duty.DEEPEN : Duty.REST;
+    if (!spare || !idle) {
+      return Duty.REST;
+    }
+    if (prepared + BULK <= deepest(taken)) {
+      return Duty.DEEPEN;
+    }
+    return kits + BULK <= mostKits ? Duty.KITS : Duty.REST;
   }
 }

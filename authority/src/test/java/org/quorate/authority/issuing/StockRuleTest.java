@@ -10,7 +10,8 @@ import org.quorate.protocol.masking.Sealer;
 class StockRuleTest {
   private static final int MOST = 3200;
 
-  private StockRule rule = new StockRule(MOST, 0, MOST);
+  private StockRule rule = new StockRule(MOST, 0, MOST, 800);
+  private int kits;
   private int prepared;
   private long taken;
   private long now;
@@ -21,8 +22,14 @@ class StockRuleTest {
       now += StockRule.PERIOD;
       prepared = Math.max(0, prepared - opens);
       taken += opens;
-      while (rule.next(prepared, taken, cpuShare, now) != StockRule.Duty.REST) {
-        prepared += StockRule.BULK;
+      StockRule.Duty duty;
+      while ((duty = rule.next(prepared, taken, kits, cpuShare, now)) != StockRule.Duty.REST) {
+        if (duty == StockRule.Duty.KITS) {
+          assertEquals(rule.deepest(taken), prepared, "sessions come first");
+          kits += StockRule.BULK;
+        } else {
+          prepared += StockRule.BULK;
+        }
       }
     }
     return prepared;
@@ -40,7 +47,7 @@ class StockRuleTest {
 
   @Test
   void itsOwnShareIsPreparedOnceAndOnlyTheReserveIsReplaced() {
-    rule = new StockRule(MOST, 1600, Long.MAX_VALUE);
+    rule = new StockRule(MOST, 1600, Long.MAX_VALUE, 0);
     assertEquals(MOST + 1600, play(1, 0, 0.3));
     assertEquals(MOST + 800, play(5, 160, 0.3));
     assertEquals(MOST + 800, play(5, 0, 0.3));
@@ -48,10 +55,23 @@ class StockRuleTest {
   }
 
   @Test
+  void onlyAnIdleServerMakesKits() {
+    play(5, 160, 0.3);
+    play(5, 0, 0.9);
+    assertEquals(0, kits);
+    play(1, 0, 0.3);
+    assertEquals(800, kits);
+    kits = 0;
+    play(5, 160, 0.3);
+    assertEquals(0, kits);
+  }
+
+  @Test
   void theHeapAndTheRollBoundIt() {
     Parameters large = Rehearsal.standard(4_200_000);
-    assertEquals(65_625 + 150_000, StockRule.of(large, 4, 8L << 30).deepest(0));
+    assertEquals(65_625 + 150_000, StockRule.of(large, 4, 8L << 30, 4_800).deepest(0));
     assertEquals(
-        (48 << 20) / Sealer.preparedBytes(large), StockRule.of(large, 1, 384 << 20).deepest(0));
+        (48 << 20) / Sealer.preparedBytes(large),
+        StockRule.of(large, 1, 384 << 20, 4_800).deepest(0));
   }
 }

@@ -91,7 +91,7 @@ final class CastingDecoders extends Samples {
         "mask-order",
         asks.getFirst(),
         input -> MaskRequest.of(parameters, CastingRequest.decode(parameters, input)));
-    RelayFrame frame = new RelayFrame(2, List.of(new MaskJob(2, 2, id, key)));
+    RelayFrame frame = new RelayFrame(2, List.of(opened.job(2, key), new MaskJob(2, 2, id, key)));
     List<byte[]> wrapped = sealer.notes(frame.jobs());
     canonical(
         "relay-frame", frame, RelayFrame::encode, input -> RelayFrame.decode(parameters, input));

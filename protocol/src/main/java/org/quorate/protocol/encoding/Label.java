@@ -20,6 +20,7 @@ public enum Label {
   MASK,
 
   HIDDEN,
+  HIDDEN_SEED,
   RESIDUE,
   VEIL,
   VEIL_HASH,

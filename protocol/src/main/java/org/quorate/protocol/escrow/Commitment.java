@@ -1,6 +1,7 @@
 package org.quorate.protocol.escrow;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,16 +10,19 @@ import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.ballot.Slot;
+import org.quorate.protocol.batch.Refusal;
 import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.definition.Parameters;
 import org.quorate.protocol.definition.Sharing;
+import org.quorate.protocol.masking.HiddenSeeds;
 import org.quorate.protocol.masking.Mask;
 import org.quorate.protocol.masking.VoterSession;
 
 /**
  * All that a voter holds once she has made her commit. It is secret.
  *
+ * @param seedHashes the open reply's
  * @param fresh her fresh slots, by authority
  * @param offset the veil's
  */
@@ -26,6 +30,7 @@ record Commitment(
     SessionName name,
     BallotShape shape,
     List<Slot> slots,
+    List<byte[]> seedHashes,
     Map<Integer, VoterSession.Filled> fresh,
     boolean[] bits,
     EscrowChoices choices,
@@ -35,7 +40,8 @@ record Commitment(
   /** Takes the session's masks, escrows the other slots, and shares her veiled answers. */
   static Commitment take(Manifest manifest, VoterSession session, boolean[] answers) {
     Parameters parameters = manifest.parameters();
-    SessionName name = session.peek(VoterSession.Gathering.class).name();
+    VoterSession.Gathering opened = session.peek(VoterSession.Gathering.class);
+    SessionName name = opened.name();
     BallotShape shape = parameters.shape(name.member());
     boolean[] bits = shape.layout().allBits(answers);
     Map<Integer, VoterSession.Filled> fresh = session.takeSlots(parameters.maxAbsent());
@@ -53,7 +59,8 @@ record Commitment(
             Sharing.plus(shape.pack(Sharing.bits(bits)), offset.values()),
             j -> of(fresh, j).mask(),
             choices.ephemeral());
-    return new Commitment(name, shape, slots, fresh, bits, choices, offset, contribution);
+    return new Commitment(
+        name, shape, slots, opened.seedHashes(), fresh, bits, choices, offset, contribution);
   }
 
   SlotRoles roles() {
@@ -70,12 +77,18 @@ record Commitment(
     return of(fresh, authority).commitment();
   }
 
-  /** The authorities whose slots a revealed k shows not to be right. Each is checked alone. */
+  /**
+   * The authorities whose slots a revealed k shows not to be right. Each is checked alone.
+   *
+   * @throws Refusal.Refused if the sealer may have told them other seeds
+   */
   List<Integer> wrongMasks(Manifest manifest, Scalar k) {
     List<Integer> authorities = roles().fresh();
-    Sums shared = new Sums();
-    HiddenMasks.sharedSecrets(manifest, roles(), k, shared::next);
-    HiddenMasks hidden = HiddenMasks.of(manifest, name, slots, List.of(shared.evaluateAndEncode()));
+    HiddenSeeds seeds = HiddenSeeds.of(manifest, k);
+    if (!Arrays.deepEquals(seeds.hashes(manifest).toArray(), seedHashes.toArray())) {
+      throw Refusal.INVALID.because("the sealer gave out seeds that are not the session's");
+    }
+    HiddenMasks hidden = HiddenMasks.of(manifest, name, slots, seeds);
     Sums expected = new Sums();
     for (int j : authorities) {
       Mask whole = mask(j).plus(hidden.get(j));

@@ -35,6 +35,15 @@ public record Contribution(
         ephemeral);
   }
 
+  /** The one whose ciphertexts are this factor times these. */
+  Contribution withCiphertextsTimes(Scalar factor) {
+    return new Contribution(
+        roles,
+        written,
+        escrowed.stream().map(share -> Lanes.times(factor, share)).toList(),
+        Lanes.times(factor, ephemeral));
+  }
+
   /** Adds its part of each Eph_l, and then of each Enc_jl. */
   public void encrypt(Manifest manifest, Supplier<Sums.Sum> sums) {
     ephemeral.forEach(u -> sums.get().add(u, FixedBase.BASE));

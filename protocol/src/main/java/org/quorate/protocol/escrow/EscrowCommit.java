@@ -3,6 +3,7 @@ package org.quorate.protocol.escrow;
 import java.util.List;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
+import org.quorate.group.Half;
 import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.BallotShape;
 import org.quorate.protocol.encoding.Format;
@@ -11,7 +12,7 @@ import org.quorate.protocol.encoding.Format;
  * The body of step 3.
  *
  * @param veilHash hv
- * @param shares her part of them
+ * @param shares her part of them, with a {@link Half} for each ciphertext
  * @param first X~, Y~ and Z~
  * @param challengeHash hc
  */
@@ -31,7 +32,7 @@ public record EscrowCommit(
           return new EscrowCommit(
               slots,
               in.bytes32(),
-              Shares.read(shape, EscrowSlot.count(slots), in),
+              Shares.read(shape, EscrowSlot.count(slots), in, Half.BYTES),
               in.bytes32(),
               in.list(EscrowBallot.FIRST_POINTS, ByteReader::bytes32),
               in.bytes32());

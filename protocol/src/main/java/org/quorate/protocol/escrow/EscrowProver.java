@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.quorate.group.Half;
 import org.quorate.group.MultiScalar;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
@@ -114,7 +115,7 @@ public final class EscrowProver implements Prover {
     return new MemberMessage.Draft(done.session.key(), done.statement.ballot().unsigned());
   }
 
-  /** X~, Y~ and Z~; Residue; and her ciphertexts. */
+  /** X~, Y~ and Z~; Residue; and an eighth of each of her ciphertexts. */
   private void commitTerms(Committing committing, Supplier<Sums.Sum> sums) {
     Commitment commit = committing.commit;
     EscrowChoices choices = commit.choices();
@@ -129,19 +130,20 @@ public final class EscrowProver implements Prover {
     Mask minus = Lanes.fold(commit.roles().fresh(), kappa, commit::mask).times(Scalar.ONE.negate());
     Sums.Sum residue = bases.com(sums.get(), minus.values(), minus.blinding());
     commit.roles().fresh().forEach(j -> residue.add(kappa.get(j - 1), commit.slotPoint(j)));
-    commit.contribution().encrypt(manifest, sums);
+    commit.contribution().withCiphertextsTimes(Half.EIGHTH).encrypt(manifest, sums);
   }
 
   private MemberMessage.Draft commitRequest(Committing committing, List<Point> points) {
     Commitment commit = committing.commit;
-    List<byte[]> encoded = FieldCodec.points(points);
     int residue = EscrowBallot.FIRST_POINTS;
+    List<byte[]> encoded = FieldCodec.points(points.subList(0, residue + 1));
     EscrowCommit request =
         new EscrowCommit(
             commit.slots(),
             commit.choices().veil().hash(manifest, commit.name()),
             new Shares(
-                commit.contribution().written(), encoded.subList(residue + 1, encoded.size())),
+                commit.contribution().written(),
+                Half.encodeAll(points.subList(residue + 1, points.size()))),
             encoded.get(residue),
             encoded.subList(0, residue),
             commit.choices().challenge().hash(manifest, commit.name()));

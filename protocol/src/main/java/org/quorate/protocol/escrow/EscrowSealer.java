@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.quorate.group.Half;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
@@ -28,6 +29,7 @@ import org.quorate.protocol.masking.Mask;
 import org.quorate.protocol.masking.SealReply;
 import org.quorate.protocol.masking.Sealer;
 import org.quorate.protocol.masking.SealerSession;
+import org.quorate.protocol.masking.Stock;
 import org.quorate.protocol.masking.VoterChallenge;
 
 /**
@@ -35,21 +37,20 @@ import org.quorate.protocol.masking.VoterChallenge;
  * she never learns the shares in her ballot.
  */
 public final class EscrowSealer extends Sealer {
-  /**
-   * What the sealer draws for escrow slots. All are empty if there is none.
-   *
-   * @param ephemeral u'_l
-   * @param nonce o' and omega'
-   * @param check nu4 and nu3
-   */
-  private record Drawn(List<Scalar> ephemeral, LinkScalars nonce, LinkScalars check) {}
+  private record Parsed(
+      SealerSession session, EscrowCommit commit, SlotRoles roles, List<Half> ciphertexts) {}
 
-  private record Parsed(SealerSession session, EscrowCommit commit, SlotRoles roles) {}
-
-  /** {@code points} holds Residue, X~, Y~ and Z~, and then her ciphertexts. */
+  /** {@code points} holds Residue, X~, Y~ and Z~. */
   private record Taken(Parsed parsed, List<Point> points, SealerSession.BeforeCommit secrets) {}
 
-  private record Shared(Taken taken, HiddenMasks hidden, Drawn drawn, Contribution contribution) {}
+  /** {@code escrowSeed} gives {@code drawn}, and is null if no slot is in escrow. */
+  private record Shared(
+      Taken taken,
+      HiddenMasks hidden,
+      @Nullable EscrowKit kit,
+      @Nullable Scalar escrowSeed,
+      EscrowNonces drawn,
+      Contribution contribution) {}
 
   /** {@code points} is as {@link #commitTerms} gives it. */
   private record Fixed(Shared shared, List<Point> points, Shares shares, Weights weights) {
@@ -66,6 +67,7 @@ public final class EscrowSealer extends Sealer {
    */
   private record Pending(
       Scalar seed,
+      @Nullable Scalar escrowSeed,
       byte[] digest,
       byte[] challengeHash,
       Scalar sigma,
@@ -75,7 +77,7 @@ public final class EscrowSealer extends Sealer {
       @Nullable Scalar markPart)
       implements SealerSession.BeforeResponse {
     boolean escrow() {
-      return !witness.list().isEmpty();
+      return escrowSeed != null;
     }
   }
 
@@ -88,17 +90,47 @@ public final class EscrowSealer extends Sealer {
       Scalar zc2,
       LinkScalars check) {}
 
-  /** Where the ciphertexts begin in a commit's points. */
-  private static final int CIPHERTEXTS = 1 + EscrowBallot.FIRST_POINTS;
+  /** CheckCom's place among a commit's points. The ciphertexts follow it. */
+  private static final int CHECK_COM = 1 + EscrowBallot.FIRST_POINTS;
 
   private final Manifest manifest;
   private final boolean takesTests;
+  private final RandomGenerator random;
+  private volatile Stock<EscrowKit> kits;
 
   public EscrowSealer(
       Manifest manifest, int authority, AuthoritySecrets secrets, RandomGenerator random) {
     super(manifest, authority, secrets, random);
     this.manifest = manifest;
     takesTests = manifest.definition().deviceChecker().isPresent();
+    this.random = random;
+    kits = noKits(manifest, random);
+  }
+
+  private static Stock<EscrowKit> noKits(Manifest manifest, RandomGenerator random) {
+    return new Stock<>(manifest.parameters(), shapes -> EscrowKit.make(manifest, shapes, random));
+  }
+
+  @Override
+  public void prepareKits(int count) {
+    kits.prepare(count);
+  }
+
+  @Override
+  public int kits() {
+    return kits.size();
+  }
+
+  @Override
+  public int kitBytes() {
+    return EscrowKit.packedBytes(manifest.parameters().allPapers()) + 2 * OBJECT_BYTES;
+  }
+
+  /** The kits go first, so that no new session meets an old kit. */
+  @Override
+  public synchronized void forgetSessions() {
+    kits = noKits(manifest, random);
+    super.forgetSessions();
   }
 
   @Override
@@ -107,9 +139,7 @@ public final class EscrowSealer extends Sealer {
         .each(this::parseCommit)
         .decode(
             EscrowSealer::points, (p, points) -> new Taken(p, points, p.session.takeForCommit()))
-        .combine(
-            (t, sums) -> HiddenMasks.sharedSecrets(manifest, t.parsed.roles, t.secrets.k(), sums),
-            this::share)
+        .each(this::share)
         .combine(this::commitTerms, this::fix)
         .combine(this::linkTerms, this::committed)
         .results();
@@ -136,28 +166,36 @@ public final class EscrowSealer extends Sealer {
   private Parsed parseCommit(Call call) {
     byte[] body = body(call, CastingRequest.Step.COMMIT);
     EscrowCommit commit = EscrowCommit.decode(shape(call.session()), body);
-    return new Parsed(call.session(), commit, SlotRoles.of(manifest.parameters(), commit.slots()));
+    return new Parsed(
+        call.session(),
+        commit,
+        SlotRoles.of(manifest.parameters(), commit.slots()),
+        commit.shares().ciphertexts().stream().map(Half::decode).toList());
   }
 
   private static List<byte[]> points(Parsed parsed) {
     List<byte[]> points = new ArrayList<>(List.of(parsed.commit.residue()));
     points.addAll(parsed.commit.first());
-    points.addAll(parsed.commit.shares().ciphertexts());
+
     return points;
   }
 
-  private Shared share(Taken taken, List<Point> sharedSecrets) {
+  private Shared share(Taken taken) {
     Parsed parsed = taken.parsed;
     BallotShape shape = shape(parsed.session);
     HiddenMasks hidden =
-        HiddenMasks.of(manifest, parsed.session.name(), parsed.commit.slots(), sharedSecrets);
-    Drawn drawn = draw(shape, taken.secrets.seed(), parsed.roles.hasEscrow());
+        HiddenMasks.of(
+            manifest, parsed.session.name(), parsed.commit.slots(), taken.secrets.hiddenSeeds());
+    boolean escrow = parsed.roles.hasEscrow();
+    EscrowKit kit = escrow ? kits.poll(shape).orElse(null) : null;
+    Scalar escrowSeed = kit != null ? kit.seed() : escrow ? taken.secrets.seed() : null;
+    EscrowNonces drawn = draw(shape, escrowSeed);
     Contribution zero =
-        Contribution.of(parsed.roles, Lanes.zeros(shape.lanes()), hidden::get, drawn.ephemeral);
-    return new Shared(taken, hidden, drawn, zero);
+        Contribution.of(parsed.roles, Lanes.zeros(shape.lanes()), hidden::get, drawn.ephemeral());
+    return new Shared(taken, hidden, kit, escrowSeed, drawn, zero);
   }
 
-  /** What Residue must be; X, Y and Z; the ciphertexts; and CheckCom. */
+  /** What Residue must be; X, Y and Z; CheckCom; and the ciphertexts. */
   private void commitTerms(Shared shared, Supplier<Sums.Sum> sums) {
     Taken taken = shared.taken;
     Parsed parsed = taken.parsed;
@@ -173,11 +211,15 @@ public final class EscrowSealer extends Sealer {
     onHers.get().add(taken.secrets.added().get(0));
     onHers.get().add(taken.secrets.added().get(1));
     Sums.Sum z = onHers.get().add(taken.secrets.added().get(2));
-    shared.contribution.encrypt(manifest, onHers);
+    Iterator<Half> halves = parsed.ciphertexts.iterator();
+    Supplier<Sums.Sum> onHalves = () -> sums.get().add(halves.next());
     Sums.Sum checkCom = sums.get().add(taken.secrets.n());
-    if (parsed.roles.hasEscrow()) {
-      Generators.dot(z, Lanes.times(Scalar.ONE.negate(), shared.drawn.nonce.list()), bases.g);
-      Generators.dot(checkCom, shared.drawn.check.list(), bases.g);
+    if (shared.kit != null) {
+      shared.kit.addTo(z, checkCom);
+      shared.kit.encrypt(shared.contribution, onHalves);
+    } else if (parsed.roles.hasEscrow()) {
+      shared.drawn.addTo(bases, z, checkCom);
+      shared.contribution.encrypt(manifest, onHalves);
     }
   }
 
@@ -187,8 +229,8 @@ public final class EscrowSealer extends Sealer {
     Shares shares =
         new Shares(
             Sharing.plus(commit.shares().written(), shared.contribution.written()),
-            FieldCodec.points(points.subList(CIPHERTEXTS, points.size() - 1)));
-    List<byte[]> first = FieldCodec.points(points.subList(1, CIPHERTEXTS));
+            FieldCodec.points(points.subList(CHECK_COM + 1, points.size())));
+    List<byte[]> first = FieldCodec.points(points.subList(1, CHECK_COM));
     Weights weights =
         Weights.of(
             manifest, parsed.session.name(), commit.slots(), commit.veilHash(), shares, first);
@@ -198,8 +240,8 @@ public final class EscrowSealer extends Sealer {
   /** O' and CheckLink. */
   private void linkTerms(Fixed fixed, Supplier<Sums.Sum> sums) {
     SlotRoles roles = fixed.shared.taken.parsed.roles;
-    fixed.weights.link(manifest, roles, fixed.shared.drawn.nonce, sums);
-    fixed.weights.link(manifest, roles, fixed.shared.drawn.check, sums);
+    fixed.weights.link(manifest, roles, fixed.shared.drawn.nonce(), sums);
+    fixed.weights.link(manifest, roles, fixed.shared.drawn.check(), sums);
   }
 
   private CommitReply committed(Fixed fixed, List<Point> pairs) {
@@ -216,6 +258,7 @@ public final class EscrowSealer extends Sealer {
     parsed.session.awaitResponse(
         new Pending(
             taken.secrets.seed(),
+            fixed.shared.escrowSeed,
             fixed.weights.digest(),
             parsed.commit.challengeHash(),
             sigma,
@@ -226,8 +269,8 @@ public final class EscrowSealer extends Sealer {
     List<byte[]> encoded = FieldCodec.points(pairs);
     return new EscrowCommitReply(
         fixed.shares,
-        FieldCodec.points(fixed.points.subList(1, CIPHERTEXTS)),
-        fixed.points.getLast().encode(),
+        FieldCodec.points(fixed.points.subList(1, CHECK_COM)),
+        fixed.points.get(CHECK_COM).encode(),
         encoded.subList(0, pairs.size() / 2),
         encoded.subList(pairs.size() / 2, pairs.size()));
   }
@@ -244,18 +287,18 @@ public final class EscrowSealer extends Sealer {
     VoterChallenge challenge = asked.response.challenge();
     challenge.requireHash(manifest, asked.session.name(), state.challengeHash);
     BallotShape shape = shape(asked.session);
-    Drawn drawn = draw(shape, state.seed, state.escrow());
+    EscrowNonces drawn = draw(shape, state.escrowSeed);
     Blinding blinding = Blinding.from(manifest, shape, state.seed, 0);
     EscrowProof hers = asked.response.proof();
     Scalar e = EscrowProof.e(state.digest, hers.o());
     Responses responses = blinding.complete(shape, hers.responses(), e, state.sigma);
-    LinkScalars link = hers.link().plus(Scalar.ONE, drawn.nonce).plus(e, state.witness);
+    LinkScalars link = hers.link().plus(Scalar.ONE, drawn.nonce()).plus(e, state.witness);
     return new Answered(
         state,
         BitProof.equation(shape, e, state.x, state.y, responses),
         new EscrowProof(hers.o(), responses, link),
         challenge.c().multiplyAdd(state.sigma, blinding.nu()),
-        drawn.check.plus(challenge.c(), state.witness));
+        drawn.check().plus(challenge.c(), state.witness));
   }
 
   private static SealReply sealed(Answered answered, byte[] seal) {
@@ -263,16 +306,8 @@ public final class EscrowSealer extends Sealer {
     return new EscrowSealReply(proof.responses(), answered.zc2, proof.link(), answered.check, seal);
   }
 
-  private Drawn draw(BallotShape shape, Scalar seed, boolean escrow) {
-    if (!escrow) {
-      return new Drawn(List.of(), LinkScalars.NONE, LinkScalars.NONE);
-    }
-    int lanes = shape.lanes();
-    List<Scalar> more = Blinding.moreFrom(manifest, shape, seed, 3 * lanes + 2);
-    return new Drawn(
-        Lanes.run(more, 0, lanes),
-        new LinkScalars(Lanes.run(more, 1, lanes), more.get(3 * lanes)),
-        new LinkScalars(Lanes.run(more, 2, lanes), more.get(3 * lanes + 1)));
+  private EscrowNonces draw(BallotShape shape, @Nullable Scalar escrowSeed) {
+    return escrowSeed == null ? EscrowNonces.NONE : EscrowNonces.of(manifest, shape, escrowSeed);
   }
 
   private BallotShape shape(SealerSession session) {

@@ -2,11 +2,8 @@ package org.quorate.protocol.escrow;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
 import org.quorate.base.ByteWriter;
-import org.quorate.group.Point;
 import org.quorate.group.Scalar;
-import org.quorate.group.Sums;
 import org.quorate.protocol.ballot.FreshSlot;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.ballot.Slot;
@@ -14,6 +11,7 @@ import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Hashes;
 import org.quorate.protocol.encoding.Label;
 import org.quorate.protocol.masking.HiddenPart;
+import org.quorate.protocol.masking.HiddenSeeds;
 import org.quorate.protocol.masking.Mask;
 
 /** The part of each fresh mask that the voter never learns, and that her sealer adds for her. */
@@ -28,23 +26,17 @@ public final class HiddenMasks {
 
   /** mu_j and sigma_j: this version's {@link HiddenPart}. */
   public static Mask part(
-      Manifest manifest, SessionName name, int authority, byte[] serial, Point shared) {
+      Manifest manifest, SessionName name, int authority, byte[] serial, byte[] seed) {
     ByteWriter input = name.write(Label.HIDDEN.begin().raw(manifest.id()));
-    input.u8(authority).raw(serial).raw(shared.encode());
+    input.u8(authority).raw(serial).raw(seed);
     return Mask.expand(input, manifest.parameters().shape(name.member()).lanes(), 1).getFirst();
   }
 
-  /** Adds k D_j for each fresh slot. */
-  static void sharedSecrets(Manifest manifest, SlotRoles roles, Scalar k, Supplier<Sums.Sum> sums) {
-    roles.fresh().forEach(j -> sums.get().add(k, manifest.sessionKey(j)));
-  }
-
-  /** Takes the points of {@link #sharedSecrets}. */
-  static HiddenMasks of(Manifest manifest, SessionName name, List<Slot> slots, List<Point> shared) {
+  static HiddenMasks of(Manifest manifest, SessionName name, List<Slot> slots, HiddenSeeds seeds) {
     List<Integer> fresh = Slot.authorities(slots, Slot.Kind.FRESH);
     List<Mask> parts = new ArrayList<>(fresh.size());
     for (int j : fresh) {
-      parts.add(part(manifest, name, j, FreshSlot.of(slots, j).serial(), shared.get(parts.size())));
+      parts.add(part(manifest, name, j, FreshSlot.of(slots, j).serial(), seeds.get(j)));
     }
     return new HiddenMasks(fresh, parts);
   }

@@ -56,8 +56,10 @@ public record CastingRequest(
   /** No request of any version is longer. */
   public static int maxBytes(Parameters parameters) {
     int frame = Sizes.HEADER + 2 + Integer.BYTES + Sizes.POINT + Sizes.SIGNATURE;
-    // A commit and a response are each shorter than the ballot that they lead to.
-    return Math.max(parameters.maxBallotBytes(), frame + OpenRequest.maxBytes(parameters));
+    // A commit and a response are each shorter than their ballot, but that ciphertexts take double.
+    int ciphertexts = (1 + parameters.maxAbsent()) * parameters.lanes() * Sizes.POINT;
+    return Math.max(
+        parameters.maxBallotBytes() + ciphertexts, frame + OpenRequest.maxBytes(parameters));
   }
 
   public byte[] encode() {

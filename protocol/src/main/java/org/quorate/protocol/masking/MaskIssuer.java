@@ -20,7 +20,7 @@ import org.quorate.protocol.encoding.Sizes;
  * all that is needed to derive its mask again.
  */
 public final class MaskIssuer {
-  /** {@code points} holds E, and then F if the note is to be wrapped. */
+  /** {@code points} holds E if the job lacks its seed, and then F if the note is to be wrapped. */
   private record Asked(MaskJob job, List<Point> points) {}
 
   private record Drawn(
@@ -69,8 +69,15 @@ public final class MaskIssuer {
   }
 
   private static List<byte[]> points(MaskJob job) {
+    List<byte[]> points = new ArrayList<>(2);
+    if (job.hiddenSeed() == null) {
+      points.add(job.session());
+    }
     WrapKey key = job.key();
-    return key == null ? List.of(job.session()) : List.of(job.session(), key.group());
+    if (key != null) {
+      points.add(key.group());
+    }
+    return points;
   }
 
   private Asked asked(MaskJob job, List<Point> points) {
@@ -91,14 +98,16 @@ public final class MaskIssuer {
     SessionName name = asked.job.name();
     WrapKey key = asked.job.key();
     byte[] serial = Entropy.bytes(Sizes.SERIAL);
+    byte[] told = asked.job.hiddenSeed();
+    byte[] seed = told == null ? shared.getFirst().encode() : told;
     return new Drawn(
         asked.job,
         serial,
         Mask.fresh(manifest, secrets, name, serial),
-        hidden.of(manifest, name, authority, serial, shared.getFirst()),
+        hidden.of(manifest, name, authority, serial, seed),
         key == null
             ? null
-            : new Wrapping.Context(manifest, name, authority, key, shared.getLast()));
+            : Wrapping.Context.of(manifest, asked.job, authority, key, shared.getLast()));
   }
 
   private List<byte[]> sign(List<Committed> all) {

@@ -10,15 +10,20 @@ import org.quorate.protocol.encoding.Format;
  *
  * @param session E
  * @param blinders B_q, one per bit
+ * @param seedHashes h_j of the {@link HiddenSeeds}, one per authority
  */
-public record OpenReply(byte[] session, List<byte[]> blinders) {
+public record OpenReply(byte[] session, List<byte[]> blinders, List<byte[]> seedHashes) {
   public static OpenReply decode(BallotShape shape, byte[] bytes) {
     return Format.OPEN_REPLY.read(
         bytes,
-        in -> new OpenReply(in.bytes32(), in.list(shape.layout().bits(), ByteReader::bytes32)));
+        in ->
+            new OpenReply(
+                in.bytes32(),
+                in.list(shape.layout().bits(), ByteReader::bytes32),
+                in.list(shape.parameters().authorities(), ByteReader::bytes32)));
   }
 
   public byte[] encode() {
-    return Format.OPEN_REPLY.writer().raw(session).raw(blinders).bytes();
+    return Format.OPEN_REPLY.writer().raw(session).raw(blinders).raw(seedHashes).bytes();
   }
 }

@@ -1,9 +1,12 @@
 package org.quorate.protocol.masking;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.group.FixedBase;
@@ -20,8 +23,8 @@ import org.quorate.protocol.encoding.FieldCodec;
  * All of a sealer's arithmetic for one session that needs nothing from the voter, which is most of
  * it. It lives in memory only, and serves one session.
  *
- * @param packed the sealer's own points, k, the seed, E and each B_q. As one array they take a
- *     third of the memory, and the collector has nothing to trace
+ * @param packed the sealer's own points, k, the seed, E, each B_q and each s_j. As one array they
+ *     take a third of the memory, and the collector has nothing to trace
  */
 record PreparedSession(BallotShape shape, byte[] packed) {
   /** What the sealer adds to X, Y and Z, and then N. */
@@ -35,23 +38,30 @@ record PreparedSession(BallotShape shape, byte[] packed) {
   private record Computed(Drawn drawn, List<Point> points) {}
 
   static int packedBytes(BallotShape shape) {
-    return (OWN_POINTS + 1 + shape.layout().bits()) * Point.BYTES + 2 * Scalar.BYTES;
+    int points = OWN_POINTS + 1 + shape.layout().bits() + shape.parameters().authorities();
+    return points * Point.BYTES + 2 * Scalar.BYTES;
   }
 
-  static List<Unpacked> unpack(List<PreparedSession> sessions) {
+  private static List<Unpacked> unpack(Manifest manifest, List<PreparedSession> sessions) {
     return StagedBatch.of(sessions)
         .each(session -> new ByteReader(session.packed))
-        .decode(in -> in.list(OWN_POINTS, ByteReader::bytes32), PreparedSession::readRest)
+        .decode(
+            in -> in.list(OWN_POINTS, ByteReader::bytes32),
+            (in, own) -> readRest(manifest, in, own))
         .values();
   }
 
-  private static Unpacked readRest(ByteReader in, List<Point> own) {
-    var secrets =
-        new SealerSession.BeforeCommit(
-            FieldCodec.scalar(in), FieldCodec.scalar(in), own.subList(0, 3), own.get(3));
+  private static Unpacked readRest(Manifest manifest, ByteReader in, List<Point> own) {
+    Scalar k = FieldCodec.scalar(in);
+    Scalar seed = FieldCodec.scalar(in);
     byte[] id = in.bytes32();
+    int authorities = manifest.parameters().authorities();
+    List<byte[]> blinders =
+        in.list(in.remaining() / Point.BYTES - authorities, ByteReader::bytes32);
+    HiddenSeeds hidden = new HiddenSeeds(in.list(authorities, ByteReader::bytes32));
     return new Unpacked(
-        new OpenReply(id, in.list(in.remaining() / Point.BYTES, ByteReader::bytes32)), secrets);
+        new OpenReply(id, blinders, hidden.hashes(manifest)),
+        new SealerSession.BeforeCommit(k, seed, hidden, own.subList(0, 3), own.get(3)));
   }
 
   /** Prepares sessions for one election. Thread-safe if its generator is. */
@@ -74,6 +84,19 @@ record PreparedSession(BallotShape shape, byte[] packed) {
           .values();
     }
 
+    /** Returns a session of each shape, and makes those that are not in stock. */
+    List<Unpacked> take(Stock<PreparedSession> stock, List<BallotShape> shapes) {
+      List<Optional<PreparedSession>> found = shapes.stream().map(stock::poll).toList();
+      List<BallotShape> lacking =
+          IntStream.range(0, shapes.size())
+              .filter(i -> found.get(i).isEmpty())
+              .mapToObj(shapes::get)
+              .toList();
+      Iterator<PreparedSession> made = make(lacking).iterator();
+      return unpack(
+          manifest, found.stream().map(session -> session.orElseGet(made::next)).toList());
+    }
+
     private Drawn draw(BallotShape shape) {
       Scalar k;
       do {
@@ -82,7 +105,7 @@ record PreparedSession(BallotShape shape, byte[] packed) {
       return new Drawn(shape, k, Scalar.random(random));
     }
 
-    /** What the sealer adds to X, Y and Z; then N, E and each B_q. */
+    /** What the sealer adds to X, Y and Z; then N, E, each B_q and each s_j. */
     private void terms(Drawn drawn, Supplier<Sums.Sum> sums) {
       Generators bases = drawn.shape.generators();
       Blinding blinding = Blinding.from(manifest, drawn.shape, drawn.seed, 0);
@@ -98,11 +121,14 @@ record PreparedSession(BallotShape shape, byte[] packed) {
       for (int q = 0; q < bases.u.size(); q++) {
         sums.get().add(b.get(q), bases.u.get(q)).add(blinding.beta().get(q), bases.h);
       }
+      HiddenSeeds.terms(manifest, drawn.k, sums);
     }
 
     private static Computed addBlinders(Drawn drawn, List<Point> sums) {
       List<Point> points = new ArrayList<>(sums);
-      points.set(0, sums.getFirst().add(Point.sum(sums.subList(OWN_POINTS + 1, sums.size()))));
+      int first = OWN_POINTS + 1;
+      List<Point> blinders = sums.subList(first, first + drawn.shape.layout().bits());
+      points.set(0, sums.getFirst().add(Point.sum(blinders)));
       return new Computed(drawn, points);
     }
 

@@ -10,12 +10,14 @@ import org.quorate.protocol.encoding.Sizes;
 
 /**
  * One authority's request to another for members' wrapped masks. It holds nothing that a member
- * signed, so its recipient has nothing to replay. An empty frame is a probe.
+ * signed, so its recipient has nothing to replay. It holds hidden seeds, so it is secret. An empty
+ * frame is a probe.
  */
 public record RelayFrame(int sender, List<MaskJob> jobs) {
   public static final int MAX_JOBS = 48;
 
-  private static final int JOB_BYTES = Integer.BYTES + 1 + Sizes.POINT + WrapKey.BYTES;
+  private static final int JOB_BYTES =
+      Integer.BYTES + 1 + Sizes.POINT + WrapKey.BYTES + 1 + Sizes.POINT;
 
   public static final int MAX_BYTES = Sizes.HEADER + 2 + MAX_JOBS * JOB_BYTES;
 
@@ -48,7 +50,8 @@ public record RelayFrame(int sender, List<MaskJob> jobs) {
                             parameters.checkMember(in.u32()),
                             parameters.checkAuthority(in.u8()),
                             in.bytes32(),
-                            WrapKey.read(in)))));
+                            WrapKey.read(in),
+                            in.flag() ? in.bytes32() : null))));
   }
 
   public byte[] encode() {
@@ -57,6 +60,11 @@ public record RelayFrame(int sender, List<MaskJob> jobs) {
     for (MaskJob job : jobs) {
       out.u32(job.member()).u8(job.sealer()).raw(job.session());
       Objects.requireNonNull(job.key()).write(out);
+      byte[] seed = job.hiddenSeed();
+      out.flag(seed != null);
+      if (seed != null) {
+        out.raw(seed);
+      }
     }
     return out.bytes();
   }

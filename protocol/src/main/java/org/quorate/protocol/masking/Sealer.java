@@ -2,8 +2,8 @@ package org.quorate.protocol.masking;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.quorate.group.Scalar;
 import org.quorate.protocol.ballot.SessionName;
 import org.quorate.protocol.batch.Refusal;
@@ -24,7 +24,13 @@ import org.quorate.protocol.masking.CastingRequest.Step;
  */
 public abstract class Sealer {
   /** A new session, and the reply that tells the voter of it. */
-  public record Opened(SealerSession session, OpenReply reply) {
+  public record Opened(SealerSession session, OpenReply reply, HiddenSeeds hiddenSeeds) {
+    /** The job to give this authority, which must reach no other. */
+    public MaskJob job(int authority, @Nullable WrapKey key) {
+      SessionName name = session.name();
+      return new MaskJob(name.member(), name.sealer(), name.id(), key, hiddenSeeds.get(authority));
+    }
+
     /** The session takes no request until this is called, even from one who knows its id. */
     @Override
     public OpenReply reply() {
@@ -36,17 +42,17 @@ public abstract class Sealer {
   /** A request, and the member's live session. */
   public record Call(SealerSession session, Authentic request) {}
 
-  /** The headers of a prepared session, and its place in a queue. */
-  private static final int OBJECT_BYTES = 48;
+  /** The headers of a prepared item, and its place in a queue. */
+  protected static final int OBJECT_BYTES = 48;
 
   private final int authority;
 
   private final AuthoritySecrets secrets;
   private final Definition definition;
   private final Parameters parameters;
-  private final Supplier<PreparedStock> emptyStock;
+  private final PreparedSession.Maker maker;
   private final AtomicLong sessionUses = new AtomicLong();
-  private volatile PreparedStock stock;
+  private volatile Stock<PreparedSession> stock;
 
   /**
    * Draws each session's k and then its seed from a generator, which must be secure for real use.
@@ -59,8 +65,8 @@ public abstract class Sealer {
     this.secrets = secrets.requireOf(manifest.definition(), authority);
     definition = manifest.definition();
     parameters = manifest.parameters();
-    emptyStock = () -> new PreparedStock(manifest, random);
-    stock = emptyStock.get();
+    maker = new PreparedSession.Maker(manifest, random);
+    stock = new Stock<>(parameters, maker::make);
   }
 
   /** Does most of the arithmetic for so many future sessions. */
@@ -78,24 +84,35 @@ public abstract class Sealer {
     return PreparedSession.packedBytes(parameters.allPapers()) + OBJECT_BYTES;
   }
 
+  /** Does half of the arithmetic for so many future commits with escrow slots. */
+  public abstract void prepareKits(int count);
+
+  /** How many kits are prepared and unused. */
+  public abstract int kits();
+
+  /** The most heap that one of them takes. */
+  public abstract int kitBytes();
+
   /** How many opens and later steps it has ever taken. */
   public long sessionUses() {
     return sessionUses.get();
   }
 
-  /** Ends every session: open, prepared, or being prepared. */
+  /** Ends every session: open, prepared, or being prepared. The kits go with them. */
   public synchronized void forgetSessions() {
     stock.forget();
-    stock = emptyStock.get();
+    stock = new Stock<>(parameters, maker::make);
   }
 
   /** Step 1. It prepares whatever sessions are not in stock. */
   public List<Result<Opened>> open(List<Authentic> requests) {
-    PreparedStock from = stock;
+    Stock<PreparedSession> from = stock;
     return StagedBatch.of(requests)
         .each(this::opening)
         .together(
-            all -> from.take(all.stream().map(open -> parameters.shape(open.member())).toList()),
+            all ->
+                maker.take(
+                    from, all.stream().map(open -> parameters.shape(open.member())).toList()),
             (request, prepared) -> opened(request, prepared, from))
         .results();
   }
@@ -135,12 +152,14 @@ public abstract class Sealer {
     return Format.TEST_REPLY.writer().raw(part.encode()).bytes();
   }
 
-  private Opened opened(
-      CastingRequest request, PreparedSession.Unpacked prepared, PreparedStock from) {
+  private Opened opened(CastingRequest request, PreparedSession.Unpacked prepared, Stock<?> from) {
     sessionUses.incrementAndGet();
     SessionName name =
         new SessionName(request.member(), authority, prepared.reply().session().clone());
-    return new Opened(new SealerSession(name, prepared.secrets(), from), prepared.reply());
+    return new Opened(
+        new SealerSession(name, prepared.secrets(), from),
+        prepared.reply(),
+        prepared.secrets().hiddenSeeds());
   }
 
   /** Signs each statement as a seal. */

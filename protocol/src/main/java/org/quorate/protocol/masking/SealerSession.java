@@ -17,10 +17,12 @@ public final class SealerSession {
   /**
    * What the commit takes. The seed gives all of the sealer's random choices but k.
    *
+   * @param hiddenSeeds what follows from k
    * @param added what the sealer adds to her X, Y and Z
    * @param n nu H
    */
-  public record BeforeCommit(Scalar k, Scalar seed, List<Point> added, Point n) {}
+  public record BeforeCommit(
+      Scalar k, Scalar seed, HiddenSeeds hiddenSeeds, List<Point> added, Point n) {}
 
   /** What the response takes, which each version defines. It has no k. */
   public interface BeforeResponse {
@@ -31,14 +33,14 @@ public final class SealerSession {
   }
 
   private final SessionName name;
-  private final PreparedStock source;
+  private final Stock<?> source;
   private volatile boolean announced;
   private @Nullable BeforeCommit beforeCommit;
   private @Nullable BeforeResponse beforeResponse;
 
   private boolean ended;
 
-  SealerSession(SessionName name, BeforeCommit secrets, PreparedStock source) {
+  SealerSession(SessionName name, BeforeCommit secrets, Stock<?> source) {
     this.source = source;
     this.name = name;
     beforeCommit = secrets;

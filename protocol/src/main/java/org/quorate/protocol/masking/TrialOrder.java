@@ -19,6 +19,7 @@ public final class TrialOrder {
   private final Scalar k = Scalar.random();
   private final UnwrapKey key = UnwrapKey.draw(1, Entropy.secure()).getFirst();
   private final MaskJob job;
+  private final HiddenSeeds seeds;
   private final HiddenPart hidden;
 
   public TrialOrder(Manifest manifest, int sealer, HiddenPart hidden) {
@@ -26,24 +27,25 @@ public final class TrialOrder {
     this.manifest = manifest;
     int member = Entropy.secure().nextInt(manifest.parameters().voters());
     job = new MaskJob(member, sealer, FixedBase.BASE.multiply(k).encode(), key.wrapKey());
+    seeds = HiddenSeeds.of(manifest, k);
   }
 
-  public MaskJob job() {
-    return job;
+  public MaskJob job(int authority) {
+    return job.with(seeds.get(authority));
   }
 
   /** Whether a member could make a ballot with this wrapped note. */
   public boolean isGood(int authority, byte[] wrapped) {
     try {
-      byte[] note = key.wrapping(manifest, job, authority, wrapped).unwrap(wrapped);
+      byte[] note = key.wrapping(manifest, job(authority), authority, wrapped).unwrap(wrapped);
       Parameters parameters = manifest.parameters();
       MaskReply reply =
           MaskReply.decode(
               parameters.shape(job.member()), MaskNote.decode(parameters, note).mask());
-      Point shared = manifest.sessionKey(authority).multiply(k);
+
       Mask whole =
           hidden
-              .of(manifest, job.name(), authority, reply.serial(), shared)
+              .of(manifest, job.name(), authority, reply.serial(), seeds.get(authority))
               .plus(new Mask(reply.mask(), reply.rho()));
       return Schnorr.verifyAll(List.of(reply.slot().claim(manifest, job.name(), authority)))[0]
           && commitment(whole.values(), whole.blinding()).equals(Point.decode(reply.commitment()));

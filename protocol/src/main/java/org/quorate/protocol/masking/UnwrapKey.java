@@ -13,8 +13,8 @@ import org.quorate.protocol.definition.Manifest;
 
 /** A voter's secret keys for one try at getting her masks. */
 public final class UnwrapKey {
-  /** A wrapped note that claims to be this authority's, for this session. */
-  record Wrapped(UnwrapKey key, SessionName name, int authority, byte[] bytes) {}
+  /** A wrapped note that claims to be this authority's, for this session and h_j. */
+  record Wrapped(UnwrapKey key, SessionName name, int authority, byte[] seedHash, byte[] bytes) {}
 
   private final Scalar secret;
   private final MlKem kem;
@@ -40,10 +40,11 @@ public final class UnwrapKey {
     return wrapKey;
   }
 
-  /** The wrapping of one note in a session. */
-  public Wrapping wrapping(Manifest manifest, MaskJob session, int authority, byte[] wrapped) {
-    Wrapped one = new Wrapped(this, session.name(), authority, wrapped);
-    return wrapping(manifest, one, manifest.sessionKey(authority).multiply(secret));
+  /** The wrapping of the note that answers this job. */
+  public Wrapping wrapping(Manifest manifest, MaskJob job, int authority, byte[] wrapped) {
+    Point shared = manifest.sessionKey(authority).multiply(secret);
+    return Wrapping.of(
+        Wrapping.Context.of(manifest, job, authority, wrapKey, shared), kem, wrapped);
   }
 
   /** Opens each note, or refuses it. */
@@ -57,7 +58,8 @@ public final class UnwrapKey {
 
   private static Wrapping wrapping(Manifest manifest, Wrapped note, Point shared) {
     return Wrapping.of(
-        new Wrapping.Context(manifest, note.name, note.authority, note.key.wrapKey, shared),
+        new Wrapping.Context(
+            manifest, note.name, note.authority, note.key.wrapKey, shared, note.seedHash),
         note.key.kem,
         note.bytes);
   }

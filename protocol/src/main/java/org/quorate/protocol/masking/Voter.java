@@ -162,7 +162,8 @@ public class Voter {
     }
     VoterSession session = opened.session;
     SessionName name = new SessionName(session.member(), session.sealer(), opened.reply.session());
-    session.advance(new Gathering(name, points.subList(0, points.size() - 1)));
+    session.advance(
+        new Gathering(name, points.subList(0, points.size() - 1), opened.reply.seedHashes()));
     return name.id().clone();
   }
 
@@ -188,10 +189,13 @@ public class Voter {
   }
 
   private static List<UnwrapKey.Wrapped> wrappedNotes(In<Wrapped> in) {
-    SessionName name = in.session.peek(Gathering.class).name();
+    Gathering state = in.session.peek(Gathering.class);
     List<UnwrapKey.Wrapped> notes = new ArrayList<>();
     in.value.notes.forEach(
-        (j, note) -> notes.add(new UnwrapKey.Wrapped(in.value.key, name, j, note)));
+        (j, note) ->
+            notes.add(
+                new UnwrapKey.Wrapped(
+                    in.value.key, state.name(), j, state.seedHashes().get(j - 1), note)));
     return notes;
   }
 

@@ -39,7 +39,8 @@ public final class VoterSession {
   record AskedToOpen() implements State {}
 
   /** She is filling her slots. */
-  public record Gathering(SessionName name, List<Point> blinders) implements State {}
+  public record Gathering(SessionName name, List<Point> blinders, List<byte[]> seedHashes)
+      implements State {}
 
   private final Parameters parameters;
   private final MemberKey key;

@@ -6,6 +6,7 @@ import javax.crypto.AEADBadTagException;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.quorate.base.ByteReader;
 import org.quorate.base.ByteWriter;
 import org.quorate.base.Malformed;
 import org.quorate.group.Point;
@@ -18,9 +19,12 @@ import org.quorate.protocol.encoding.Sizes;
 /**
  * The encryption of one note from an authority to a voter. Both of them can derive its key, so a
  * wrapped note shows nobody else who wrote it.
+ *
+ * <p>If the authority was told its hidden seed, the key also depends on that seed's hash. So a
+ * sealer that tells it one seed and her another spoils the note, and cannot get it blamed.
  */
 public final class Wrapping {
-  private static final int HEAD_BYTES = Sizes.SERIAL + MlKem.CIPHERTEXT_BYTES;
+  private static final int HEAD_BYTES = Sizes.SERIAL + MlKem.CIPHERTEXT_BYTES + 1;
   private static final int KEY_BYTES = 32;
   private static final int TAG_BYTES = 16;
 
@@ -34,26 +38,45 @@ public final class Wrapping {
   private static final String TRANSFORMATION = "AES/GCM/NoPadding";
   private static final ThreadLocal<Cipher> CIPHER = ThreadLocal.withInitial(Wrapping::newCipher);
 
-  /** What both ends know beforehand. {@code shared} is d_j F. */
-  record Context(Manifest manifest, SessionName name, int authority, WrapKey to, Point shared) {}
+  /**
+   * What both ends know beforehand.
+   *
+   * @param shared d_j F
+   * @param seedHash h_j. No bytes at an authority that computed its seed
+   */
+  record Context(
+      Manifest manifest,
+      SessionName name,
+      int authority,
+      WrapKey to,
+      Point shared,
+      byte[] seedHash) {
+    static Context of(Manifest manifest, MaskJob job, int authority, WrapKey to, Point shared) {
+      byte[] seed = job.hiddenSeed();
+      byte[] hash = seed == null ? new byte[0] : HiddenSeeds.hash(manifest, authority, seed);
+      return new Context(manifest, job.name(), authority, to, shared, hash);
+    }
+  }
 
-  /** The serial and the ML-KEM ciphertext, which travel in the clear. */
+  /** The serial, the ML-KEM ciphertext and whether the seed was told, which travel in the clear. */
   private final byte[] head;
 
   private final SecretKeySpec key;
 
-  private Wrapping(Context context, byte[] serial, byte[] ciphertext, byte[] secret) {
-    head = new ByteWriter(HEAD_BYTES).raw(serial).raw(ciphertext).bytes();
+  private Wrapping(Context context, byte[] serial, byte[] ciphertext, boolean told, byte[] secret) {
+    head = new ByteWriter(HEAD_BYTES).raw(serial).raw(ciphertext).flag(told).bytes();
     ByteWriter input = context.name.write(Label.WRAP.begin().raw(context.manifest.id()));
     context.to.write(input.u8(context.authority).raw(serial));
-    byte[] hash = Hashes.hash(input.raw(context.shared.encode()).raw(secret));
+    input.raw(context.shared.encode()).raw(secret).flag(told);
+    byte[] hash = Hashes.hash(told ? input.raw(context.seedHash) : input);
     key = new SecretKeySpec(hash, 0, KEY_BYTES, "AES");
   }
 
   /** The authority's side: wraps a note under a new key. */
   static byte[] wrap(Context context, byte[] serial, byte[] note) {
     MlKem.Encapsulated kem = MlKem.encapsulate(context.to.kem());
-    return new Wrapping(context, serial, kem.ciphertext(), kem.secret())
+    return new Wrapping(
+            context, serial, kem.ciphertext(), context.seedHash.length > 0, kem.secret())
         .encrypt(CIPHER.get(), note);
   }
 
@@ -62,9 +85,10 @@ public final class Wrapping {
     if (wrapped.length < OVERHEAD) {
       throw new Malformed("a wrapped note is too short");
     }
-    byte[] ciphertext = Arrays.copyOfRange(wrapped, Sizes.SERIAL, HEAD_BYTES);
-    byte[] serial = Arrays.copyOf(wrapped, Sizes.SERIAL);
-    return new Wrapping(context, serial, ciphertext, kem.decapsulate(ciphertext));
+    ByteReader in = new ByteReader("wrapped note", wrapped);
+    byte[] serial = in.raw(Sizes.SERIAL);
+    byte[] ciphertext = in.raw(MlKem.CIPHERTEXT_BYTES);
+    return new Wrapping(context, serial, ciphertext, in.flag(), kem.decapsulate(ciphertext));
   }
 
   /**

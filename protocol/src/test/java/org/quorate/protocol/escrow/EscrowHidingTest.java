@@ -21,8 +21,11 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.group.Entropy;
 import org.quorate.group.FixedBase;
+import org.quorate.group.Half;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
@@ -36,14 +39,18 @@ class EscrowHidingTest {
   private static final int LANES = SHAPE.lanes();
 
   /** One u for two lanes would show the difference of their shares. */
-  @Test
-  void eachLaneHasItsOwnRandomnessFromHerAndFromTheSealer() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void eachLaneHasItsOwnRandomnessFromHerAndFromTheSealer(int kits) {
     Set<Point> seen = new HashSet<>(Set.of(Point.IDENTITY));
     for (int session = 0; session < 2; session++) {
       Sitting sitting = new Sitting(THREE);
+      sitting.sealer.prepareKits(kits);
       byte[] commit = sitting.commit();
       List<Point> hers =
-          Sitting.points(EscrowCommit.decode(SHAPE, Sitting.body(commit)).shares().ciphertexts());
+          EscrowCommit.decode(SHAPE, Sitting.body(commit)).shares().ciphertexts().stream()
+              .map(half -> Half.decode(half).twice())
+              .toList();
       List<Point> both =
           Sitting.points(
               ((EscrowCommitReply) sitting.sendCommit(commit).value()).shares().ciphertexts());

@@ -228,23 +228,48 @@ class EscrowSealerTest {
   }
 
   @Test
+  void aKitFitsAnyAbsentAuthoritiesAndServesOnce() {
+    for (Set<Integer> absent : List.of(ONE, Sitting.THREE, Set.of(3, 6), Sitting.NONE)) {
+      Sitting sitting = new Sitting(absent);
+      sitting.sealer.prepareKits(2);
+      assertArrayEquals(Sitting.ANSWERS, ELECTION.read(sitting.ballot()));
+      assertEquals(absent.isEmpty() ? 2 : 1, sitting.sealer.kits());
+      sitting.sealer.forgetSessions();
+      assertEquals(0, sitting.sealer.kits());
+    }
+  }
+
+  @Test
+  void aCiphertextOffTheCurveLeavesTheSessionAndTheKits() {
+    Sitting sitting = new Sitting(ONE);
+    sitting.sealer.prepareKits(1);
+    byte[] commit = sitting.commit();
+    EscrowCommit spoiled = EscrowCommit.decode(SHAPE, Sitting.body(commit));
+    spoiled.shares().ciphertexts().getLast()[5] ^= 1;
+    byte[] request = sitting.request(CastingRequest.Step.COMMIT, spoiled.encode());
+    assertEquals(Refusal.MALFORMED, sitting.sendCommit(request).refusal());
+    assertEquals(1, sitting.sealer.kits());
+    assertInstanceOf(EscrowCommitReply.class, sitting.sendCommit(commit).value());
+  }
+
+  @Test
   void aTrialOrderFindsAMaskThatNoMemberCouldUse() {
     TrialOrder trial = BallotScheme.of(MANIFEST).trialOrder(SEALER);
-    assertTrue(trial.isGood(3, Sitting.note(3, trial.job(), mask -> mask)));
+    assertTrue(trial.isGood(3, Sitting.note(3, trial.job(3), mask -> mask)));
     assertFalse(
         trial.isGood(
-            3, Sitting.note(3, trial.job(), mask -> Sitting.shifted(mask, 2, Scalar.ONE))));
-    assertFalse(trial.isGood(4, Sitting.note(3, trial.job(), mask -> mask)));
+            3, Sitting.note(3, trial.job(3), mask -> Sitting.shifted(mask, 2, Scalar.ONE))));
+    assertFalse(trial.isGood(4, Sitting.note(3, trial.job(3), mask -> mask)));
     assertFalse(trial.isGood(3, new byte[0]), "none");
     UnaryOperator<MaskReply> otherBlinding =
         m ->
             new MaskReply(
                 m.serial(), m.mask(), m.rho().add(Scalar.ONE), m.commitment(), m.signature());
     assertFalse(
-        trial.isGood(3, Sitting.note(3, trial.job(), otherBlinding)), "not the committed one");
+        trial.isGood(3, Sitting.note(3, trial.job(3), otherBlinding)), "not the committed one");
     UnaryOperator<MaskReply> unsigned =
         m -> new MaskReply(m.serial(), m.mask(), m.rho(), m.commitment(), new byte[64]);
-    assertFalse(trial.isGood(3, Sitting.note(3, trial.job(), unsigned)), "not signed");
+    assertFalse(trial.isGood(3, Sitting.note(3, trial.job(3), unsigned)), "not signed");
   }
 
   private static byte[] withWrongResidue(Sitting sitting, byte[] commit) {

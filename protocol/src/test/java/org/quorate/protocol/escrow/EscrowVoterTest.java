@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.quorate.group.Entropy;
+import org.quorate.group.Half;
 import org.quorate.group.Point;
 import org.quorate.group.Scalar;
 import org.quorate.group.Sums;
@@ -123,7 +124,7 @@ class EscrowVoterTest {
       Sitting sitting = new Sitting(ONE);
       EscrowCommit c = EscrowCommit.decode(SHAPE, Sitting.body(sitting.commit()));
       List<byte[]> ciphertexts = new ArrayList<>(c.shares().ciphertexts());
-      ciphertexts.set(i, Point.BASE.encode());
+      ciphertexts.set(i, Half.encodeAll(List.of(Point.BASE)).getFirst());
       Shares shares = new Shares(c.shares().written(), ciphertexts);
       EscrowCommit other =
           new EscrowCommit(
@@ -266,8 +267,8 @@ class EscrowVoterTest {
     blinders.set(3, Scalar.ONE.encode()); // No point's encoding is odd.
     for (OpenReply reply :
         List.of(
-            new OpenReply(Point.IDENTITY.encode(), honest.blinders()),
-            new OpenReply(honest.session(), blinders))) {
+            new OpenReply(Point.IDENTITY.encode(), honest.blinders(), honest.seedHashes()),
+            new OpenReply(honest.session(), blinders, honest.seedHashes()))) {
       VoterSession session = sitting.voter.begin(ELECTION.key(1), SEALER);
       assertTrue(
           sitting

@@ -92,7 +92,7 @@ final class Sitting {
     var _ = step(voter::takeOpen, opened.reply().encode()).value();
     for (int j : session.missing()) {
       if (!absent.contains(j)) {
-        byte[] note = note(election, j, new MaskJob(member, SEALER, name.id(), null), mask -> mask);
+        byte[] note = note(election, j, opened.job(j, null), mask -> mask);
         masks.put(
             j,
             MaskReply.decode(
