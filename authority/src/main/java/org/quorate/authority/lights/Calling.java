@@ -8,8 +8,8 @@ import org.quorate.protocol.lights.Light;
  * it moves on. It keeps nothing for them, and has no clock or lock. Times are ms of its uptime.
  *
  * <ul>
- *   <li>The longer its line, the slower the call moves. The law is exponential, so the loop's gain
- *       is the same for any crowd.
+ *   <li>The longer its line and the larger the {@link CrowdSize}, the slower the call moves. So the
+ *       line settles at one length for any crowd.
  *   <li>While it is idle the call moves ever faster, so it crosses a long outage in seconds.
  *   <li>But an idle server gains no lead on t busy or unheard authorities. It may be idle only
  *       because it is new or cut off, and would then call its share of the whole backlog at once.
@@ -18,11 +18,14 @@ import org.quorate.protocol.lights.Light;
  * <p>The figures were chosen in journal/lights.md.
  */
 public final class Calling {
-  /** With a line this long, the call keeps pace with the clock. */
-  private static final double LEVEL = 5_000;
+  /** With a line this long, it calls as many as it serves. */
+  private static final double LEVEL = 4_500;
 
-  /** So much more line halves its speed, and so much idle time doubles it. */
-  private static final double OCTAVE = 2_500;
+  /** So much more line halves its speed. */
+  private static final double OCTAVE = 3_500;
+
+  /** So much idle time doubles it. */
+  private static final double IDLE_OCTAVE = 2_500;
 
   /** A shorter line is the usual wait for a seat, and no sign of load. */
   private static final int NO_LINE = 250;
@@ -44,6 +47,7 @@ public final class Calling {
   /** For each authority, how far it had called when last heard. An idle one holds nobody back. */
   private final long[] peers;
 
+  private final CrowdSize crowd = new CrowdSize();
   private double calling = NEVER;
   private double lead = LEAD;
   private long movedAt;
@@ -82,14 +86,17 @@ public final class Calling {
     }
     boolean idle = isIdle(line, quiet);
     idleFor = idle ? Math.min(idleFor + step, LONGEST_IDLE) : 0;
-    double next =
-        Math.min((double) now, calling + step * Math.pow(2, (LEVEL - line + idleFor) / OCTAVE));
+    crowd.observe(line, line < NO_LINE, step);
+    double speed = Math.pow(2, (LEVEL - line) / OCTAVE + idleFor / IDLE_OCTAVE) / crowd.multiple();
+    double before = calling;
+    double next = Math.min((double) now, calling + step * speed);
     if (idle) {
       calling = Math.max(calling, Math.min(next, others + lead));
     } else {
       calling = Math.max(calling, next);
       lead = Math.max(LEAD, calling - others);
     }
+    crowd.called(calling - before, step);
   }
 
   /** How far the call was behind the clock when it last moved. */

@@ -42,6 +42,15 @@ final class CallingTest {
     assertTrue(run.dials() <= 1.05 && run.inOrder() >= 0.99, run.toString());
   }
 
+  /** Whoever reloads in the line connects again, and one past 30 s is turned away. */
+  @ParameterizedTest
+  @CsvSource({"3, 45, 5000", "10, 15, 7000"})
+  void aLargerCrowdWaitsAtHomeAndNotInTheLine(double load, int seconds, int meanLine) {
+    Outcome run =
+        new CalledCrowd(1, 1, 1, 100, 1_100).run(BEFORE, new Phase(seconds, load), AFTER);
+    assertTrue(run.meanLine() < meanLine, run.toString());
+  }
+
   @Test
   void lightsThatAreFiveSecondsLateHoldNobodyBelowCapacity() {
     assertEquals(0, new CalledCrowd(2, 1, 1, 4_000, 5_000).run(new Phase(60, 0.7)).longestAtHome());

@@ -95,9 +95,10 @@ class BoothTest extends ClientFixture {
   }
 
   @Test
-  void theGreetingsHintSparesVotersTheWaitForAPausedAuthority() {
+  void theLightsSpareVotersTheWaitForAPausedAuthority() {
     cluster.conduct = (call, honest) -> call.isTo(Set.of(3)) ? Cluster.silent() : honest.get();
     cluster.awaitSilent(Set.of(3));
+    client = client.readingLights(peak(cluster.load(1).silent()));
     for (int member = 0; member < 20; member++) {
       assertEquals(Set.of(3), absent(cast(member).ballot()));
     }
@@ -155,6 +156,7 @@ class BoothTest extends ClientFixture {
     assertInstanceOf(Prepared.Ballot.class, prepared.join());
   }
 
+  /** B2202. */
   @Test
   void theCloseIsProvenPastSilentSealersAndHerBallotIsStillFound() {
     long position = cast(0).position();

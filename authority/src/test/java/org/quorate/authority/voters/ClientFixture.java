@@ -1,5 +1,8 @@
 package org.quorate.authority.voters;
 
+import org.quorate.protocol.lights.LightFile;
+import org.quorate.protocol.lights.Light;
+import org.quorate.voter.casting.SiteLights;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.time.Duration;
@@ -42,6 +45,32 @@ abstract class ClientFixture extends ClusterFixture {
   @AfterEach
   void stopClient() {
     client.close();
+  }
+
+  /** Busy servers with no line that find those silent. Their deadline is far off by any clock. */
+  SiteLights peak(List<Integer> silent) {
+    return new SiteLights() {
+      @Override
+      public CompletableFuture<Reading> read(String name) {
+        long now = System.currentTimeMillis();
+        List<Light> lights =
+            Parties.ALL.stream()
+                .filter(j -> !silent.contains(j))
+                .map(
+                    j ->
+                        new Light(j, 1, now, 0, 0, 0, silent, Light.LATEST, false, false)
+                            .signed(parties.manifest, parties.secrets(j)))
+                .toList();
+        byte[] file = LightFile.of(lights, "").encode(parties.manifest);
+        return CompletableFuture.completedFuture(
+            new Reading(LightFile.decode(parties.manifest, file), true));
+      }
+
+      @Override
+      public CompletableFuture<byte[]> notices() {
+        return SiteLights.NONE.notices();
+      }
+    };
   }
 
   /** A voter in a booth. */

@@ -164,16 +164,13 @@ class FrontDoorTest extends ClusterFixture {
     Ticket old = ticket(2, 13);
     cluster.clock.now = Parties.OPENS.plusSeconds(60);
     List<Sent> inside = fillSeats();
-    Sent first = open(10, "/open", null, false);
+    open(10, "/open", null, false);
     open(11, "/open", null, false).hold.leave();
-    List<Sent> line =
-        List.of(first, open(12, "/open", weekOld, false), open(13, "/open", old, false));
-    inside.subList(0, SEATS - (int) gauge("door.seats") + 1).forEach(sent -> sent.hold.leave());
-    for (int seated = 1; seated <= line.size(); seated++) {
-      int count = seated;
-      Eventually.sees("the next order", this::ordered, members -> members.size() == count);
-      line.get(seated - 1).hold.leave();
-    }
+    open(12, "/open", weekOld, false);
+    open(13, "/open", old, false);
+    assertEquals(3, gauge("door.waiting"));
+    inside.forEach(sent -> sent.hold.leave());
+    Eventually.sees("their orders", this::ordered, members -> members.size() >= 3);
     assertEquals(List.of(10, 12, 13), ordered());
   }
 

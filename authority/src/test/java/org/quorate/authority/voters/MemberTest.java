@@ -35,25 +35,6 @@ import org.quorate.voter.visit.Verdict;
 class MemberTest extends ClientFixture {
   private static final Duration SHORT = Duration.ZERO;
 
-  /** Busy servers with no line, whose deadline is far off by any clock. */
-  private static final SiteLights PEAK =
-      new SiteLights() {
-        @Override
-        public CompletableFuture<Reading> read(String name) {
-          long now = System.currentTimeMillis();
-          List<Light> lights =
-              Parties.ALL.stream()
-                  .map(j -> new Light(j, 1, now, 0, 0, 0, List.of(), Light.LATEST, false, false))
-                  .toList();
-          return completedFuture(new Reading(LightFile.of(lights, ""), true));
-        }
-
-        @Override
-        public CompletableFuture<byte[]> notices() {
-          return SiteLights.NONE.notices();
-        }
-      };
-
   private static final class Heard implements Observer {
     final CompletableFuture<Delay> delay = new CompletableFuture<>();
     final CompletableFuture<Boolean> checked = new CompletableFuture<>();
@@ -70,7 +51,7 @@ class MemberTest extends ClientFixture {
   }
 
   private VotingClient home(Duration roundTrip) {
-    VotingClient hers = client.atHome(cluster.from(0), roundTrip).readingLights(PEAK);
+    VotingClient hers = client.atHome(cluster.from(0), roundTrip).readingLights(peak(List.of()));
     hers.preferSealer(1);
     return hers;
   }

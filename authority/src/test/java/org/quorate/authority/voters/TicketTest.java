@@ -61,6 +61,18 @@ class TicketTest extends ClientFixture {
   /** Authority 1 greets member 5 with this ticket. */
   private void readsPastTheDeadline(Ticket lie) {
     CompletableFuture<Boolean> honestlyGreeted = new CompletableFuture<>();
+    Observer observer =
+        new Observer() {
+          @Override
+          public void delayed(Delay delay, int quote) {}
+
+          @Override
+          public void greeted(Ticket ticket) {
+            if (ticket.authority() != 1) {
+              honestlyGreeted.complete(true);
+            }
+          }
+        };
     cluster.conduct =
         (call, honest) -> {
           if (!call.is("/hello")) {
@@ -68,9 +80,9 @@ class TicketTest extends ClientFixture {
           }
           return call.node() == 1
               ? Response.ok(new Greeting(lie, List.of(), new byte[0]).encode()).now()
-              : honest.get().whenComplete((_, _) -> honestlyGreeted.complete(true));
+              : honest.get();
         };
-    Visit visit = arriveAt(1, 5, Duration.ofMillis(250), Observer.NONE);
+    Visit visit = arriveAt(1, 5, Duration.ofMillis(250), observer);
     eventually("an honest greeting", honestlyGreeted::isDone);
     cluster.clock.now = Parties.CLOSES;
     assertAllFresh(receipt(visit));
