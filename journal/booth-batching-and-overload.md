@@ -1,7 +1,7 @@
 # Batching and overload at the booth
 
 > **Replaced in 0.4.0** by [the line](../docs/spec/casting.md). A server no longer refuses opens when its queue is slow, because each refusal brought a new handshake.
-> It holds members at [a gate](../docs/spec/authority-api.md#the-gate), and works in rounds with a fixed share for each kind of request. The gate also shuts when the board lags, which this entry
+> It holds members at a gate, and works in rounds with a fixed share for each kind of request. The gate also shuts when the board lags, which this entry
 > decided against. The limits under "Floods" have changed too. "Booth" here means an authority's server.
 
 A mask and seal server has two conflicting jobs. Curve arithmetic is cheap only in batches, and a voter

@@ -6,7 +6,7 @@ With round trips of 60 ms, a member whose sealer had stopped tried one node afte
 someone who meets all three. A sealer that held her with beats cost 2 s at her post and 10 s at her open. The aim was a p99 of 500 ms in every 5 s with one site down, and 1 s with three.
 
 Unless they say otherwise, figures are from `quorate crowd far-... --small`, seed 1: the p99 of the worst 5 s, in ms. The simulated board takes about 240 ms and never fails, so a real one adds its own tail.
-One member in 20 is *hasty*, and reviews for under a second. Healthy, the figures are 507 for all, 385 for those who review, and 665 for the hasty. [The rules](../docs/spec/casting.md#hedging) are in the specification.
+One member in 20 is *hasty*, and reviews for under a second. Healthy, the figures are 507 for all, 385 for those who review, and 665 for the hasty. The rules are in the specification.
 
 | scenario | before: all | reviewing | after: all | reviewing | what gains it |
 |---|---|---|---|---|---|

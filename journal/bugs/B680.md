@@ -9,7 +9,7 @@ State: fixed
   A new replica could displace her one honest carrier. And a dead node cost her a whole gap, though gaps are there to spare live ones.
 - **Test:** Ten cases of `BoardReturnsTest` failed before, and so did `SessionTest.aSealerThatReachesNoReplicaSaysSoAndKeepsHerPost`.
 - **Fix:** A sealer always keeps her post. If it reaches no replica its first beat says so, and she asks one at once. So where only the authorities are cut off she soon leaves, and frees the gate.
-  She sleeps through a long gap only while a node holds her, or has said that it is busy. Otherwise she [searches](../../docs/spec/casting.md#posting), with one replica and one carrier a second.
+  She sleeps through a long gap only while a node holds her, or has said that it is busy. Otherwise she searches, with one replica and one carrier a second.
 - **Tried and failed:** A carrier as her first try after a reload. A server with no socket left looks dead, so ten minutes of reloads cost 129 connections, where the bound is 73.
 - **Cost:** Two connections a second for each saved ballot, while no node answers her. No new ballots are made then.
   A member who has no ballot yet keeps her gaps, since nothing limits how many such members there are: see [her budget](../her-budget.md). So does one whom a lying sealer holds, with the proof of a real outage.
