@@ -62,7 +62,7 @@ class StoredAckTest {
     }
   }
 
-  private static Committee committee(TestBoard board) {
+  static Committee committee(TestBoard board) {
     return new Committee(
         board.manifest.id(),
         board.manifest.definition().replicas().stream()
