@@ -183,7 +183,7 @@ final class CastingSteps implements AutoCloseable {
     door.enter(new Entrant(ready.authentic, open, ready.job.connection(), ready.job.waiting()));
   }
 
-  /** Each who is let in holds a place at the gate, until her wish ends or she is turned back. */
+  /** Each who is let in holds a seat, until her wish ends or she is turned back. */
   private List<Wish> admit() {
     List<Wish> wishes = new ArrayList<>();
     Deque<Entrant> admitted = new ArrayDeque<>(door.admit());
@@ -220,7 +220,7 @@ final class CastingSteps implements AutoCloseable {
       var order = entrant.open().order();
       wishes.add(
           new Wish(
-              new MaskJob(session.member(), self.number(), session.id(), order.key()),
+              j -> opened.job(j, order.key()),
               order.wanted(),
               Order.Kind.SESSION,
               entrant.waiting(),
@@ -243,7 +243,7 @@ final class CastingSteps implements AutoCloseable {
   private Wish fetch(Job.Signed job) {
     MaskRequest request = MaskRequest.of(self.parameters(), job.request());
     return new Wish(
-        request.job(job.request()),
+        _ -> request.job(job.request()),
         request.order().wanted(),
         Order.Kind.FETCH,
         job.waiting(),
