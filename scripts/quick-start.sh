@@ -12,7 +12,7 @@ make_archive() {
   mkdir -p "${archive%/*}" && mkdir "$work" || return 0
   [[ -f $archive ]] || {
     nice "$JAVA_HOME/bin/java" "$JAVA_VECTORS" "${JAVA_ACCESS[@]}" "${@:2}" -Xshare:dump \
-      -XX:SharedClassListFile="$lib/classes.list" -XX:SharedArchiveFile="$work/$$" -cp "$lib/*" &&
+      -XX:SharedClassListFile="$lib/classes.list" -XX:SharedArchiveFile="$work/$$" -cp "$node_path" &&
       sync "$work/$$" && mv "$work/$$" "$archive"
   } && rmdir "$work"
   return 0

@@ -38,6 +38,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }}: Its disk is slow. Its /health says more."
 
+      - alert: QuorateVoteInTrouble
+        expr: quorate_fault{kind="vote_in_trouble"} == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }}: One of its votes has trouble. Run quorate host status."
+
       # The last two samples, however far apart. A window with one sample would show no change.
       - alert: QuorateBoardStalled
         expr: quorate_receipts_awaited > 0 and idelta(quorate_log_size[5m]) == 0

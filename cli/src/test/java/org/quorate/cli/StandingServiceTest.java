@@ -40,6 +40,7 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.visit.Verdict;
 
 /** Whole votes on standing services, several at once. */
 class StandingServiceTest {
@@ -111,7 +112,11 @@ class StandingServiceTest {
     }
     assertHolds("2 1 - carried", first.audit().replaceAll(" +", " "));
     Cli.run(0, "receipt", "check", receipt, "--election", first.election, first.id());
-    assertHolds("has voted already", first.cast(3, first.code(1), "no"));
+    try (Network network = HttpNetwork.client(1);
+        VotingClient client = new VotingClient(first.manifest(), network, 1)) {
+      var found = client.lookUp(Credential.indexOf(first.manifest(), first.code(1)), 1);
+      assertTrue(Futures.join(found, LIMIT).orElseThrow() instanceof Verdict.AlreadyVoted);
+    }
     second.cast(0, second.code(2), "yes");
   }
 

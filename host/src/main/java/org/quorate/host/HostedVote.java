@@ -213,7 +213,8 @@ final class HostedVote implements AutoCloseable {
       next = AFTER_A_FAULT;
     }
     List<String> lines = found.stream().map(SafeText::blanked).toList();
-    if (!lines.equals(troubles)) {
+    // A cause that only counts the seconds is no news.
+    if (!withoutNumbers(lines).equals(withoutNumbers(troubles))) {
       troubles = lines;
       lines.forEach(line -> LOG.warn("vote {}: {}", folder.shortId(), line));
       try {
@@ -223,6 +224,10 @@ final class HostedVote implements AutoCloseable {
       }
     }
     return next;
+  }
+
+  private static String withoutNumbers(List<String> lines) {
+    return lines.toString().replaceAll("\\d+", "");
   }
 
   private Duration mend(Instant now, List<String> found) throws IOException, InterruptedException {

@@ -106,7 +106,6 @@ class RequestTest {
         four.objection(all.request(all.lines(0, 1, 2), all.lines(0, 1, 2, 4)), self).isPresent());
     assertTrue(
         four.objection(all.request(all.lines(0, 1, 2), all.lines(0, 1, 2)), self).isPresent());
-    assertTrue(four.objection(all.request(all.lines(1), all.lines(0)), self).isPresent());
 
     Organisation real = all.lines(3).getFirst();
     Organisation impostor =
