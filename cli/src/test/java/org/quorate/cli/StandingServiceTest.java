@@ -114,7 +114,7 @@ class StandingServiceTest {
     Cli.run(0, "receipt", "check", receipt, "--election", first.election, first.id());
     try (Network network = HttpNetwork.client(1);
         VotingClient client = new VotingClient(first.manifest(), network, 1)) {
-      var found = client.lookUp(Credential.indexOf(first.manifest(), first.code(1)), 1);
+      var found = client.lookUp(Credential.parse(first.manifest(), first.code(1)).member(), 1);
       assertTrue(Futures.join(found, LIMIT).orElseThrow() instanceof Verdict.AlreadyVoted);
     }
     second.cast(0, second.code(2), "yes");
@@ -143,7 +143,7 @@ class StandingServiceTest {
       Eventually.sees(
           "a refusal",
           () -> Futures.join(network.send(other, post, LIMIT), LIMIT).status(),
-          status -> status == 400);
+          status -> status == 422);
     }
     Endpoint peerPort = new Endpoint(board.sequencer(), pin);
     assertEquals(200, healthAs(two, peerPort));
