@@ -202,6 +202,7 @@ The line replaced these three designs. They show what it had to avoid.
 | [modules](modules.md) | How the code is divided, and what is written twice on purpose |
 | [simulator](simulator.md) | What seeded faults found in consensus, the sequencer and whole replicas |
 | [drills](drills.md) | How drills check, lie and scale, and what they found |
+| [a-voter-for-a-millisecond](a-voter-for-a-millisecond.md) | A load generator's voter with no secrets, and the files that a backlog takes |
 | [fuzzing](fuzzing.md) | Fuzzing every decoder |
 | [test-schedule](test-schedule.md) | One queue for all tests, what its CPU goes on, and a network for each job |
 | [reproducible-release](reproducible-release.md) | The same archive from the same commit, and the committed class list |

@@ -11,4 +11,9 @@ public enum Entrance {
 
   /** Before a server's host name, it makes the name by which a browser asks for {@link #CAST}. */
   public static final String CAST_PREFIX = "cast.";
+
+  /** The name by which a client with no key asks for this, and for the server's pinned key. */
+  public String serverName() {
+    return Tls.nameFor(this);
+  }
 }

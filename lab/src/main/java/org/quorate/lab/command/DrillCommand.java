@@ -189,6 +189,11 @@ final class DrillCommand implements Callable<Integer> {
         plan.loadHosts().size(),
         folder,
         folder.resolve("start/HOST.sh"));
+    if (workload.voters() == Workload.Voters.HOME) {
+      System.out.printf(
+          "With 20,000 files each, the generators hold a backlog of about %,d voters.%n",
+          plan.loadHosts().size() * GeneratorPool.BACKLOG_IN_20_000_FILES);
+    }
   }
 
   @Command(

@@ -95,6 +95,7 @@ public final class DressRehearsal {
     fields.put("question_kinds", real.questionKinds());
     fields.put("voters", real.voters());
     fields.put("server_cores", real.serverCores());
+    fields.put("real_share", real.realPart());
     fields.put("direct", real.direct());
     fields.put("reading_s", Math.min(real.readingS(), LONGEST_READING_S));
     if (!real.faults().isEmpty()) {

@@ -32,27 +32,28 @@ import org.quorate.protocol.definition.Manifest;
 public final class InProcessElection {
   private static final Workload WORKLOAD =
       WorkloadFile.of(
-          Map.of(
-              "name",
-              "miniature",
-              "members",
-              100,
-              "replicas",
-              4,
-              "yes_share",
-              List.of(0.5, 0.5),
-              "phases",
-              List.of(new Phase(0.2, 200, 200)),
-              "repeat_share",
-              0.1,
-              "race_share",
-              0.1,
-              "malformed_share",
-              0.1,
-              "abandon_share",
-              0.1,
-              "lost_reply_share",
-              0.1));
+              Map.of(
+                  "name",
+                  "miniature",
+                  "members",
+                  100,
+                  "replicas",
+                  4,
+                  "yes_share",
+                  List.of(0.5, 0.5),
+                  "phases",
+                  List.of(new Phase(0.2, 200, 200)),
+                  "repeat_share",
+                  0.1,
+                  "race_share",
+                  0.1,
+                  "malformed_share",
+                  0.1,
+                  "abandon_share",
+                  0.1,
+                  "lost_reply_share",
+                  0.1))
+          .with("real_share", 1);
 
   private static final Duration START_LIMIT = Duration.ofMinutes(1);
   private static final Duration POLL = Duration.ofMillis(50);

@@ -103,14 +103,6 @@ public final class EscrowProver implements Prover {
         .each(signed -> draft(signed.checkable.done));
   }
 
-  /**
-   * For load generators: {@link #finish} without its checks. No member may use it, since a sealer
-   * could then change her answers unnoticed.
-   */
-  public StagedBatch<MemberMessage.Draft> finishUnchecked(List<Voter.In<byte[]>> replies) {
-    return StagedBatch.of(replies).each(this::assemble).each(EscrowProver::draft);
-  }
-
   private static MemberMessage.Draft draft(Sealed done) {
     return new MemberMessage.Draft(done.session.key(), done.statement.ballot().unsigned());
   }

@@ -45,7 +45,7 @@ public final class HiddenMasks {
    * kappa, which folds every slot's residue into one point. No authority can foresee it, so two
    * wrong masks cannot be made to cancel.
    */
-  static List<Scalar> kappa(Manifest manifest, SessionName name, byte[] challengeHash) {
+  public static List<Scalar> kappa(Manifest manifest, SessionName name, byte[] challengeHash) {
     ByteWriter input = name.write(Label.RESIDUE.begin().raw(manifest.id())).raw(challengeHash);
     return Hashes.expand(Hashes.hash(input), manifest.parameters().authorities());
   }

@@ -8,7 +8,7 @@ import org.quorate.group.Scalar;
 import org.quorate.protocol.masking.Mask;
 
 /** Arithmetic on lists that have one scalar for each lane. */
-final class Lanes {
+public final class Lanes {
   private Lanes() {}
 
   static List<Scalar> zeros(int lanes) {
@@ -37,7 +37,8 @@ final class Lanes {
   }
 
   /** The sum over some authorities of each one's weight times its mask. */
-  static Mask fold(List<Integer> authorities, List<Scalar> weights, IntFunction<Mask> masks) {
+  public static Mask fold(
+      List<Integer> authorities, List<Scalar> weights, IntFunction<Mask> masks) {
     List<Scalar> values = zeros(masks.apply(authorities.getFirst()).values().size());
     Scalar blinding = Scalar.ZERO;
     for (int j : authorities) {

@@ -22,7 +22,7 @@ public record MaskRequest(int sealer, MaskOrder order) {
     return new MaskJob(request.member(), sealer, request.session(), order.key());
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return order.write(new ByteWriter().u8(sealer)).bytes();
   }
 }

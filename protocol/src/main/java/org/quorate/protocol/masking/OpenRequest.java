@@ -41,7 +41,7 @@ public record OpenRequest(long stamp, MaskOrder order, @Nullable Ticket ticket) 
     return MaskOrder.maxBytes(parameters) + 1 + Ticket.BYTES;
   }
 
-  MemberMessage.Draft draft(MemberKey key, int sealer) {
+  public MemberMessage.Draft draft(MemberKey key, int sealer) {
     byte[] field = new ByteWriter().u64(stamp).raw(PADDING).bytes();
     ByteWriter body = order.write(new ByteWriter()).flag(ticket != null);
     byte[] bytes = (ticket == null ? body : ticket.write(body)).bytes();

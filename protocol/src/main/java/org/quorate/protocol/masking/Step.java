@@ -16,11 +16,11 @@ public final class Step<T> {
     this.cause = cause;
   }
 
-  static <T> Step<T> of(T value) {
+  public static <T> Step<T> of(T value) {
     return new Step<>(value, List.of(), "");
   }
 
-  static <T> Step<T> failed(List<Blame> blame, String cause) {
+  public static <T> Step<T> failed(List<Blame> blame, String cause) {
     return new Step<>(null, List.copyOf(blame), cause);
   }
 

@@ -53,6 +53,14 @@ record ClientParts(
     return new ClientParts(common, network.over(sockets), policy, isAtHome, roundTrip, deadline);
   }
 
+  ClientParts with(StandIn standIn) {
+    VoterArithmetic curve = new VoterArithmetic(common.manifest, standIn);
+    Common same =
+        new Common(
+            common.manifest, curve, common.forks, common.totals, common.running, common.closed);
+    return new ClientParts(same, network, policy, isAtHome, roundTrip, deadline);
+  }
+
   ClientParts with(Policy other) {
     return new ClientParts(common, network, other, isAtHome, roundTrip, deadline);
   }

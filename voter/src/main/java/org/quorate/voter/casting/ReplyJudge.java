@@ -97,6 +97,10 @@ record ReplyJudge(ClientParts parts, int member, byte @Nullable [] ballot) {
   }
 
   private long certified(Proven proven) {
+    StandIn standIn = parts.common().curve().standIn;
+    if (standIn != null) {
+      return standIn.position(proven);
+    }
     Receipt receipt = proven.verify(parts.policy());
     parts.common().forks().saw(receipt.head());
     return receipt.index();

@@ -10,6 +10,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quorate.base.Batcher;
 import org.quorate.base.Futures;
 import org.quorate.group.Entropy;
@@ -51,6 +52,11 @@ final class VoterArithmetic implements AutoCloseable {
 
     /** {@code ahead} says that she is not waiting for it yet. */
     CompletableFuture<O> run(I input, boolean ahead) {
+      if (standIn != null) {
+        return CompletableFuture.completedFuture(List.of(input))
+            .thenApply(work)
+            .thenApply(List::getFirst);
+      }
       Job<I, O> job = new Job<>(this, input, new CompletableFuture<>());
       Futures.then(
           (ahead ? forReaders : forWaiters).submit(job),
@@ -80,6 +86,9 @@ final class VoterArithmetic implements AutoCloseable {
     }
   }
 
+  /** Null on a real device. */
+  final @Nullable StandIn standIn;
+
   private final Voter voter;
   private final RandomGenerator choices;
   private final List<Operation<?, ?>> operations = new ArrayList<>();
@@ -104,6 +113,21 @@ final class VoterArithmetic implements AutoCloseable {
   final Operation<In<byte[]>, Step<byte[]>> finish;
 
   VoterArithmetic(Manifest manifest, int threads, RandomGenerator choices, Voter voter) {
+    this(manifest, threads, choices, voter, null);
+  }
+
+  /** It has no threads. */
+  VoterArithmetic(Manifest manifest, StandIn standIn) {
+    this(manifest, 0, Entropy.secure(), standIn.voter(), standIn);
+  }
+
+  private VoterArithmetic(
+      Manifest manifest,
+      int threads,
+      RandomGenerator choices,
+      Voter voter,
+      @Nullable StandIn standIn) {
+    this.standIn = standIn;
     this.choices = choices;
     this.voter = voter;
     // A batch runs them in this order, so that no cheap step waits for a dear one.
@@ -111,9 +135,17 @@ final class VoterArithmetic implements AutoCloseable {
     open = new Operation<>(voter::open);
     takeOpen = new Operation<>(voter::takeOpen);
     respond = new Operation<>(voter::respond);
-    drawKey = new Operation<>(wanted -> UnwrapKey.draw(wanted.size(), Entropy.secure()));
+    drawKey =
+        new Operation<>(
+            wanted ->
+                standIn == null
+                    ? UnwrapKey.draw(wanted.size(), Entropy.secure())
+                    : List.of(standIn.unwrapKey()));
     judge = new Operation<>(checks -> checks.stream().map(Supplier::get).toList());
-    verify = new Operation<>(VoterArithmetic::verifyAll);
+    verify =
+        new Operation<>(
+            claims ->
+                standIn == null ? verifyAll(claims) : List.of(standIn.verifies(claims.getFirst())));
     requestMasks = new Operation<>(voter::requestMasks);
 
     takeMasks = new Operation<>(voter::takeMasks);

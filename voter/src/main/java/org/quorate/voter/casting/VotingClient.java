@@ -22,7 +22,6 @@ import org.quorate.protocol.ballot.Slot;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.line.Ticket;
-import org.quorate.protocol.masking.Voter;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.protocol.scheme.BallotScheme;
 import org.quorate.tlog.ForkEvidence;
@@ -60,25 +59,22 @@ public final class VotingClient implements AutoCloseable {
    * generator. Whoever knows its output and a ballot's casting messages can read the answers.
    */
   public VotingClient(Manifest manifest, Network network, int threads, RandomGenerator choices) {
-    this(manifest, network, threads, choices, BallotScheme.of(manifest).voter());
-  }
-
-  /** For load generators, which bring their own arithmetic. */
-  public VotingClient(Manifest manifest, Network network, int threads, Voter voter) {
-    this(manifest, network, threads, Entropy.secure(), voter);
-  }
-
-  private VotingClient(
-      Manifest manifest, Network network, int threads, RandomGenerator choices, Voter voter) {
     this(
         ClientParts.ofBooth(
-            manifest, network, new VoterArithmetic(manifest, threads, choices, voter)),
+            manifest,
+            network,
+            new VoterArithmetic(manifest, threads, choices, BallotScheme.of(manifest).voter())),
         new MemberTasks(SiteLights.NONE, null));
   }
 
   private VotingClient(ClientParts parts, MemberTasks tasks) {
     this.parts = parts;
     this.tasks = tasks;
+  }
+
+  /** For load generators: this same client, whose voters leave their cryptography to that. */
+  public VotingClient computingBy(StandIn standIn) {
+    return new VotingClient(parts.with(standIn), tasks);
   }
 
   /** This same client, whose voters read lights there. */

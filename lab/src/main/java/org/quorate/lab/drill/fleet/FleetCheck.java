@@ -186,7 +186,7 @@ public final class FleetCheck implements Stage {
   public List<Usage> usage() {
     askHosts();
     Stream<Usage> lights =
-        exchange.loadNotices(plan.announcers()).stream()
+        exchange.loadNotices(plan.lightSites()).stream()
             .flatMap(Optional::stream)
             .flatMap(notice -> notice.lights().stream());
     return Usage.byProcess(
@@ -198,7 +198,7 @@ public final class FleetCheck implements Stage {
     var asked =
         Stream.concat(
                 plan.nodeHosts().stream().map(Host::nodesAddress),
-                plan.loadHosts().stream().map(Host::loadAddress))
+                plan.hosts().stream().filter(Host::runsLoadCommand).map(Host::loadAddress))
             .map(exchange::traceAt)
             .toList();
     return asked.stream().flatMap(trace -> trace.join().stream()).toList();

@@ -1,6 +1,7 @@
 package org.quorate.lab.drill.fleet;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class HostList {
   private static final Pattern RANGE =
       Pattern.compile("([^\\s{]*)\\{(0|[1-9]\\d{0,3})\\.\\.(0|[1-9]\\d{0,3})}(.*)");
   private static final String LOAD = "load";
+  private static final String LIGHTS = "lights";
 
   /** With no roles given: the part of the hosts that makes the load. */
   private static final double LOAD_PART = 0.3;
@@ -60,7 +62,7 @@ public final class HostList {
       dealRoles(lines, replicas);
     }
     HostList list = new HostList(replicas);
-    List<Host> hosts = lines.stream().map(list::host).toList();
+    List<Host> hosts = lines.stream().flatMap(line -> list.hosts(line).stream()).toList();
     list.checkComplete();
     Layout layout = new Layout(hosts.stream().flatMap(host -> host.nodes().stream()).toList());
     return hosts.stream().map(host -> withShards(host, layout)).toList();
@@ -107,16 +109,31 @@ public final class HostList {
     }
   }
 
-  private Host host(Line line) {
+  private List<Host> hosts(Line line) {
     List<NodeSpec> nodes = new ArrayList<>();
     for (String role : line.roles()) {
-      if (!role.equals(LOAD)) {
+      if (!role.equals(LOAD) && !role.equals(LIGHTS)) {
         int offset = 2 + nodes.size() * Layout.PORTS_PER_NODE;
         nodes.add(node(line, role, claim(line, offset, Layout.PORTS_PER_NODE)));
       }
     }
     int share = line.roles().contains(LOAD) ? next(LOAD) + 1 : 0;
-    return new Host(line.name(), claim(line, 0, 1), claim(line, 1, 1), share, nodes);
+    String nodesAddress = claim(line, 0, 1);
+    boolean lights = line.roles().contains(LIGHTS);
+    List<Host> hosts = new ArrayList<>();
+    hosts.add(new Host(line.name(), nodesAddress, claim(line, 1, 1), share, lights, nodes));
+    for (int more = 2; more <= Collections.frequency(line.roles(), LOAD); more++) {
+      String address = claim(line, nodes.size() * Layout.PORTS_PER_NODE + more, 1);
+      hosts.add(
+          new Host(
+              line.name() + Host.MORE + more,
+              nodesAddress,
+              address,
+              next(LOAD) + 1,
+              false,
+              List.of()));
+    }
+    return hosts;
   }
 
   private String claim(Line line, int offset, int ports) {
@@ -134,7 +151,7 @@ public final class HostList {
     Matcher role = ROLE.matcher(word);
     if (!role.matches()) {
       throw new IllegalArgumentException(
-          "%s has the role \"%s\"; use load, or replica, sequencer, authority, counter or shard, each with an optional :N"
+          "%s has the role \"%s\"; use load or lights, or replica, sequencer, authority, counter or shard, each with an optional :N"
               .formatted(line.name(), word));
     }
     Part part =
@@ -192,6 +209,12 @@ public final class HostList {
                         node.address(),
                         layout.shardsFor(node)))
             .toList();
-    return new Host(host.name(), host.nodesAddress(), host.loadAddress(), host.loadShare(), nodes);
+    return new Host(
+        host.name(),
+        host.nodesAddress(),
+        host.loadAddress(),
+        host.loadShare(),
+        host.lights(),
+        nodes);
   }
 }

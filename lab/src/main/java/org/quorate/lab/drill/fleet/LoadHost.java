@@ -81,7 +81,7 @@ public final class LoadHost {
       PlanFolder folder, String name, Path data, @Nullable Instant startAt, PrintStream out)
       throws IOException, InterruptedException {
     Host host = folder.plan().host(name);
-    if (host.loadShare() == 0) {
+    if (!host.runsLoadCommand()) {
       throw new IllegalArgumentException("the plan gives " + name + " no share of the load");
     }
     Path own = data.resolve("load");
@@ -113,8 +113,10 @@ public final class LoadHost {
   /** Plays a throwaway election until its time is up, whoever still waits. */
   private void rehearse() throws IOException, InterruptedException {
     Manifest manifest = joinSetUp();
-    try (Background<LoadSummary.WithHistory> voters =
-        new Background<>("rehearsal", () -> play(manifest, null))) {
+    try (Background<Object> voters =
+        new Background<>(
+            "rehearsal",
+            () -> host.loadShare() == 0 ? gatherOnly(manifest) : play(manifest, null))) {
       Long began;
       while ((began = startMs) == null) {
         if (voters.isDone()) {
@@ -128,7 +130,11 @@ public final class LoadHost {
 
   private void run(@Nullable Instant startAt) throws IOException, InterruptedException {
     Path run = data.resolve(plan.run());
-    LoadSummary.WithHistory result = play(joinSetUp(), startAt);
+    Manifest manifest = joinSetUp();
+    if (host.loadShare() == 0) {
+      var _ = gatherOnly(manifest);
+    }
+    LoadSummary.WithHistory result = play(manifest, startAt);
     milestones.reach(Phase.VOTERS);
     Files.createDirectories(run);
     result.write(data.resolve(summaryFile(plan, host)), data.resolve(historyFile(plan, host)));
@@ -164,10 +170,7 @@ public final class LoadHost {
         source.equals(host)
             ? RecordSource.folder(data.resolve(lightsFolder()))
             : exchange.folderAt(source, lightsFolder());
-    try (LightSite site =
-            source.equals(host)
-                ? new LightSite("lights-" + host.loadShare(), Cores.ANY, data)
-                : null;
+    try (LightSite site = source.equals(host) ? startSite() : null;
         LoadGenerator generator =
             new LoadGenerator(
                 plan.workload(),
@@ -191,10 +194,7 @@ public final class LoadHost {
               : startAt != null ? startAt : onceAllAreReady(manifest);
       startMs = start.toEpochMilli();
       out.println("Voting starts at " + start);
-      exchange.trace(
-          new Tracer.Machine(
-              host.name(), Cores.ANY, milestones, data, () -> samples(site), Map::of),
-          start);
+      trace(site, start);
       LoadClock clock = new LoadClock(start);
       try (Background<Boolean> _ =
           site == null ? null : new Background<>("lights", () -> measure(site, start))) {
@@ -205,9 +205,33 @@ public final class LoadHost {
     }
   }
 
+  /** For a host that plays no voter. It runs until it is interrupted. */
+  private boolean gatherOnly(Manifest manifest) throws IOException, InterruptedException {
+    try (LightSite site = startSite()) {
+      site.serve(manifest, plan.workload(), data.resolve(lightsFolder()));
+      Instant start = exchange.awaitStart(plan.announcerFor(host));
+      startMs = start.toEpochMilli();
+      trace(site, start);
+      return measure(site, start);
+    }
+  }
+
+  private LightSite startSite() throws IOException {
+    return new LightSite("lights-" + (plan.lightSites().indexOf(host) + 1), Cores.ANY, data);
+  }
+
+  private void trace(@Nullable LightSite site, Instant start) {
+    exchange.trace(
+        new Tracer.Machine(
+            host.machine(), Cores.ANY, milestones, data, () -> samples(site), Map::of),
+        start);
+  }
+
   private List<Sample> samples(@Nullable LightSite site) {
     List<Sample> all = new ArrayList<>(site == null ? List.of() : site.samples());
-    all.add(LoadGenerator.sample(host.loadShare(), ProcessHandle.current()));
+    if (host.loadShare() > 0) {
+      all.add(LoadGenerator.sample(host.loadShare(), ProcessHandle.current()));
+    }
     return all;
   }
 

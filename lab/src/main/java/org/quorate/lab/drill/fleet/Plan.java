@@ -16,7 +16,7 @@ import org.quorate.lab.drill.workload.Workload;
 public record Plan(
     int version, String run, String election, Workload workload, List<Host> hosts, boolean warmUp) {
 
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   /** A throwaway election's voters have this long to finish. */
   private static final double DRAIN_S = 4;
@@ -77,16 +77,22 @@ public record Plan(
         announcers.contains(asker) ? 0 : hosts.indexOf(asker) % announcers.size());
   }
 
-  /** These load hosts also gather the lights. */
-  List<Host> announcers() {
+  private List<Host> announcers() {
     List<Host> loads = loadHosts();
     return loads.subList(
         0, Math.min(loads.size(), Math.ceilDiv(hosts.size(), HOSTS_PER_ANNOUNCER)));
   }
 
+  /** The hosts that gather the lights. If none has that role, some load hosts do. */
+  List<Host> lightSites() {
+    List<Host> sites = hosts.stream().filter(Host::lights).toList();
+    return sites.isEmpty() ? announcers() : sites;
+  }
+
   /** The host whose lights a load host's voters read. */
   Host lightSiteFor(Host load) {
-    return announcers().contains(load) ? load : announcerFor(load);
+    List<Host> sites = lightSites();
+    return sites.contains(load) ? load : sites.get(load.loadShare() % sites.size());
   }
 
   /** The node host that a load host polls for the manifest. The first is busy with the set-up. */

@@ -7,6 +7,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.quorate.base.Json;
 import org.quorate.lab.drill.DrillJson;
 import org.quorate.lab.drill.workload.Fault;
@@ -67,8 +68,9 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
             hosts,
             warmUp);
     Files.writeString(folder.resolve(PLAN), DrillJson.pretty(plan));
-    for (Host host : hosts) {
-      Files.writeString(folder.resolve("start").resolve(host.name() + ".sh"), script(host));
+    for (var machine : hosts.stream().collect(Collectors.groupingBy(Host::machine)).entrySet()) {
+      Files.writeString(
+          folder.resolve("start").resolve(machine.getKey() + ".sh"), script(machine.getValue()));
     }
     return plan;
   }
@@ -98,11 +100,28 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
     return workload.withFaults(faults, workload.closeAtS());
   }
 
-  /** Host names hold only letters, digits, dots, hyphens and a colon, so they need no quoting. */
-  private static String script(Host host) {
-    String run = "\"$quorate\" drill %s \"$plan\" --name " + host.name() + " --data \"$data\"";
-    String nodes =
-        "JAVA_OPTS=\"-Xmx512m -XX:+UseSerialGC ${JAVA_OPTS:-}\" " + run.formatted("host");
+  /** Host names hold only letters, digits and the marks . - : +, so they need no quoting. */
+  private static String script(List<Host> ofOneMachine) {
+    StringBuilder parts = new StringBuilder();
+    String part =
+        "%s\"$quorate\" drill %s \"$plan\" --name %s --data \"$data%s\"%s &%nstarted=\"$started $!\"%n";
+    for (Host host : ofOneMachine) {
+      if (!host.nodes().isEmpty()) {
+        parts.append(
+            part.formatted(
+                "JAVA_OPTS=\"-Xmx512m -XX:+UseSerialGC ${JAVA_OPTS:-}\" ",
+                "host",
+                host.name(),
+                "",
+                ""));
+      }
+      if (host.runsLoadCommand()) {
+        String sharing =
+            ofOneMachine.size() == 1 ? "" : "QUORATE_NODES=" + ofOneMachine.size() + " ";
+        String own = host.name().equals(host.machine()) ? "" : "/load-" + host.loadShare();
+        parts.append(part.formatted(sharing, "load", host.name(), own, " \"$@\""));
+      }
+    }
     return """
         #!/bin/sh
         # Runs this host's part of the drill until it is stopped.
@@ -113,10 +132,7 @@ public record PlanFolder(Plan plan, TlsIdentity key) {
         # The id of a part that has ended may be another process's by now.
         trap 'for p in $started; do ! grep -qsx "PPid:.$$" /proc/$p/status || kill $p; done' INT TERM
         """
-        + (host.nodes().isEmpty() ? "" : nodes + " &\nstarted=$!\n")
-        + (host.loadShare() == 0
-            ? ""
-            : run.formatted("load") + " \"$@\" &\nstarted=\"$started $!\"\n")
+        + parts
         + "wait\n";
   }
 }

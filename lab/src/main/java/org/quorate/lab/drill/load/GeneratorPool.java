@@ -29,6 +29,9 @@ import org.quorate.lab.drill.workload.Workload;
  * is a process's, and voters who used up the drill's own would keep it from playing its faults.
  */
 public final class GeneratorPool implements AutoCloseable {
+  /** A voter had up to four connections when every server was overloaded. */
+  public static final int BACKLOG_IN_20_000_FILES = 4_500;
+
   /** There is room for all who arrive in this long at the peak to wait at once, and for readers. */
   private static final double WAITING_S = 30;
 
@@ -45,11 +48,14 @@ public final class GeneratorPool implements AutoCloseable {
 
   /** How many this workload needs here. There is at most one for each core. */
   public static int neededFor(Workload workload) {
-    long files =
-        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean os
-            ? os.getMaxFileDescriptorCount()
-            : Long.MAX_VALUE;
-    return Math.min(neededFor(workload, files), Runtime.getRuntime().availableProcessors());
+    return Math.min(neededFor(workload, filesEach()), Runtime.getRuntime().availableProcessors());
+  }
+
+  /** How many files a process may open. */
+  static long filesEach() {
+    return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean os
+        ? os.getMaxFileDescriptorCount()
+        : Long.MAX_VALUE;
   }
 
   static int neededFor(Workload workload, long filesEach) {

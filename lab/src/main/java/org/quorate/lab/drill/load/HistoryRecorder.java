@@ -19,10 +19,11 @@ import org.quorate.lab.drill.history.AttemptRecord.Kind;
 import org.quorate.lab.drill.history.AttemptRecord.Outcome;
 import org.quorate.lab.drill.history.SeenHead;
 import org.quorate.lab.drill.history.Spent;
+import org.quorate.lab.drill.lean.ClaimedReceipt;
 import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.tlog.Policy;
 import org.quorate.tlog.Receipt;
-import org.quorate.tlog.SignedHead;
+import org.quorate.tlog.TreeHead;
 import org.quorate.voter.visit.Verdict;
 import org.slf4j.LoggerFactory;
 
@@ -116,10 +117,11 @@ final class HistoryRecorder {
   }
 
   private void keep(Verdict.Receipt receipt) {
-    SignedHead head = Receipt.verify(receipt.proof(), receipt.ballot(), policy).head();
+    TreeHead head = ClaimedReceipt.read(receipt.proof()).head();
     heads.add(new SeenHead(head.size(), head.root().base64()));
     long count = receiptCount.incrementAndGet();
     if (count <= KEPT_RECEIPTS || count % keepEvery == 0) {
+      var _ = Receipt.verify(receipt.proof(), receipt.ballot(), policy);
       receipts.put(receipt.position(), new String(receipt.proof(), UTF_8));
     }
   }

@@ -3,14 +3,16 @@ package org.quorate.lab.drill.load;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.quorate.base.Futures;
 import org.quorate.lab.drill.LoadClock;
 import org.quorate.lab.drill.distance.Distance;
+import org.quorate.lab.drill.lean.LeanNetwork;
+import org.quorate.lab.drill.lean.LeanScope;
 import org.quorate.lab.drill.report.Counters;
 import org.quorate.lab.drill.workload.Schedule;
 import org.quorate.lab.drill.workload.Workload;
@@ -25,9 +27,18 @@ final class Homes {
   /** From this many voters a second, a loop that rests finds several things to do at each turn. */
   private static final double RESTING_PER_S = 100;
 
-  private final HttpNetwork network;
+  /** What the voters with the real client share, of whom so many come a second at the peak. */
+  record Real(HttpNetwork network, VotingClient client, double peakPerS) {}
+
+  /** What the others share. */
+  record Lean(LeanNetwork network, VotingClient client) {}
+
+  /** One page's connections, and how many it has begun. */
+  private record Sockets(Network network, IntSupplier made) {}
+
+  private final Real real;
+  private final Lean lean;
   private final Wire resting;
-  private final VotingClient shared;
   private final Workload workload;
   private final LoadClock clock;
   private final StepTimes steps;
@@ -41,22 +52,21 @@ final class Homes {
   private final LongSummaryStatistics connections = new LongSummaryStatistics();
 
   Homes(
-      HttpNetwork network,
-      VotingClient shared,
+      Real real,
+      Lean lean,
       Workload workload,
       LoadClock clock,
       StepTimes steps,
       CachingHost lights,
-      Duration realRoundTrip,
-      double peakPerS) {
-    resting = peakPerS < RESTING_PER_S ? Wire.DIRECT : RestingLoop.wire();
-    this.network = network;
-    this.shared = shared;
+      Duration realRoundTrip) {
+    resting = real.peakPerS < RESTING_PER_S ? Wire.DIRECT : RestingLoop.wire();
+    this.real = real;
+    this.lean = lean;
     this.workload = workload;
     this.clock = clock;
     this.steps = steps;
     this.lights = lights;
-    earlierHandshakes = network.crowdHandshakes();
+    earlierHandshakes = handshakes();
     this.realRoundTrip = realRoundTrip;
   }
 
@@ -77,35 +87,49 @@ final class Homes {
           Counters.CONNECTIONS,
           connections.getSum(),
           Counters.HANDSHAKES,
-          network.crowdHandshakes() - earlierHandshakes,
+          handshakes() - earlierHandshakes,
           Counters.MAX_CONNECTIONS,
           Math.max(0, connections.getMax()));
     }
   }
 
+  private long handshakes() {
+    return real.network.crowdHandshakes() + lean.network.handshakes();
+  }
+
+  private Sockets connect(boolean isReal, Duration distance) {
+    if (!isReal) {
+      LeanScope scope = lean.network.withOwnConnections(distance);
+      return new Sockets(scope, scope::connectionsMade);
+    }
+    Wire far = Distance.fromHome(distance);
+    ClientScope scope =
+        real.network.withOwnConnections(
+            (socket, to) -> {
+              far.lay(socket, to);
+              resting.lay(socket, to);
+            });
+    return new Sockets(scope, scope::connectionsMade);
+  }
+
   private final class Home implements Device {
-    private final boolean checksAll;
-    private final Wire wire;
+    private final boolean isReal;
+    private final VotingClient shared;
+    private final Duration added;
     private final Duration roundTrip;
     private final RequestLog log = new RequestLog(clock::millis);
-    private ClientScope own;
+    private Sockets own;
     private VotingClient client;
     private int made;
 
     Home(int member) {
-      Duration added = Schedule.roundTrip(workload, member);
-      Wire far = Distance.fromHome(added);
-      wire =
-          (socket, to) -> {
-            far.lay(socket, to);
-            resting.lay(socket, to);
-          };
-      checksAll = Schedule.checksAll(workload, member);
+      added = Schedule.roundTrip(workload, member);
+      isReal = Schedule.isReal(workload, member);
+      shared = isReal ? real.client : lean.client;
       roundTrip = realRoundTrip.plus(added);
-      own = network.withOwnConnections(wire);
-      OptionalInt sealer = Schedule.firstSealer(workload, member);
+      own = connect(isReal, added);
       client = asPage(shared.atHome(timed(), roundTrip));
-      sealer.ifPresent(client::preferSealer);
+      Schedule.firstSealer(workload, member).ifPresent(client::preferSealer);
     }
 
     @Override
@@ -115,18 +139,18 @@ final class Homes {
 
     @Override
     public synchronized Network network() {
-      return own;
+      return own.network;
     }
 
     @Override
     public synchronized VotingClient another() {
-      return shared.atHome(own, roundTrip).readingLights(lights.from(own, roundTrip));
+      return asPage(shared.atHome(own.network, roundTrip));
     }
 
     @Override
     public synchronized void reload() {
       hangUp();
-      own = network.withOwnConnections(wire);
+      own = connect(isReal, added);
       client = asPage(client.reloaded(timed()));
     }
 
@@ -145,17 +169,16 @@ final class Homes {
     }
 
     private Network timed() {
-      return log.over(steps.timingAtHome(own));
+      return log.over(steps.timingAtHome(own.network));
     }
 
     private VotingClient asPage(VotingClient hers) {
-      VotingClient page = hers.readingLights(lights.from(own, roundTrip));
-      return checksAll ? page : page.checkingHeadsWith(shared);
+      return hers.readingLights(lights.from(own.network, roundTrip));
     }
 
     private void hangUp() {
-      made += own.connectionsMade();
-      own.close();
+      made += own.made.getAsInt();
+      own.network.close();
     }
   }
 }

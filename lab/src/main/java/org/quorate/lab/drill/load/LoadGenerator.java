@@ -21,6 +21,9 @@ import org.quorate.lab.drill.cluster.Sample;
 import org.quorate.lab.drill.cluster.UsageMeter;
 import org.quorate.lab.drill.distance.Distance;
 import org.quorate.lab.drill.history.AttemptRecord;
+import org.quorate.lab.drill.lean.LeanNetwork;
+import org.quorate.lab.drill.lean.OpenDevice;
+import org.quorate.lab.drill.report.Counters;
 import org.quorate.lab.drill.report.Usage;
 import org.quorate.lab.drill.workload.Arrival;
 import org.quorate.lab.drill.workload.Arrival.Behaviour;
@@ -34,6 +37,7 @@ import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.roll.Credential;
 import org.quorate.voter.casting.SiteLights;
+import org.quorate.voter.casting.StandIn;
 import org.quorate.voter.casting.VotingClient;
 
 /** Plays a share of a workload open-loop: each voter starts on time, however many are waiting. */
@@ -41,6 +45,14 @@ public final class LoadGenerator implements AutoCloseable {
   private static final int PROGRESS_EVERY_MS = 5000;
   private static final Duration POLL = Duration.ofMillis(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A loop that serves this many voters a second has room for several times their usual work. */
+  private static final double PER_S_FOR_A_LOOP = 300;
+
+  private static final double PER_S_FOR_A_REAL_LOOP = 20;
+
+  /** The part of the process's files that voters may fill. */
+  private static final double VOTERS_FILES = 0.9;
 
   private final Workload workload;
   private final Manifest manifest;
@@ -50,7 +62,9 @@ public final class LoadGenerator implements AutoCloseable {
   private final @Nullable LightReader lights;
   private final List<Arrival> arrivals;
   private final HttpNetwork network;
+  private final LeanNetwork lean;
   private final VotingClient client;
+  private final StandIn standIn;
   private final List<Network> booths;
   private final UsageMeter meter = new UsageMeter();
   private Duration roundTrip = Duration.ZERO;
@@ -74,13 +88,17 @@ public final class LoadGenerator implements AutoCloseable {
     arrivals = Schedule.draw(workload, share, shares);
     network =
         HttpNetwork.client(
-            atHome() ? Math.min(cores, 16) : Math.clamp(cores / 4, Math.min(2, cores), 8));
-    client =
-        new VotingClient(
-            manifest,
-            network,
-            Math.max(Math.min(cores, 8), cores / 2),
-            new SampledVoter(manifest, member -> Schedule.checksAll(workload, member)));
+            atHome()
+                ? Math.clamp(
+                    (long) Math.ceil(peakPerS() * workload.realPart() / PER_S_FOR_A_REAL_LOOP),
+                    1,
+                    Math.min(cores, 16))
+                : Math.clamp(cores / 2, Math.min(2, cores), 16));
+    client = new VotingClient(manifest, network, Math.max(Math.min(cores, 8), cores / 2));
+    standIn = new OpenDevice(manifest);
+    lean =
+        new LeanNetwork(
+            Math.clamp((long) Math.ceil(peakPerS() / PER_S_FOR_A_LOOP), 1, cores), leanSockets());
     booths =
         IntStream.range(0, atHome() ? 0 : Schedule.booths(workload))
             .<Network>mapToObj(
@@ -111,6 +129,7 @@ public final class LoadGenerator implements AutoCloseable {
     for (int r = 1; r <= workload.replicas(); r++) {
       endpoints.addAll(new AddressBook(definition).publicPorts(r));
     }
+    endpoints.forEach(to -> lean.lookUp(to.address()));
     for (Network booth : booths) {
       CompletableFuture.allOf(
               endpoints.stream()
@@ -146,17 +165,18 @@ public final class LoadGenerator implements AutoCloseable {
         new Visitors(workload, manifest, credentials, registrar, arrivals, recorder, clock);
     StepTimes steps = new StepTimes(clock::millis);
     CachingHost host = new CachingHost(lights == null ? SiteLights.NONE : SiteLights.of(lights));
-    List<Device.Booth> boothDevices =
-        booths.stream()
-            .map(
-                own ->
-                    new Device.Booth(
-                        client.over(steps.timing(own)).readingLights(host.from(own, Duration.ZERO)),
-                        own))
-            .toList();
+    VotingClient open = client.computingBy(standIn);
+    List<Device.Booth> realBooths = boothsOf(client, steps, host);
+    List<Device.Booth> openBooths = boothsOf(open, steps, host);
     Homes homes =
         new Homes(
-            network, client, workload, clock, steps, host, roundTrip, workload.peakPerS() / shares);
+            new Homes.Real(network, client, peakPerS() * workload.realPart()),
+            new Homes.Lean(lean, open),
+            workload,
+            clock,
+            steps,
+            host,
+            roundTrip);
     Ticker ticker = new Ticker(clock, recorder, say);
     clock.sleepUntil(0);
     meter.add(sample());
@@ -168,7 +188,8 @@ public final class LoadGenerator implements AutoCloseable {
       if (atHome()) {
         homes.visit(arrival.member(), device -> visitors.visit(arrival, device));
       } else {
-        var _ = visitors.visit(arrival, boothDevices.get(arrival.booth()));
+        var devices = Schedule.isReal(workload, arrival.member()) ? realBooths : openBooths;
+        var _ = visitors.visit(arrival, devices.get(arrival.booth()));
       }
       ticker.tick();
     }
@@ -187,8 +208,9 @@ public final class LoadGenerator implements AutoCloseable {
     Map<String, Long> counters = new HashMap<>(client.counters());
     counters.putAll(homes.finish());
     counters.put("lights_reads", host.reads());
+    counters.put(Counters.MAX_SOCKETS, lean.mostOpen());
     counters.put("reloads", visitors.reloads());
-    counters.put("connections_short_of_files_or_ports", network.shortages());
+    counters.put("connections_short_of_files_or_ports", network.shortages() + lean.shortages());
     return new LoadSummary.WithHistory(
         new LoadSummary(
             scheduled + visitors.newCodes(),
@@ -200,6 +222,27 @@ public final class LoadGenerator implements AutoCloseable {
             maxLagMs,
             shortages.found()),
         history);
+  }
+
+  private List<Device.Booth> boothsOf(VotingClient voters, StepTimes steps, CachingHost host) {
+    return booths.stream()
+        .map(
+            own ->
+                new Device.Booth(
+                    voters.over(steps.timing(own)).readingLights(host.from(own, Duration.ZERO)),
+                    own))
+        .toList();
+  }
+
+  private double peakPerS() {
+    return workload.peakPerS() / shares;
+  }
+
+  private int leanSockets() {
+    return (int)
+        Math.min(
+            Integer.MAX_VALUE,
+            VOTERS_FILES * (1 - workload.realPart()) * GeneratorPool.filesEach());
   }
 
   /** The median time of a request to the authorities, which a page learns while it loads. */
@@ -258,6 +301,7 @@ public final class LoadGenerator implements AutoCloseable {
     }
     client.close();
     network.close();
+    lean.close();
   }
 
   private static final class Ticker {

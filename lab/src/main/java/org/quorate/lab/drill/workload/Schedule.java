@@ -27,8 +27,6 @@ public final class Schedule {
   /** A repeat comes from a member who arrived at least this long before. */
   private static final long REPEAT_LAG_MICROS = 500_000;
 
-  private static final int CHECKING_ONE_IN = 32;
-
   private static final double READING_SIGMA = 0.5;
 
   /** A member looks over her answers for this long, or a quarter of her time if that is less. */
@@ -127,9 +125,9 @@ public final class Schedule {
     return drawsOf(workload, member, 4).nextDouble() < workload.reloadShare();
   }
 
-  /** Whether she makes every check herself. All do if a node lies, and otherwise a sample. */
-  public static boolean checksAll(Workload workload, int member) {
-    return drawsOf(workload, member, 20).nextInt(CHECKING_ONE_IN) == 0 || workload.hasLies();
+  /** Whether she runs the real client. The others keep no secret, and cost a generator less. */
+  public static boolean isReal(Workload workload, int member) {
+    return drawsOf(workload, member, 20).nextDouble() < workload.realPart();
   }
 
   /** For how long before Cast she is shown her answers. */

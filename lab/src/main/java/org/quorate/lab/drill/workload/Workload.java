@@ -27,6 +27,7 @@ public record Workload(
     Voters voters,
     double readingS,
     double hastyShare,
+    @Nullable Double realShare,
     int roundTripMs,
     @Nullable Spread memberRoundTripMs,
     double sealerZipf,
@@ -51,6 +52,11 @@ public record Workload(
 
   /** Any this many authorities finish the count. */
   public static final int THRESHOLD = 4;
+
+  /** Below this many voters a second, real ones cost a generator little. */
+  private static final double LEAN_FROM_PER_S = 200;
+
+  private static final double USUAL_REAL_SHARE = 1.0 / 32;
 
   /** Where members vote: in booths that share open connections, or each on her own device. */
   public enum Voters {
@@ -141,6 +147,14 @@ public record Workload(
 
   public double expectedVoters() {
     return phases.stream().mapToDouble(Phase::expectedVoters).sum();
+  }
+
+  /** The part of the voters who run the real client, with every check. All do if a node lies. */
+  public double realPart() {
+    if (hasLies()) {
+      return 1;
+    }
+    return realShare != null ? realShare : peakPerS() < LEAN_FROM_PER_S ? 1 : USUAL_REAL_SHARE;
   }
 
   public Workload withFaults(List<Fault> newFaults, @Nullable Double newCloseAtS) {

@@ -158,6 +158,7 @@ public final class WorkloadFile {
         // how many real members hurry. Turn it on to time a session under faults. See
         // journal/version-3-against-0.5.0.md.
         f.numberOrZero("hasty_share", 1),
+        f.has("real_share") ? f.numberOrZero("real_share", 1) : null,
         // Puts the sites far apart, which gives honest waits: 60 ms took the median from 50 to 340.
         // Off, since on separate machines it would add to the real network's delay. Turn it on when
         // the drill's machines are closer than the election's. See journal/distance-in-drills.md.

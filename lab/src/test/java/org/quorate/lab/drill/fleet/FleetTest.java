@@ -46,7 +46,8 @@ class FleetTest {
               "replica replica replica replica authority authority authority load",
               "authority authority authority authority replica:1 sequencer:1",
               "authority:2 counter:2 shard:2",
-              "load")) {
+              "load",
+              "lights")) {
         hosts.append(ports.nextAddress()).append(' ').append(roles).append('\n');
         roles.chars().filter(c -> c == ' ').forEach(_ -> ports.nextAddress());
         ports.nextAddress();
@@ -60,7 +61,7 @@ class FleetTest {
       for (Host host : plan.plan().nodeHosts()) {
         running.add(new Background<>("nodes", () -> runNodes(plan, host, folder)));
       }
-      for (Host host : plan.plan().loadHosts()) {
+      for (Host host : plan.plan().hosts().stream().filter(Host::runsLoadCommand).toList()) {
         running.add(new Background<>("load", () -> runLoad(plan, host, folder)));
       }
 
@@ -76,7 +77,7 @@ class FleetTest {
       assertEquals(
           Set.of("authority", "counter", "lights", "replica", "sequencer", "shard", "voters"),
           report.roles().keySet());
-      assertEquals(4, report.time().machines().size());
+      assertEquals(5, report.time().machines().size());
       var first = report.time().windows().getFirst();
       assertEquals(report.roles().keySet(), first.roles().keySet());
       assertEquals(

@@ -41,15 +41,34 @@ class HostListTest {
 
   @ParameterizedTest
   @CsvSource({
+    "burst-large, 25",
+    "burst-small, 25",
+    "cost-from-home, 25",
+    "eight-times, 264",
+    "faults-in-turn, 13",
+    "forty-million, 63",
     "kestrel-evening, 82",
     "kestrel-evening-third, 25",
-    "eight-times, 264",
-    "thousand-machines, 1000"
+    "kestrel-sites-fail, 74",
+    "thousand-machines, 1000",
+    "three-down, 13"
   })
-  void eachExampleFitsItsWorkload(String name, int hosts) throws IOException {
+  void eachExampleFitsItsWorkload(String name, int machines) throws IOException {
     int replicas = WorkloadFile.read(Path.of("../workloads", name + ".json")).replicas();
     String list = Files.readString(Path.of("../workloads", name + ".hosts"));
-    assertEquals(hosts, HostList.parse(list, replicas).size());
+    assertEquals(
+        machines, HostList.parse(list, replicas).stream().map(Host::machine).distinct().count());
+  }
+
+  @Test
+  void eachLoadOnALineIsAGeneratorWithItsOwnPort() {
+    List<Host> hosts = HostList.parse(COMPLETE + "m:9000 replica:2 load load load", 4);
+    assertEquals(
+        List.of("m:9000 m:9001 2", "m:9000+2 m:9004 3", "m:9000+3 m:9005 4"),
+        hosts.stream()
+            .filter(host -> host.machine().equals("m:9000"))
+            .map(host -> host.name() + " " + host.loadAddress() + " " + host.loadShare())
+            .toList());
   }
 
   @Test

@@ -19,6 +19,7 @@ import org.quorate.boardclient.lights.LightReader;
 import org.quorate.election.AuthorityAddresses;
 import org.quorate.election.ReplicaAddresses;
 import org.quorate.lab.drill.distance.Distance;
+import org.quorate.lab.drill.lean.OpenDevice;
 import org.quorate.lab.fixture.LocalElection;
 import org.quorate.lab.fixture.StandInBoard;
 import org.quorate.net.ClientScope;
@@ -69,7 +70,7 @@ final class DoorBench {
     this.election = election;
     Manifest manifest = election.folder().manifest();
     StandInBoard _ = new StandInBoard(election, HttpNetwork.client(1));
-    shared = new VotingClient(manifest, network, 2, new SampledVoter(manifest, m -> m % 32 == 0));
+    shared = new VotingClient(manifest, network, 2).computingBy(new OpenDevice(manifest));
     Files.createDirectories(site);
     if (NewDoor.isOn()) {
       var _ =

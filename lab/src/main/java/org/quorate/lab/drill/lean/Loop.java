@@ -1,0 +1,134 @@
+package org.quorate.lab.drill.lean;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import org.quorate.net.Cancel;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread that serves many voters' sockets and timers. It sleeps between turns, so that it wakes
+ * once for many of them. Each thing that a voter gets is later by up to one turn, which counts as
+ * her wait.
+ */
+final class Loop {
+  private static final long TURN_NANOS = 2_000_000;
+  private static final int BUFFER_BYTES = 32 << 10;
+
+  /** Each key's attachment is the task to run when it is ready. */
+  final Selector selector;
+
+  /** For the loop's sockets, one at a time. */
+  final ByteBuffer buffer = ByteBuffer.allocateDirect(BUFFER_BYTES);
+
+  final byte[] bytes = new byte[BUFFER_BYTES];
+
+  private final Thread thread;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final TimerWheel timers = new TimerWheel(System.nanoTime());
+  private volatile boolean blocked;
+  private volatile boolean closed;
+
+  Loop(String name) {
+    try {
+      selector = Selector.open();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    thread = Thread.ofPlatform().daemon().name(name).unstarted(this::run);
+    thread.start();
+  }
+
+  /** Runs the task on the loop, after what it is doing now. On any thread. */
+  void execute(Runnable task) {
+    tasks.add(task);
+    if (blocked) {
+      selector.wakeup();
+    }
+  }
+
+  /** On any thread. Timers with equal delays keep their order. */
+  Cancel after(long nanos, Runnable task) {
+    TimerWheel.Timer timer = new TimerWheel.Timer(System.nanoTime() + nanos, task);
+    onLoop(() -> timers.add(timer));
+    return () -> onLoop(timer::cancel);
+  }
+
+  private void onLoop(Runnable task) {
+    if (thread.equals(Thread.currentThread())) {
+      task.run();
+    } else {
+      execute(task);
+    }
+  }
+
+  private void run() {
+    try (selector) {
+      while (!closed) {
+        long began = System.nanoTime();
+        int done = selector.selectNow(this::serve);
+        done += runTasks();
+        for (Runnable next; (next = timers.takeDue(began)) != null; done++) {
+          guarded(next);
+          done += runTasks();
+        }
+        if (done > 0) {
+          LockSupport.parkNanos(began + TURN_NANOS - System.nanoTime());
+        } else {
+          block();
+        }
+      }
+      for (SelectionKey key : selector.keys()) {
+        key.channel().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** After an empty turn it sleeps until there is something to do. */
+  private void block() throws IOException {
+    blocked = true;
+    if (tasks.isEmpty() && !closed) {
+      selector.select(timers.idleMillis());
+      selector.selectedKeys().clear();
+    }
+    blocked = false;
+  }
+
+  private void serve(SelectionKey key) {
+    guarded((Runnable) key.attachment());
+  }
+
+  private int runTasks() {
+    int count = 0;
+    for (Runnable next; (next = tasks.poll()) != null; count++) {
+      guarded(next);
+    }
+    return count;
+  }
+
+  private static void guarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(Loop.class).error("a voter's task failed", e);
+    }
+  }
+
+  /** Closes its sockets, and drops its timers. */
+  void close() {
+    closed = true;
+    selector.wakeup();
+    try {
+      thread.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
