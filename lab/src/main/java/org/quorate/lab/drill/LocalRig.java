@@ -173,11 +173,11 @@ public final class LocalRig implements AutoCloseable {
                     Objects.requireNonNull(site).samples().stream(), generators.samples().stream())
                 .toList();
     return (serverCores.equals(Cores.ANY)
-            ? Stream.of(new Tracer.Machine("here", Cores.ANY, milestones, logs, all, steps))
+            ? Stream.of(new Tracer.Machine("here", true, Cores.ANY, milestones, logs, all, steps))
             : Stream.of(
                 new Tracer.Machine(
-                    "servers", serverCores, milestones, logs, cluster::samples, steps),
-                new Tracer.Machine("voters", voterCores, milestones, logs, voters, Map::of)))
+                    "servers", true, serverCores, milestones, logs, cluster::samples, steps),
+                new Tracer.Machine("voters", true, voterCores, milestones, logs, voters, Map::of)))
         .map(machine -> new Tracer(machine, start))
         .toList();
   }

@@ -223,7 +223,7 @@ public final class LoadHost {
   private void trace(@Nullable LightSite site, Instant start) {
     exchange.trace(
         new Tracer.Machine(
-            host.machine(), Cores.ANY, milestones, data, () -> samples(site), Map::of),
+            host.machine(), false, Cores.ANY, milestones, data, () -> samples(site), Map::of),
         start);
   }
 

@@ -1,5 +1,6 @@
 package org.quorate.lab.drill.time;
 
+import java.util.HashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,7 @@ import org.quorate.lab.drill.Words;
  * Linux's running totals for some of a machine's cores, and for all of its network interfaces.
  * Other systems read as zero.
  */
-record MachineReading(Map<State, Long> ticks, long sentBytes) {
+record MachineReading(Map<State, Long> ticks, Map<String, Long> sentBytes) {
   /** What a core can be doing, with the columns of /proc/stat that count it. */
   enum State {
     USER(1, 2),
@@ -36,7 +37,7 @@ record MachineReading(Map<State, Long> ticks, long sentBytes) {
     }
   }
 
-  private static final int SENT_COLUMN = 8;
+  private static final int SENT_COLUMN = 9;
 
   static MachineReading now(List<Integer> cores) {
     return parse(system("stat"), system("net/dev"), cores);
@@ -53,14 +54,21 @@ record MachineReading(Map<State, Long> ticks, long sentBytes) {
         }
       }
     }
-    long sent =
-        interfaces
-            .lines()
-            .filter(line -> line.contains(":"))
-            .map(line -> line.substring(line.indexOf(':') + 1).strip().split(" +", -1))
-            .mapToLong(words -> Long.parseLong(words[SENT_COLUMN]))
-            .sum();
+    Map<String, Long> sent = new HashMap<>();
+    for (String line : interfaces.lines().filter(l -> l.contains(":")).toList()) {
+      String[] words = line.strip().split("[: ]+", -1);
+      sent.put(words[0], Long.parseLong(words[SENT_COLUMN]));
+    }
     return new MachineReading(ticks, sent);
+  }
+
+  /** By loopback, or else by the busiest other interface: a tunnel's bytes pass through several. */
+  long sentSince(MachineReading earlier, boolean byLoopback) {
+    return sentBytes.entrySet().stream()
+        .filter(one -> one.getKey().equals("lo") == byLoopback)
+        .mapToLong(one -> one.getValue() - earlier.sentBytes.getOrDefault(one.getKey(), 0L))
+        .max()
+        .orElse(0);
   }
 
   /** The thousandths of the cores' time since then that went to this state. */

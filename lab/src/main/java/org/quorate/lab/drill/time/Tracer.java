@@ -26,12 +26,14 @@ public final class Tracer implements AutoCloseable {
   /**
    * What there is to trace.
    *
+   * @param alone whether the whole drill is on this machine, so that its traffic is loopback's
    * @param logs where the processes note their {@link Pauses}
    * @param samples of every process that has run, dead or alive
    * @param steps the running totals of each worker that answers, by its address
    */
   public record Machine(
       String name,
+      boolean alone,
       Cores cores,
       Milestones milestones,
       Path logs,
@@ -108,7 +110,7 @@ public final class Tracer implements AutoCloseable {
       perMille.put(state.toString(), each((a, b) -> b.machine.perMilleSince(a.machine, state)));
     }
     List<Integer> sentKb =
-        each((a, b) -> (b.machine.sentBytes() - a.machine.sentBytes()) / 1e3 / (b.atS - a.atS));
+        each((a, b) -> b.machine.sentSince(a.machine, machine.alone()) / 1e3 / (b.atS - a.atS));
     return new MachineTrace.WithSteps(
         new MachineTrace(
             machine.name(),

@@ -167,12 +167,9 @@ public final class Schedule {
     return (int) (((member * 0x9E3779B97F4A7C15L) >>> 33) % shares) + 1;
   }
 
-  /** A slow reader would hold every machine for minutes after the close, only to be refused. */
+  /** A slow reader would hold every machine for minutes after all others have finished. */
   private static long castMicros(Workload workload, int member, long arrivedMicros) {
     long read = arrivedMicros + readingMicros(workload, member);
-    if (workload.closesS() == 0) {
-      return read;
-    }
     long over = Math.round(workload.lastEventS() * 1e6) + UNHURRIED_MICROS;
     return read <= over ? read : over + (read - over) / HURRY;
   }

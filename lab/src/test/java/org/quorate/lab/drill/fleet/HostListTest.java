@@ -50,6 +50,7 @@ class HostListTest {
     "kestrel-evening, 82",
     "kestrel-evening-third, 25",
     "kestrel-sites-fail, 74",
+    "kestrel-triple-crowd, 90",
     "thousand-machines, 1000",
     "three-down, 13"
   })

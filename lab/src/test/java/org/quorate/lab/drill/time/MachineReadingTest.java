@@ -22,12 +22,14 @@ class MachineReadingTest {
              face |bytes packets errs drop fifo frame compressed multicast|bytes packets
                 lo: 1 2 3 4 5 6 7 8 900 10
               eth0:1 2 3 4 5 6 7 8 90 10
+              tun0:1 2 3 4 5 6 7 8 80 10
             """,
             List.of(1));
 
     assertEquals(
         List.of(400, 200, 180, 70, 100, 50),
         Stream.of(State.values()).map(state -> after.perMilleSince(before, state)).toList());
-    assertEquals(990, after.sentBytes());
+    assertEquals(900, after.sentSince(before, true));
+    assertEquals(90, after.sentSince(before, false));
   }
 }

@@ -58,10 +58,10 @@ class ScheduleTest {
   }
 
   @Test
-  void thoseWhoStillReadLongAfterTheCloseHurryAndNobodyElseDoes() {
+  void thoseWhoStillReadLongAfterTheLastEventHurryAndNobodyElseDoes() {
     Workload open = Workloads.steady(20, 100, "'reading_s': 25");
-    List<Arrival> slow = Schedule.draw(open, 1, 1);
-    List<Arrival> hurried = Schedule.draw(open.with("close_at_s", 20), 1, 1);
+    List<Arrival> slow = Schedule.draw(open.with("close_at_s", 1000), 1, 1);
+    List<Arrival> hurried = Schedule.draw(open, 1, 1);
 
     for (int i = 0; i < slow.size(); i++) {
       assertEquals(
