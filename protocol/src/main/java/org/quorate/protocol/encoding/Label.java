@@ -46,7 +46,6 @@ public enum Label {
   MANIFEST,
   TICKET,
   LIGHT,
-  WAITING,
   REQUEST,
   SLOT,
   SEAL,
