@@ -130,7 +130,8 @@ public final class NodeHost {
       Instant start = exchange.awaitStart(plan.announcerFor(host));
       exchange.trace(
           new Tracer.Machine(
-              host.name(), false,
+              host.name(),
+              false,
               Cores.ANY,
               jvms.milestones,
               jvms.logs,

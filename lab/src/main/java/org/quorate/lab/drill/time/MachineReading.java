@@ -1,11 +1,11 @@
 package org.quorate.lab.drill.time;
 
-import java.util.HashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.quorate.lab.drill.Words;

@@ -75,7 +75,8 @@ class ScheduleTest {
   @Test
   void readingTimesAreLogNormalAndChangeNoArrival() {
     Workload quick = Workloads.steady(10, 2000, "");
-    List<Arrival> readers = Schedule.draw(quick.with("reading_s", 60), 1, 1);
+    List<Arrival> readers =
+        Schedule.draw(quick.with("reading_s", 60).with("close_at_s", 10_000), 1, 1);
     double[] seconds =
         readers.stream().mapToDouble(a -> (a.castMicros() - a.atMicros()) / 1e6).sorted().toArray();
     assertEquals(60, seconds[seconds.length / 2], 1);
