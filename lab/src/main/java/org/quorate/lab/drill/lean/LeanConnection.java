@@ -95,7 +95,7 @@ final class LeanConnection implements FarSocket.Listener {
       return;
     }
     if (call.stream > 0) {
-      byte[] cancel = new ByteWriter().u32((int) Http2Error.CANCEL.code()).bytes();
+      byte[] cancel = new ByteWriter().u32(Http2Error.CANCEL.code()).bytes();
       frame(Http2FrameTypes.RST_STREAM, 0, call.stream, cancel);
     }
     // Chromium finishes a handshake that a page leaves.
