@@ -28,6 +28,8 @@ final class FarScenarios {
     all.put("far-healthy", FarScenarios::evening);
     all.put("far-spread", s -> spread(evening(s)));
     all.put("far-rolling-restarts", s -> restartInTurn(evening(s)));
+    all.put("far-freezes-in-turn", s -> freezeInTurn(evening(s)));
+    all.put("near-freezes-in-turn", FarScenarios::hurriedFreezes);
     for (List<Integer> sites : List.of(ONE, THREE)) {
       String far = sites.equals(ONE) ? "far-one-" : "far-three-";
       faults().forEach((name, fault) -> all.put(far + name, s -> lasting(s, sites, fault, LASTS)));
@@ -82,6 +84,25 @@ final class FarScenarios {
       int from = BEGINS + 4 * (site - 1);
       var _ = strike(s, List.of(site), KILL, from, from + 2);
     }
+  }
+
+  /** As in workloads/freezes-in-turn.json: each site stops for about 2 s, and the stops overlap. */
+  private static void freezeInTurn(Setting s) {
+    List<Integer> lasts = List.of(2_000, 2_400, 1_500, 2_700, 1_800, 2_200, 2_500);
+    for (int i = 0; i < lasts.size(); i++) {
+      int site = i + 1;
+      int from = 1_000 * BEGINS + 1_700 * i;
+      s.events.add(new Setting.Event(from, crowd -> PAUSE.begin.accept(crowd, site)));
+      s.events.add(new Setting.Event(from + lasts.get(i), crowd -> PAUSE.end.accept(crowd, site)));
+    }
+  }
+
+  /** That workload's members too: they are close by, and all are hasty. */
+  static void hurriedFreezes(Setting s) {
+    s.reading = 1_500;
+    s.review = 375;
+    s.hastyShare = 0.05;
+    freezeInTurn(s.arrive(40, Scenarios.PEAK * s.capacity()).window("healthy", 12, 18));
   }
 
   private static Map<String, Fault> faults() {

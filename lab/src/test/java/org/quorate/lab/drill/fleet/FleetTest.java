@@ -72,7 +72,7 @@ class FleetTest {
       assertEquals(report.attempts().get("first").get("receipt"), report.ballots());
       assertEquals(2, report.roles().get("voters").processes());
       assertEquals(
-          Set.of("authority", "counter", "replica", "sequencer", "shard", "voters"),
+          Set.of("authority", "counter", "lights", "replica", "sequencer", "shard", "voters"),
           report.roles().keySet());
     } finally {
       running.forEach(Background::close);
