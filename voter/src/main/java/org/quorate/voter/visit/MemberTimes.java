@@ -16,6 +16,9 @@ public final class MemberTimes {
   /** The same for a step of her session, and for a receipt when she has no lights. */
   public static final int STEP = 1_200;
 
+  /** The least that she allows for a step after Cast, at a sealer that has been quick so far. */
+  public static final int QUICK_STEP = 300;
+
   /** The least that she allows for a receipt after its ack. */
   public static final int RECEIPT = 600;
 

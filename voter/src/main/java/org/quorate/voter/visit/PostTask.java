@@ -135,13 +135,16 @@ public final class PostTask extends Task {
     boolean other = prefersAuthorities && !said.isEmpty();
     wasLastPreferred = now >= preferredAt && !(now >= otherAt && (wasLastPreferred || other));
     if (wasLastPreferred == prefersAuthorities) {
-      // Sites fail together. So when her sealer is silent she starts two, unless there is a crowd.
-      boolean isSealerSilent =
-          turns == 0 && unansweredTries == 1 && holders() == 0 && !isCrowded(now);
-      tryAuthority(now);
-      if (isSealerSilent && now >= nextTryAt(true, now)) {
-        tryAuthority(now);
-      }
+      boolean fans = isSealerSilent(now);
+      int mode = Integer.getInteger("fan", 2);
+      if (mode == 0) {
+        boolean two = turns == 0 && unansweredTries == 1 && holders() == 0 && !isCrowded(now);
+        tryAuthority(false, now);
+        if (two && now >= nextTryAt(true, now)) tryAuthority(false, now);
+      } else
+      do {
+        tryAuthority(fans && mode == 2, now);
+      } while (fans && unansweredTries < election.enough() && now >= nextTryAt(true, now));
     } else {
       tryReplica(now);
     }
@@ -149,6 +152,15 @@ public final class PostTask extends Task {
       blame(Delay.BOARD_IS_SLOW, now);
     }
     return now;
+  }
+
+  /** Whether her sealer has failed before the lights could show who else has. */
+  private boolean isSealerSilent(long now) {
+    return turns == 0
+        && unansweredTries == 1
+        && holders() == 0
+        && !isCrowded(now)
+        && tries.stream().noneMatch(one -> lights.isOut(one.to.number(), now));
   }
 
   private long nextTryAt(boolean authorities, long now) {
@@ -184,11 +196,11 @@ public final class PostTask extends Task {
     return failing.size() >= (prefersAuthorities ? election.enough() : election.faults() + 1);
   }
 
-  private void tryAuthority(long now) {
+  private void tryAuthority(boolean greets, long now) {
     Peer server = turnToServer(candidates(true, now).getFirst(), kept.carriers, now);
     leaveEarlierAt(server);
     kept.carriers.spend(now, outside::draw);
-    start(new Try(server, isSearching() ? new Ask.Hello(false) : ask, Way.FIRST, false));
+    start(new Try(server, greets || isSearching() ? new Ask.Hello(false) : ask, Way.FIRST, false));
     turns++;
     unansweredTries++;
   }

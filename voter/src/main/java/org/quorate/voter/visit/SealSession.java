@@ -25,6 +25,9 @@ final class SealSession {
   /** Its latest request, which may have ended. */
   @Nullable Try request;
 
+  /** The longest that its sealer has taken over an answer, in ms, beyond the way. */
+  int slowest;
+
   /** The answers of its commit, once that has left. */
   boolean @Nullable [] committed;
 

@@ -5,6 +5,7 @@ import static org.quorate.voter.visit.MemberTimes.FIRST_GAP;
 import static org.quorate.voter.visit.MemberTimes.LIGHTS_LAG;
 import static org.quorate.voter.visit.MemberTimes.LONGEST_GAP;
 import static org.quorate.voter.visit.MemberTimes.LOOK_UP;
+import static org.quorate.voter.visit.MemberTimes.QUICK_STEP;
 import static org.quorate.voter.visit.MemberTimes.STEP;
 import static org.quorate.voter.visit.Try.NEVER;
 
@@ -205,10 +206,12 @@ public final class SealTask extends Task {
           case Ask.Open open when !open.ahead() -> way(sent.way) + ACK;
           case Ask.Hello _, Ask.LookUp _ -> way(sent.way) + LOOK_UP;
           case Ask.Open _ when !sent.isHeard && lights.isFresh(now) -> way(sent.way) + LOOK_UP;
+          case Ask.Commit _, Ask.Respond _ when sessions.isCast() && !Boolean.getBoolean("noR2") ->
+              way(sent.way) + Math.clamp(2L * sessions.slowest(sent), QUICK_STEP, STEP);
           default -> way(sent.way) + STEP;
         };
     if (lights.isFresh(now)) {
-      boolean awaitsLights = !sent.isHeard && (!sessions.isCast() || isSecondSilence(sent, now));
+      boolean awaitsLights = !sent.isHeard && (!sessions.isCast() || isThirdSilence(sent, now));
       allowed = awaitsLights ? Math.max(allowed, LIGHTS_LAG) : allowed;
     } else if (!sent.isHeard) {
       // With no lights her own wait is her only measure of the line. She allows 3/5 of it on top.
@@ -219,11 +222,11 @@ public final class SealTask extends Task {
   }
 
   /**
-   * Two silent servers may be a crowd that the lights do not show yet. More tries would feed it.
+   * Three silent servers may be a crowd that the lights do not show yet. More tries would feed it.
    */
-  private boolean isSecondSilence(Try sent, long now) {
+  private boolean isThirdSilence(Try sent, long now) {
     return tries.subList(0, tries.indexOf(sent)).stream()
-        .anyMatch(one -> !one.isHeard && !lights.isOut(one.to.number(), now));
+        .filter(one -> !one.isHeard && !lights.isOut(one.to.number(), now)).count() >= Integer.getInteger("sil",2);
   }
 
   /** While she needs a ticket, she leaves herself the time to reach an honest server. */

@@ -150,6 +150,8 @@ final class Sessions {
       }
       return answer instanceof Answer.Masks;
     }
+    long took = task.outside.now() - ended.sentAt - task.way(ended.way);
+    session.slowest = (int) Math.max(session.slowest, took);
     switch (answer) {
       case Answer.Masks masks when ended.ask instanceof Ask.Open open -> {
         switch (session.masks.opened(open.without(), masks)) {
@@ -174,6 +176,11 @@ final class Sessions {
       }
     }
     return answer instanceof Answer.SealerLied && lyingSealers.add(session.sealer.number());
+  }
+
+  /** The longest that this request's sealer has taken over an answer, beyond the way. */
+  int slowest(Try request) {
+    return find(one -> request.equals(one.request)).orElseThrow().slowest;
   }
 
   private void haveMasks(SealSession session) {
