@@ -57,7 +57,9 @@ import org.quorate.protocol.roll.Credential;
 import org.quorate.replica.node.ReplicaNode;
 import org.quorate.replica.node.ReplicaPart;
 import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.visit.Observer;
 import org.quorate.voter.visit.Verdict;
 
 /** Capacity is added and moved under a running election, with no other process restarted. */
@@ -164,12 +166,14 @@ class NoticeCommandTest {
     running.put(name, List.of(AuthorityNode.start(config.withPart(part), own), own));
   }
 
-  private void vote(VotingClient client) {
-    Credential credential = election.credentials().credential(voted++);
-    assertInstanceOf(Verdict.Receipt.class, client.vote(credential, new boolean[] {true}).join());
+  /** With no lights, the greeting that she gets as she reads tells her of added servers. */
+  private void vote(VotingClient client) throws Exception {
+    Visit visit = client.arrive(election.credentials().credential(voted++), Observer.NONE);
+    visit.greeted().get();
+    assertInstanceOf(Verdict.Receipt.class, visit.cast(new boolean[] {true}).get());
   }
 
-  private void voteUntilServed(Supplier<VotingClient> voter, String... requests) {
+  private void voteUntilServed(Supplier<VotingClient> voter, String... requests) throws Exception {
     List.of(requests).forEach(served::remove);
     while (Stream.of(requests).anyMatch(request -> count(request).get() == 0)) {
       assertTrue(voted < MEMBERS, () -> "never used: " + served);
