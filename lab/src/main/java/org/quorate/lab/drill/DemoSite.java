@@ -17,8 +17,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import org.quorate.base.NewDoor;
 import org.quorate.boardclient.lights.LightFeed;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Network;
@@ -26,6 +24,8 @@ import org.quorate.net.Request;
 import org.quorate.net.Response;
 import org.quorate.protocol.definition.Manifest;
 import org.quorate.protocol.encoding.Entry;
+import org.quorate.protocol.line.Greeting;
+import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.voter.site.Site;
 
 /**
@@ -51,6 +51,9 @@ public final class DemoSite implements AutoCloseable {
 
   private static final Set<String> PROBES = Set.of("/status", "/health");
 
+  private static final Set<String> RELAYED_HEADERS =
+      Set.of(Greeting.LOOK_UP_HEADER, OpenHeaders.TICKET);
+
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",
@@ -63,7 +66,7 @@ public final class DemoSite implements AutoCloseable {
   private final Network network;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpServer server;
-  private final @Nullable LightFeed lights;
+  private final LightFeed lights;
 
   private DemoSite(Manifest manifest, Network network, int port) throws IOException {
     this.files = new ConcurrentHashMap<>(Site.relayed(manifest, RELAY).files());
@@ -78,7 +81,7 @@ public final class DemoSite implements AutoCloseable {
     }
     server.setExecutor(threads);
     server.createContext("/", this::handle);
-    lights = NewDoor.isOn() ? LightFeed.start(manifest, network, files::put) : null;
+    lights = LightFeed.start(manifest, network, files::put);
   }
 
   /** Starts serving on the port, or on any free one for 0. The caller closes the network. */
@@ -100,9 +103,7 @@ public final class DemoSite implements AutoCloseable {
 
   @Override
   public void close() {
-    if (lights != null) {
-      lights.close();
-    }
+    lights.close();
     server.stop(0);
     threads.shutdownNow();
   }
@@ -155,9 +156,11 @@ public final class DemoSite implements AutoCloseable {
     try {
       Response reply =
           network.send(node, request.allowingAnswerOf(Request.LONGEST_ANSWER), timeout).join();
-      // Always as bytes, so that a node cannot put a page on this origin.
-      return Response.bytes(reply.status(), reply.body())
-          .withHeader("retry-after-ms", Long.toString(reply.retryAfter().toMillis()));
+      // Always as bytes or plain text, so that a node cannot put a page on this origin.
+      String type = reply.type().equals(Response.TEXT) ? Response.TEXT : Response.BINARY;
+      Map<String, String> headers = new HashMap<>(reply.headers());
+      headers.keySet().retainAll(RELAYED_HEADERS);
+      return new Response(reply.status(), type, reply.body(), headers);
     } catch (CompletionException unreachable) {
       return Response.text(502, "that node does not answer");
     }

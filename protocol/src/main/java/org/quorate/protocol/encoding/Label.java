@@ -20,6 +20,7 @@ public enum Label {
   MASK,
 
   HIDDEN,
+  HIDDEN_SEED,
   RESIDUE,
   VEIL,
   VEIL_HASH,
@@ -45,7 +46,6 @@ public enum Label {
   MANIFEST,
   TICKET,
   LIGHT,
-  WAITING,
   REQUEST,
   SLOT,
   SEAL,

@@ -50,7 +50,7 @@ final class Traffic {
     }
     int ballots =
         path.equals(PeerProtocol.VERIFY)
-            ? Batch.entriesOf(request.body()).size()
+            ? Batch.decode(request.body()).entries().size()
             : path.equals("/ballots") ? 1 : 0;
     verified.merge(replicas.getOrDefault(to.pin(), 0), ballots, Integer::sum);
   }
