@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quorate.boardclient.addresses.Peer;
@@ -98,7 +99,10 @@ final class Outages {
             .anyMatch(from -> from >= earliest && now - from >= longestSearch(from));
   }
 
-  /** A member goes round the authorities, and tries another server of each in each round. */
+  /**
+   * A member with no lights goes round the authorities. She tries one server of each in her first
+   * round, and the next few in each later one.
+   */
   private long longestSearch(long from) {
     Map<Boolean, Map<Integer, Long>> byFailure =
         listed.stream()
@@ -111,19 +115,14 @@ final class Outages {
     if (serving.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    long rounds =
-        1 + serving.stream().mapToLong(j -> failed.getOrDefault(j, 0L)).min().orElseThrow();
-    long inTurn =
-        UnfinishedStatus.longestSearch(
-            failed.entrySet().stream()
-                .mapToLong(
-                    its ->
-                        serving.contains(its.getKey()) ? Math.min(its.getValue(), rounds) : rounds)
-                .sum());
-    long bySiblings =
-        UnfinishedStatus.longestSearch(
-            failed.keySet().stream().filter(j -> !serving.contains(j)).count(),
-            failed.values().stream().mapToInt(Long::intValue).sum());
-    return answeredInVainAt > from ? inTurn : Math.min(inTurn, bySiblings);
+    // A server that answers and cannot seal ends her search of its siblings.
+    int atOnce = answeredInVainAt > from ? 1 : UnfinishedStatus.PROCESSES_AT_ONCE;
+    IntToLongFunction roundsPast = j -> Math.ceilDiv(failed.getOrDefault(j, 0L), atOnce);
+    long rounds = 1 + serving.stream().mapToLong(roundsPast::applyAsLong).min().orElseThrow();
+    return UnfinishedStatus.longestSearch(
+        failed.keySet().stream()
+            .mapToLong(
+                j -> serving.contains(j) ? Math.min(roundsPast.applyAsLong(j), rounds) : rounds)
+            .sum());
   }
 }

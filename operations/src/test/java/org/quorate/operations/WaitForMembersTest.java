@@ -46,7 +46,7 @@ final class WaitForMembersTest {
   @Test
   void membersGetTimeToPassEveryDeadFirstServer() throws Exception {
     serversEach = 2;
-    assertEquals(48, secondsWaited(at -> at.index() == 1, _ -> NONE));
+    assertEquals(108, secondsWaited(at -> at.index() == 1, _ -> NONE));
   }
 
   @Test
@@ -65,7 +65,7 @@ final class WaitForMembersTest {
   @Test
   void serversThatAreSwitchedOffDoNotUseUpHerLimit() throws Exception {
     serversEach = 30;
-    assertEquals(138, secondsWaited(at -> at.index() == 0, _ -> NONE));
+    assertEquals(192, secondsWaited(at -> at.index() == 0, _ -> NONE));
   }
 
   @Test

@@ -10,7 +10,7 @@ import java.util.List;
  * @param silent the authorities that it finds silent
  * @param deadline the one in force, in milliseconds since 1970
  * @param closed whether it has the certified close entry
- * @param quiet whether it has no line, and its process uses under half of its cores
+ * @param quiet whether it has no line, and its process uses under a third of its cores
  */
 public record ServerLoad(
     int lineMs, int boardMs, List<Integer> silent, long deadline, boolean closed, boolean quiet) {}

@@ -14,6 +14,9 @@ public record UnfinishedStatus(int members, long longestWaitMs) {
   public static final String PATH = "/unfinished";
   public static final UnfinishedStatus NONE = new UnfinishedStatus(0, 0);
 
+  /** With no lights, a member who searches asks so many of an organisation's processes at once. */
+  public static final int PROCESSES_AT_ONCE = 16;
+
   public UnfinishedStatus {
     Claimed.counts(members, longestWaitMs);
   }
@@ -33,21 +36,10 @@ public record UnfinishedStatus(int members, long longestWaitMs) {
   /**
    * The milliseconds for which no server may know of a member who keeps trying.
    *
-   * @param silent how many servers she may try in vain first, at a gap each. Their sites' replicas
+   * @param silent how many tries she may make in vain first, at a gap each. Their sites' replicas
    *     may cost her one more
    */
   public static long longestSearch(long silent) {
     return (silent == 0 ? 1 : silent + 2) * LONGEST_CONNECTION_GAP;
-  }
-
-  /**
-   * The same, where the servers that fail say nothing. She then calls their siblings outside her
-   * gaps.
-   *
-   * @param silentAuthorities those with no server that answers
-   * @param silentServers of all authorities
-   */
-  public static long longestSearch(long silentAuthorities, int silentServers) {
-    return longestSearch(silentAuthorities + 1) + SearchTime.past(silentServers);
   }
 }

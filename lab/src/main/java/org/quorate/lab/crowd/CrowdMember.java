@@ -298,7 +298,7 @@ final class CrowdMember {
     if (call != null) {
       call.unwanted = true;
     }
-    if (connection.up && (call == null || !crowd.has(Variant.NEVER_CANCELS))) {
+    if (connection.up) {
       crowd.time.after(crowd.setting.voterDelay, () -> connection.port.hangUp(connection));
     }
   }

@@ -16,6 +16,9 @@ final class CrowdSite {
   private static final int MAX_AGE = 1_000;
   private static final int SERVERS_IN_A_FILE = 4;
 
+  /** The gatherer leaves out a light that has not been renewed for this long. */
+  private static final int KEPT = 1_500;
+
   private record Cached(int at, LightFile file) {}
 
   private final Crowd crowd;
@@ -47,7 +50,11 @@ final class CrowdSite {
     for (int j = 1; j <= Crowd.SIZES.authorities(); j++) {
       List<@Nullable Light> own = new ArrayList<>();
       for (int i = 0; i < crowd.listed(j); i++) {
-        own.add(crowd.server(Peer.server(j, i)).door.light);
+        Server server = crowd.server(Peer.server(j, i));
+        Light light = server.door.light;
+        boolean isKept =
+            light != null && !server.machine.dead && crowd.now() - light.time() <= KEPT;
+        own.add(isKept ? light : null);
       }
       lights.addAll(LightParts.select(own, part, parts));
     }

@@ -20,7 +20,7 @@ final class SeatsModel {
   private static final int IDLE_OVER_TICKS = 20;
   private static final int LINE_AFTER = 250;
   private static final int RENEWED = 500;
-  private static final double QUIET = 0.5;
+  private static final double QUIET = 1 / 3.0;
 
   /** Its latest, if it has one. */
   @Nullable Light light;

@@ -14,10 +14,6 @@ public enum Variant {
   PAYS_FOR_EVERY_HANDSHAKE,
   /** A bug: when her post is slow, she posts to every replica. */
   HEDGES_POSTS,
-  /** A bug: a request that she cancels never reaches the wire. */
-  NEVER_CANCELS,
-  /** A bug: frames share event loops with strangers. */
-  SHARES_LOOPS,
   /** A bug: with a slot that is not fresh, she orders all masks again at Cast. */
   ORDERS_AGAIN
 }

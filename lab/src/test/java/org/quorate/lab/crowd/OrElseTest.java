@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.quorate.lab.crowd.Runs.assertAtLeast;
 import static org.quorate.lab.crowd.Runs.assertAtMost;
 
+import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -98,6 +99,21 @@ final class OrElseTest {
     CrowdFigures run = Crowd.run(Runs.storm(2, 12).at(0, Scenarios::makeUnequal));
     assertAtLeast(0.6, run.shareOfCapacity(2, 12));
     assertEquals(0, run.count(Count.ABSENT_SLOTS));
+  }
+
+  @Test
+  void aCrowdOfStrangersKeepsNoFrameWaiting() {
+    var speeds = List.of(1.08, 0.64, 1.41, 1.47, 1.07, 0.92, 0.75).iterator();
+    CrowdFigures run =
+        Crowd.run(
+            Runs.storm(3, 25).at(0, crowd -> crowd.vary(machine -> machine.speed = speeds.next())));
+    assertEquals(0, run.count(Count.ABSENT_SLOTS) + run.count(Count.FETCHES));
+    assertAtLeast(0.45, run.shareOfCapacity(5, 25));
+  }
+
+  @Test
+  void serversHardlyWorkForMembersWhoHaveLeft() {
+    assertTrue(Crowd.run(Runs.outage(3_000, 15)).perBallot(Count.DEAD_OPENS) < 0.01);
   }
 
   @Test

@@ -3,8 +3,6 @@ package org.quorate.lab.crowd;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Tag;
@@ -31,32 +29,6 @@ final class PlantedLoopsTest {
   void fallBacksThatUndoTheRelay() {
     assertFinds(
         Variant.HEDGES_POSTS, () -> Runs.outage(300, 15), run -> run.mostConnections() <= 7);
-  }
-
-  @Test
-  void workingForMembersWhoHaveLeft() {
-    assertFinds(
-        Variant.NEVER_CANCELS,
-        () -> Runs.outage(3_000, 15),
-        run -> run.perBallot(Count.DEAD_OPENS) < 0.01);
-  }
-
-  @Test
-  void framesThatShareLoopsWithStrangers() {
-    Consumer<Crowd> unequal =
-        crowd -> {
-          var speeds = List.of(1.08, 0.64, 1.41, 1.47, 1.07, 0.92, 0.75).iterator();
-          crowd.vary(machine -> machine.speed = speeds.next());
-        };
-    assertFinds(
-        Variant.SHARES_LOOPS,
-        () -> Runs.storm(3, 25).at(0, unequal),
-        PlantedLoopsTest::keepsUpWithEveryMask);
-  }
-
-  private static boolean keepsUpWithEveryMask(CrowdFigures run) {
-    return run.count(Count.ABSENT_SLOTS) + run.count(Count.FETCHES) == 0
-        && run.shareOfCapacity(5, 25) >= 0.45;
   }
 
   @Test

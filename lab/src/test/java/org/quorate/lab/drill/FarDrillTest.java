@@ -41,8 +41,9 @@ class FarDrillTest {
     for (AttemptRecord voter : HistoryFile.read(out.resolve("history.jsonl"))) {
       assertTrue(voter.waitMs() >= 110 + 2 * 80, voter.toString());
     }
-    // A hello connects, shakes hands and asks.
-    assertEquals(0, shareWithin(250, report, "hello"));
+    // Her first request connects, shakes hands and asks. It is a hello only if servers are quiet.
+    String first = report.steps().containsKey("hello") ? "hello" : "open-ahead";
+    assertEquals(0, shareWithin(250, report, first));
     assertEquals(0, shareWithin(100, report, "commit-ahead"));
     assertEquals(0, shareWithin(70, report, "certify"));
     // A ballot that was posted twice may be ordered in the other batch.

@@ -28,12 +28,14 @@ final class ChosenLights {
     provenWait = (int) proven(lights, threshold, Light::waitMs);
     long named = named();
     int shortest = Integer.MAX_VALUE;
+    long lit = 0;
     for (Light light : lights) {
+      lit |= 1L << light.authority();
       shortest = has(named, light.authority()) ? shortest : Math.min(shortest, light.waitMs());
     }
     // If all who have a light are named, the names tell her nothing.
     boolean allNamed = shortest == Integer.MAX_VALUE;
-    out = allNamed ? 0 : named;
+    out = allNamed ? 0 : provenWait > SLACK ? named & ~lit : named;
     fairWait = allNamed ? provenWait : Math.max(shortest, provenWait);
   }
 

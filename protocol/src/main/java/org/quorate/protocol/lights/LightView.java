@@ -100,7 +100,17 @@ public final class LightView {
     return ofServer(authority, server, now, Light::waitMs);
   }
 
-  /** Whether t authorities name it silent. A missing light is no evidence: the site may hide it. */
+  /** Whether her file has a live light of that server. It is unchecked. */
+  public boolean isLit(int authority, int server, long now) {
+    return isFresh(now)
+        && live(file.lights(), now).stream()
+            .anyMatch(light -> light.authority() == authority && light.server() == server);
+  }
+
+  /**
+   * Whether t authorities name it silent. A missing light is no evidence: the site may hide it. In
+   * a backlog every sealer is needed, so then none that has a light is out.
+   */
   public boolean isOut(int authority, long now) {
     return believed(now, false, lights -> lights.isOut(authority));
   }

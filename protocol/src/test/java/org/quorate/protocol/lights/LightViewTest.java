@@ -129,6 +129,7 @@ final class LightViewTest {
       case "out" -> view.isOut(number, now);
       case "server" -> view.server(number, now);
       case "cast-name" -> view.hasCastName(number, now);
+      case "lit" -> view.isLit(number, Integer.parseInt(words[3]), now);
       case "line" -> view.line(number, Integer.parseInt(words[3]), now);
       case "wait-at" -> view.waitAt(number, Integer.parseInt(words[3]), now);
       default -> throw new AssertionError("no such question: " + words[1]);

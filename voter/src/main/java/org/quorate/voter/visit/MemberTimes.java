@@ -20,7 +20,7 @@ public final class MemberTimes {
   public static final int QUICK_STEP = 300;
 
   /** The least that she allows for a receipt after its ack. */
-  public static final int RECEIPT = 600;
+  public static final int RECEIPT = 400;
 
   /** A line shows in the lights within this long. Before Cast she allows it for any first word. */
   public static final int LIGHTS_LAG = 2_000;
@@ -57,7 +57,7 @@ public final class MemberTimes {
   /** That moment is at least this long before it. */
   public static final int TICKET_MARGIN = 10_000;
 
-  /** In a device check, the session that she has cast has this long once another is ready. */
+  /** In a device check, she tries the session that she has cast for this long at least. */
   public static final int CHECKED_RESPOND = 8_000;
 
   private MemberTimes() {}

@@ -1,5 +1,6 @@
 package org.quorate.voter.visit;
 
+import static org.quorate.boardclient.health.UnfinishedStatus.PROCESSES_AT_ONCE;
 import static org.quorate.voter.visit.MemberTimes.ACK;
 import static org.quorate.voter.visit.MemberTimes.FIRST_GAP;
 import static org.quorate.voter.visit.MemberTimes.LOOK_UP;
@@ -32,9 +33,6 @@ public final class PostTask extends Task {
   /** The slowest uplink that she allows for, in bytes a millisecond: 40 kbit/s. */
   private static final int SLOWEST_UPLINK = 5;
 
-  /** Replicas have no lights, so a search asks up to so many of one's workers at once. */
-  private static final int WORKERS_AT_ONCE = 16;
-
   private final Ask ask;
   private final int ballotBytes;
   private final boolean prefersAuthorities;
@@ -46,6 +44,7 @@ public final class PostTask extends Task {
   private final Set<Integer> failed = new HashSet<>(0);
 
   private @Nullable Peer sealer;
+  private boolean hasBegun;
   private int unansweredTries;
   private int turns;
   private boolean wasLastPreferred;
@@ -81,11 +80,11 @@ public final class PostTask extends Task {
 
   @Override
   long update(long now) {
-    if (sealer != null) {
-      kept.carriers.putLast(List.of(sealer.number()));
+    if (sealer != null && !hasBegun) {
+      kept.carriers.turnTo(sealer, lights.isFresh(now));
       kept.carriers.spend(now, outside::draw);
       start(new Try(sealer, ask, Way.CONNECTED, false));
-      sealer = null;
+      hasBegun = true;
       unansweredTries = 1;
       wasLastPreferred = true;
     }
@@ -113,7 +112,7 @@ public final class PostTask extends Task {
     if (sent.ackedAt == NEVER) {
       return sent.sentAt + way(sent.way) + sent.forUpload + (sent.to.isAuthority() ? ACK : LOOK_UP);
     }
-    long usual = lights.isFresh(now) ? lights.provenBoard(2 * RECEIPT / 3, now) * 3L / 2 : STEP;
+    long usual = lights.isFresh(now) ? lights.provenBoard(4 * RECEIPT / 5, now) * 5L / 4 : STEP;
     return sent.ackedAt + usual * (holders() + 1) / 2;
   }
 
@@ -135,16 +134,7 @@ public final class PostTask extends Task {
     boolean other = prefersAuthorities && !said.isEmpty();
     wasLastPreferred = now >= preferredAt && !(now >= otherAt && (wasLastPreferred || other));
     if (wasLastPreferred == prefersAuthorities) {
-      boolean fans = isSealerSilent(now);
-      int mode = Integer.getInteger("fan", 2);
-      if (mode == 0) {
-        boolean two = turns == 0 && unansweredTries == 1 && holders() == 0 && !isCrowded(now);
-        tryAuthority(false, now);
-        if (two && now >= nextTryAt(true, now)) tryAuthority(false, now);
-      } else
-      do {
-        tryAuthority(fans && mode == 2, now);
-      } while (fans && unansweredTries < election.enough() && now >= nextTryAt(true, now));
+      tryAuthorities(now);
     } else {
       tryReplica(now);
     }
@@ -152,15 +142,6 @@ public final class PostTask extends Task {
       blame(Delay.BOARD_IS_SLOW, now);
     }
     return now;
-  }
-
-  /** Whether her sealer has failed before the lights could show who else has. */
-  private boolean isSealerSilent(long now) {
-    return turns == 0
-        && unansweredTries == 1
-        && holders() == 0
-        && !isCrowded(now)
-        && tries.stream().noneMatch(one -> lights.isOut(one.to.number(), now));
   }
 
   private long nextTryAt(boolean authorities, long now) {
@@ -196,26 +177,54 @@ public final class PostTask extends Task {
     return failing.size() >= (prefersAuthorities ? election.enough() : election.faults() + 1);
   }
 
-  private void tryAuthority(boolean greets, long now) {
-    Peer server = turnToServer(candidates(true, now).getFirst(), kept.carriers, now);
-    leaveEarlierAt(server);
+  /**
+   * Sites fail together. So when her sealer is silent, and the lights show neither that nor a
+   * crowd, she greets enough others to reach one that runs. Only the first to answer gets a copy.
+   */
+  private void tryAuthorities(long now) {
+    boolean isBlind =
+        sealer != null
+            && turns == 0
+            && kept.carriers.isUnanswered(sealer.number())
+            && !lights.isOut(sealer.number(), now)
+            && !isCrowded(now);
+    List<Integer> next = candidates(true, now);
+    for (int authority :
+        next.subList(0, isBlind ? Math.clamp(election.enough() - 1, 1, next.size()) : 1)) {
+      Peer server = turnToServer(authority, kept.carriers, now);
+      leaveEarlierAt(server);
+      start(
+          new Try(server, isBlind || isSearching() ? new Ask.Hello(false) : ask, Way.FIRST, false));
+      unansweredTries++;
+    }
     kept.carriers.spend(now, outside::draw);
-    start(new Try(server, greets || isSearching() ? new Ask.Hello(false) : ask, Way.FIRST, false));
     turns++;
-    unansweredTries++;
   }
 
   private void tryReplica(long now) {
     Peer first = turnToWorker(candidates(false, now).getFirst());
     leaveEarlierAt(first);
+    leaveOlderCopiesAtReplicas();
     int workers = outside.workers(first.number());
-    for (int i = 0; i < (isSearching() ? Math.min(workers, WORKERS_AT_ONCE) : 1); i++) {
+    for (int i = 0; i < (isSearching() ? Math.min(workers, PROCESSES_AT_ONCE) : 1); i++) {
       Peer worker = Peer.worker(first.number(), (first.index() + i) % workers);
       start(new Try(worker, isSearching() ? new Ask.LookUp() : ask, Way.FIRST, false));
     }
     kept.replicas.spend(now, outside::draw);
     turns++;
     unansweredTries++;
+  }
+
+  /** Replicas have two copies of her ballot at most: the latest, and the one that she now sends. */
+  private void leaveOlderCopiesAtReplicas() {
+    List<Try> copies =
+        tries.stream()
+            .filter(one -> !one.to.isAuthority() && one.ask instanceof Ask.Post && !one.hasLanded)
+            .toList();
+    for (Try older : copies.subList(0, Math.max(0, copies.size() - 1))) {
+      leave(older::equals);
+      take(older, null);
+    }
   }
 
   /** A post that an organisation holds runs on until her next try there. */

@@ -67,16 +67,32 @@ final class Rotation {
   /**
    * She tries that organisation, so it goes to the end of her order. This gives the index of the
    * process. It is her usual one, or the next after one that has not answered her. Lights pick a
-   * process that runs, so with them she skips only the one that they picked last time.
+   * process that runs, so with them she skips only the one that they picked last time. Without
+   * them, each silent organisation moves her on by one, since the same process may be down at all.
    */
   int turnTo(int number, int usual, boolean isLit, int processes) {
     Turn last = unanswered.get(number);
     boolean skips = last != null && (!isLit || last.equals(new Turn(usual, true)));
-    int process = last != null && skips ? (last.process + 1) % processes : usual;
-    putLast(List.of(number));
-    unanswered.put(number, new Turn(process, isLit));
-    isLastAnswered = false;
+    int shift = isLit ? 0 : unanswered.size();
+    int process = (last != null && skips ? last.process + 1 : usual + shift) % processes;
+    note(number, new Turn(process, isLit));
     return process;
+  }
+
+  /** The same for a process that she has chosen herself. */
+  void turnTo(Peer process, boolean isLit) {
+    note(process.number(), new Turn(process.index(), isLit));
+  }
+
+  private void note(int number, Turn turn) {
+    putLast(List.of(number));
+    unanswered.put(number, turn);
+    isLastAnswered = false;
+  }
+
+  /** Whether she has tried that organisation, and has had no word since. */
+  boolean isUnanswered(int number) {
+    return unanswered.containsKey(number);
   }
 
   long nextTryAt() {

@@ -37,6 +37,9 @@ final class SealSession {
   /** In a device check, whether she has pressed Cast since. */
   boolean isReleased;
 
+  /** When she last did. */
+  long releasedAt;
+
   byte[] ballot = {};
 
   SealSession(Peer sealer, SessionMasks masks) {

@@ -1,5 +1,6 @@
 package org.quorate.voter.visit;
 
+import static org.quorate.boardclient.health.UnfinishedStatus.PROCESSES_AT_ONCE;
 import static org.quorate.voter.visit.MemberTimes.ACK;
 import static org.quorate.voter.visit.MemberTimes.FIRST_GAP;
 import static org.quorate.voter.visit.MemberTimes.LIGHTS_LAG;
@@ -206,12 +207,12 @@ public final class SealTask extends Task {
           case Ask.Open open when !open.ahead() -> way(sent.way) + ACK;
           case Ask.Hello _, Ask.LookUp _ -> way(sent.way) + LOOK_UP;
           case Ask.Open _ when !sent.isHeard && lights.isFresh(now) -> way(sent.way) + LOOK_UP;
-          case Ask.Commit _, Ask.Respond _ when sessions.isCast() && !Boolean.getBoolean("noR2") ->
+          case Ask.Commit _, Ask.Respond _ when sessions.isCast() ->
               way(sent.way) + Math.clamp(2L * sessions.slowest(sent), QUICK_STEP, STEP);
           default -> way(sent.way) + STEP;
         };
     if (lights.isFresh(now)) {
-      boolean awaitsLights = !sent.isHeard && (!sessions.isCast() || isThirdSilence(sent, now));
+      boolean awaitsLights = !sent.isHeard && (!sessions.isCast() || isSecondSilence(sent, now));
       allowed = awaitsLights ? Math.max(allowed, LIGHTS_LAG) : allowed;
     } else if (!sent.isHeard) {
       // With no lights her own wait is her only measure of the line. She allows 3/5 of it on top.
@@ -222,11 +223,13 @@ public final class SealTask extends Task {
   }
 
   /**
-   * Three silent servers may be a crowd that the lights do not show yet. More tries would feed it.
+   * Two servers that are silent since Cast may be a crowd that the lights do not show yet. More
+   * tries would feed it.
    */
-  private boolean isThirdSilence(Try sent, long now) {
+  private boolean isSecondSilence(Try sent, long now) {
     return tries.subList(0, tries.indexOf(sent)).stream()
-        .filter(one -> !one.isHeard && !lights.isOut(one.to.number(), now)).count() >= Integer.getInteger("sil",2);
+        .filter(one -> one.ask instanceof Ask.Open open && !open.ahead())
+        .anyMatch(one -> !one.isHeard && !lights.isOut(one.to.number(), now));
   }
 
   /** While she needs a ticket, she leaves herself the time to reach an honest server. */
@@ -286,6 +289,7 @@ public final class SealTask extends Task {
   }
 
   private boolean ask(long now) {
+    leave(one -> one.isSibling && !one.hasLanded);
     List<Integer> order = kept.sealers.among(j -> !awaitsWordOf(true, j) && !sessions.isLiar(j));
     OptionalInt called = lights.called(order, need == Need.SESSION ? kept.since : needSince, now);
     if (called.isEmpty() && mustHurry(now)) {
@@ -295,6 +299,7 @@ public final class SealTask extends Task {
       kept.hasWaited |= need == Need.SESSION && isCrowded(now);
       return false;
     }
+    boolean searches = !lights.isFresh(now) && kept.sealers.isUnanswered(called.getAsInt());
     Peer server = spendOn(called.getAsInt(), now);
     if (need == Need.SESSION) {
       kept.hasWaited |= kept.sealers.isPastQuick();
@@ -303,7 +308,20 @@ public final class SealTask extends Task {
     } else {
       start(new Try(server, new Ask.Hello(!isChecked), Way.IN_LINE, !isChecked));
     }
+    if (searches) {
+      greetSiblings(server);
+    }
     return true;
+  }
+
+  /** With no lights, only their answers can show which of a silent authority's servers run. */
+  private void greetSiblings(Peer first) {
+    int servers = outside.servers(first.number()).size();
+    for (int i = 1; i < Math.min(servers, PROCESSES_AT_ONCE); i++) {
+      Peer sibling = Peer.server(first.number(), (first.index() + i) % servers);
+      kept.sealers.turnTo(sibling, false);
+      start(new Try(sibling, new Ask.Hello(false), Way.IN_LINE, false)).isSibling = true;
+    }
   }
 
   /** An honest server that has had a line in the last minute will want no ticket. */
@@ -339,6 +357,9 @@ public final class SealTask extends Task {
         greeter = greeter == 0 ? from : greeter;
         // The board is slow, and another server would find it so too.
         checkAgainAt = outside.now() + FIRST_GAP;
+        if (ended.isSibling && need == Need.SESSION) {
+          sessions.begin(ended.to, Way.CONNECTED);
+        }
       }
       case Answer.NoBallot _ -> {
         foundNoBallot();

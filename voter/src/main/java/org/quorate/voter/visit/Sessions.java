@@ -1,12 +1,14 @@
 package org.quorate.voter.visit;
 
 import static org.quorate.voter.visit.MemberTimes.CHECKED_RESPOND;
+import static org.quorate.voter.visit.MemberTimes.SEARCH_GAP;
 import static org.quorate.voter.visit.Try.NEVER;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -68,8 +70,11 @@ final class Sessions {
       isCast = true;
       choose(chosen, false);
     }
-    all.forEach(session -> session.isReleased = session.isShown);
-    find(session -> session.isReleased && isIdle(session)).ifPresent(this::goOn);
+    for (SealSession session : all) {
+      session.isReleased = session.isShown;
+      session.releasedAt = task.outside.now();
+    }
+    resendReleased();
   }
 
   private void choose(boolean[] chosen, boolean mustRenew) {
@@ -212,16 +217,30 @@ final class Sessions {
     if (!isChecking || next == null || next.isShown) {
       return NEVER;
     }
-    Try cast = find(one -> one.isReleased && !isIdle(one)).map(one -> one.request).orElse(null);
-    if (cast != null && (cast.sentAt == NEVER || cast.hasLanded)) {
-      return NEVER;
-    }
-    if (cast != null && now < cast.sentAt + CHECKED_RESPOND) {
-      return cast.sentAt + CHECKED_RESPOND;
+    long keptUntil = find(one -> one.isReleased).map(cast -> keepCast(cast, now)).orElse(now);
+    if (keptUntil > now) {
+      return keptUntil;
     }
     next.isShown = true;
     leaveAllBut(next);
     task.outside.marked(next.sealer, next.number);
+    return NEVER;
+  }
+
+  /** Goes on with the session that she has cast, and says until when at least. */
+  private long keepCast(SealSession cast, long now) {
+    Try respond = Objects.requireNonNull(cast.request);
+    if (!isIdle(cast)) {
+      return respond.sentAt == NEVER || respond.hasLanded
+          ? NEVER
+          : respond.sentAt + CHECKED_RESPOND;
+    }
+    long givenUpAt = cast.releasedAt + CHECKED_RESPOND;
+    long resendAt = respond.sentAt == NEVER ? now : respond.sentAt + SEARCH_GAP;
+    if (now >= givenUpAt || now < resendAt) {
+      return Math.min(givenUpAt, resendAt);
+    }
+    goOn(cast);
     return NEVER;
   }
 

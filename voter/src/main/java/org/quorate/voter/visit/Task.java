@@ -214,21 +214,28 @@ public abstract sealed class Task permits SealTask, PostTask {
       return 0;
     }
     if (one.to.isAuthority() && lights.isFresh(now)) {
-      int load = load(one, now);
+      int server = serverOf(one.to);
+      int load = load(one, server, now);
       // She is ahead of a newcomer. So if a line has gone and she is not served, she is not in it.
       long asNewcomer = now - one.sentAt + load + LIGHTS_LAG;
-      one.forLoad = (int) Math.max(load, Math.min(one.forLoad, asNewcomer));
+      long allowed = Math.max(load, Math.min(one.forLoad, asNewcomer));
+      // A server that has stopped loses its light long before busy peers name it.
+      one.forLoad = lights.isLit(number, server, now) ? (int) allowed : 0;
     }
     return Math.min(dueAt(one, now) + one.forLoad, latestDueAt(one, now));
   }
 
-  private int load(Try one, long now) {
+  private int serverOf(Peer peer) {
+    List<Integer> servers = outside.servers(peer.number());
+    return servers.get(peer.index() % servers.size());
+  }
+
+  private int load(Try one, int server, long now) {
     int proven = lights.provenWait(now);
     if (proven == 0) {
       return 0;
     }
-    List<Integer> servers = outside.servers(one.to.number());
-    int line = lights.line(one.to.number(), servers.get(one.to.index() % servers.size()), now);
+    int line = lights.line(one.to.number(), server, now);
     // Once it has let her in, its own line is no reason to be slower than the others.
     line = one.isHeard ? Math.min(line, lights.provenLine(now)) : line;
     return Math.min(2 * line + LIGHTS_LAG, 2 * proven);

@@ -37,6 +37,9 @@ public final class Try {
   /** Whether she has stopped counting on it, whatever its times. */
   boolean isWrittenOff;
 
+  /** Whether it is a hello that only goes along with her try at another server there. */
+  boolean isSibling;
+
   /** What she allows on top for her upload, in ms. */
   int forUpload;
 

@@ -13,12 +13,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quorate.base.testing.KnownBug;
 import org.quorate.base.testing.Outage;
 import org.quorate.boardclient.addresses.Peer;
 import org.quorate.boardclient.health.UnfinishedStatus;
@@ -65,27 +67,6 @@ final class FailingNodesTest {
     }
   }
 
-  @Test
-  void whenHerSealerMissesItsAckShePostsThroughTwoMore() {
-    her.nodes.conduct = (node, time) -> node.number() == 1 && time >= 5_000 ? SILENT : WELL;
-    her.readAndCast(0, 5_000);
-    her.pass(5_159);
-    assertEquals(1, her.count(Ask.Post.class));
-    her.pass(1);
-    assertEquals(3, her.count(Ask.Post.class));
-    her.finishBy(5_700, "her receipt");
-  }
-
-  @Test
-  void aSealerThatCannotCallOutIsLeftAtItsAck() {
-    her.receiver = request -> her.ack(request, false);
-    her.castAtOnce();
-    her.pass(100);
-    assertEquals(4, her.count(Ask.Open.class));
-    her.pass(3_000);
-    assertEquals(List.of(Delay.TOO_FEW_AUTHORITIES), her.told);
-  }
-
   /** B1062. Her gaps have grown to 12 s, and the three that stay down may come next. */
   @Test
   void afterALongOutageThreeDeadAuthoritiesCostHerOneGapAtMost() {
@@ -113,18 +94,84 @@ final class FailingNodesTest {
   /** B950. Three authorities are gone, and each other has a server that answers. */
   @Test
   void whicheverProcessesAreDownSheHasABallotSealed() {
+    sealInEachOutage(Serves.LIGHTS, outage -> outage.processes() <= 3 ? 10_000 : 20_000);
+  }
+
+  @Test
+  @KnownBug(id = "B2220", failsWith = "not by")
+  void withNoLightsSheIsAsQuick() {
+    sealInEachOutage(Serves.NONE, outage -> outage.processes() <= 3 ? 10_000 : 20_000);
+  }
+
+  @Test
+  void withNoLightsSheFindsAServerInHerSecondRound() {
+    sealInEachOutage(Serves.NONE, _ -> UnfinishedStatus.longestSearch(7 + 3));
+  }
+
+  private static void sealInEachOutage(Serves serves, ToLongFunction<Outage> limit) {
     int seed = 0;
     for (Outage outage : Outage.all(7, 3)) {
       for (int member = 0; member < 7; member++) {
         PlayedVisit one = new PlayedVisit(seed++);
+        one.site.serves = serves;
         one.nodes.serversEach = outage.processes();
         one.nodes.conduct =
             (node, _) ->
                 node.isAuthority() ? conduct(outage.of(node.number(), node.index())) : SILENT;
         one.castAtOnce();
-        one.awaitBy(() -> one.madeAt >= 0, outage.processes() <= 3 ? 10_000 : 20_000, outage);
+        one.awaitBy(() -> one.madeAt >= 0, limit.applyAsLong(outage), outage);
       }
     }
+  }
+
+  /** B950 as it was found. */
+  @ParameterizedTest
+  @EnumSource(names = {"SILENT", "REFUSES"})
+  void withNoLightsTheSameServerDownEverywhereCostsHerOneTry(NodeConduct fault) {
+    for (int seed = 0; seed < 20; seed++) {
+      PlayedVisit one = new PlayedVisit(seed);
+      one.site.serves = Serves.NONE;
+      one.nodes.serversEach = 2;
+      one.nodes.conduct = (node, _) -> node.index() == 0 ? fault : WELL;
+      one.castAtOnce();
+      one.finishBy(2_000, "seed " + seed);
+      assertTrue(one.nodes.dials <= 2, one.nodes.dials + " connections");
+    }
+  }
+
+  @Test
+  void aServerThatAnswersInTimeCostsItsSiblingsNothing() {
+    her.site.serves = Serves.NONE;
+    her.nodes.serversEach = 64;
+    her.nodes.line = _ -> 900;
+    her.readAndCast(60_000, 5_000);
+    her.finishBy(66_000, "her receipt");
+    assertEquals(1, her.nodes.dials);
+  }
+
+  @Test
+  void amongManySilentServersSheHasFewCallsOpen() {
+    her.nodes.serversEach = 64;
+    silenceAll();
+    her.castAtOnce();
+    for (int step = 0; step < 6_000; step++) {
+      her.pass(100);
+      int most = step < 400 ? 2 + 8 : 2 + UnfinishedStatus.PROCESSES_AT_ONCE + 1;
+      assertTrue(her.open.size() <= most, her.open.size() + " calls at " + her.time);
+    }
+  }
+
+  /** The lights prove a line that stands still, and no server ever answers her. */
+  @Test
+  void sheHasTwoRequestsOutAtMostHoweverLongSheIsHeld() {
+    her.nodes.line = _ -> 30_000;
+    her.receiver = _ -> {};
+    her.castAtOnce();
+    for (int second = 0; second < 600; second++) {
+      her.pass(1_000);
+      assertTrue(her.open.size() <= 2, her.open.size() + " requests out");
+    }
+    assertTrue(her.sent.size() > 5, "she tried too few servers: " + her.sent.size());
   }
 
   static NodeConduct conduct(Outage.State state) {
@@ -135,11 +182,13 @@ final class FailingNodesTest {
   @ParameterizedTest
   @CsvSource({"2,0", "2,3", "5,0", "5,3", "30,0", "30,3"})
   void sheReachesTheOneServerOfEachAuthorityThatIsOn(int servers, int off) {
-    long limit = UnfinishedStatus.longestSearch(off, 7 * (servers - 1) + off);
+    int rounds = Math.ceilDiv(servers - 1, UnfinishedStatus.PROCESSES_AT_ONCE);
     Random random = new Random(977);
-    for (int member = 0; member < 40; member++) {
+    for (int member = 0; member < 80; member++) {
       PlayedVisit one = new PlayedVisit(member);
-      int back = random.nextInt(200_000);
+      one.site.serves = member < 40 ? Serves.LIGHTS : Serves.NONE;
+      long limit = UnfinishedStatus.longestSearch(member < 40 ? 1 : 7 * rounds + off);
+      int back = member % 10 == 0 ? 0 : random.nextInt(200_000);
       int on = random.nextInt(servers);
       one.nodes.serversEach = servers;
       one.nodes.conduct =
@@ -213,6 +262,54 @@ final class FailingNodesTest {
     her.castAtOnce();
     her.awaitBy(() -> her.madeAt >= 0, 90_000, "her ballot");
     assertEquals(Peer.server(liars + 1, 0), her.sealer);
+  }
+
+  @Test
+  void sheKeepsHerOnlySessionThoughItsCommitTakesNineSeconds() {
+    her.receiver =
+        request -> {
+          if (request.to.number() == 1) {
+            her.after(
+                request.ask instanceof Ask.Commit ? 9_000 : 0, () -> her.nodes.receive(request));
+          }
+        };
+    her.castAtOnce();
+    her.finishBy(10_000, "her receipt");
+    assertEquals(1, her.count(Ask.Commit.class));
+  }
+
+  @Test
+  void withHerQuickTriesSpentSheStaysWhereSheIsAnswered() {
+    her.receiver =
+        request -> {
+          if (her.count(Ask.Open.class) <= 6) {
+            her.lose(request);
+          } else {
+            her.nodes.receive(request);
+          }
+        };
+    her.castAtOnce();
+    her.awaitBy(() -> her.count(Ask.Open.class) == 7, 15_000, "her seventh try");
+    her.finishBy(her.time + 1_000, "her receipt");
+    assertEquals(7, her.count(Ask.Open.class));
+  }
+
+  @Test
+  void whenEveryAuthorityIsSlowSheKeepsHerFirstSealer() {
+    her.nodes.conduct = (_, _) -> NodeConduct.SLOW;
+    her.readAndCast(3_000, 0);
+    her.finishBy(6_000, "her receipt");
+    assertEquals(1, her.count(Ask.Open.class));
+  }
+
+  @Test
+  void aLongWaitDoesNotKeepHerBallotFromFourReplicas() {
+    her.nodes.conduct = (_, time) -> time < 240_000 || her.madeAt >= 0 ? SILENT : WELL;
+    her.castAtOnce();
+    her.awaitBy(() -> her.madeAt >= 0, 260_000, "her ballot");
+    long before = her.count(it -> !it.to.isAuthority());
+    her.pass(13_000);
+    assertTrue(her.count(it -> !it.to.isAuthority()) - before >= 4, her.trace.tail());
   }
 
   @Test

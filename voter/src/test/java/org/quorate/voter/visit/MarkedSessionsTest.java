@@ -69,6 +69,24 @@ final class MarkedSessionsTest {
     assertEquals(1, her.marks.size());
   }
 
+  /** B2221. Another session is ready long before she gives this one up. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 5})
+  void aRespondThatIsLostAFewTimesIsSentAgainUnderTheSameMark(int losses) {
+    showMark();
+    her.receiver =
+        request -> {
+          if (request.ask instanceof Ask.Respond && her.count(Ask.Respond.class) <= losses) {
+            her.lose(request);
+          } else {
+            her.nodes.receive(request);
+          }
+        };
+    her.cast(YES);
+    assertCastsLastMark(66_000);
+    assertEquals(1, her.marks.size());
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"SILENT", "REFUSES", "BAD_MASK"})
   void ifTheCastSessionIsLostSheIsShownAnotherAndMustCastAgain(NodeConduct fault) {

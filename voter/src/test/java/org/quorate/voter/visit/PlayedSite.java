@@ -39,6 +39,9 @@ final class PlayedSite {
   Claim liarsClaim = Claim.TRUTH;
   boolean isQuiet;
 
+  /** How long an authority is silent before lights name it. */
+  int namesAfter = 1_000;
+
   private final PlayedNodes nodes;
 
   PlayedSite(PlayedNodes nodes) {
@@ -98,7 +101,7 @@ final class PlayedSite {
               nodes.line.applyAsInt(at),
               nodes.behind.applyAsInt(at),
               nodes.boardLately(at),
-              others.stream().filter(k -> !nodes.givesMasks(k, at - 1_000)).toList(),
+              others.stream().filter(k -> !nodes.givesMasks(k, at - namesAfter)).toList(),
               deadline,
               at >= nodes.closedAt,
               isQuiet);

@@ -132,13 +132,44 @@ final class PostTaskTest {
     assertTrue(her.sent.size() <= 2 * 73, her.sent.size() + " requests");
   }
 
+  private long copiesAtReplicas() {
+    return her.open.stream()
+        .filter(it -> !it.to.isAuthority() && it.ask instanceof Ask.Post)
+        .count();
+  }
+
   @Test
-  void silentNodesHoldSixCopiesAtMostAndFourReplicasAreSoonAsked() {
-    her.nodes.conduct = (_, _) -> SILENT;
+  void replicasThatHoldHerPostHaveTwoCopiesAtMost() {
+    her.nodes.conduct = (node, _) -> node.isAuthority() ? REFUSES : ENDLESS_BEATS;
     her.postThrough(SEALER);
+    for (int second = 0; second < 600; second++) {
+      her.pass(1_000);
+      assertTrue(copiesAtReplicas() <= 2, copiesAtReplicas() + " copies");
+    }
+    assertTrue(toReplicas() >= 10);
+  }
+
+  @Test
+  void onceACarrierHoldsHerSheKeepsToHerPace() {
+    her.nodes.conduct = (node, _) -> node.isAuthority() ? ENDLESS_BEATS : REFUSES;
+    her.postThrough(SEALER);
+    her.pass(600_000);
+    assertTrue(her.sent.size() <= 73, her.sent.size() + " requests");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void silentNodesHoldSixCopiesAtMostAndReplicasTwo(boolean isDirect) {
+    her.nodes.conduct = (_, _) -> SILENT;
+    if (isDirect) {
+      her.postTo(1);
+    } else {
+      her.postThrough(SEALER);
+    }
     for (int second = 1; second <= 60; second++) {
       her.pass(1_000);
       assertTrue(her.open.stream().filter(it -> it.ask instanceof Ask.Post).count() <= 6);
+      assertTrue(copiesAtReplicas() <= 2, copiesAtReplicas() + " copies");
       assertTrue(second < 13 || toReplicas() >= 4);
     }
   }
@@ -171,7 +202,10 @@ final class PostTaskTest {
     her.finishBy(25_000, "her receipt");
   }
 
-  /** B950. Three replicas are gone, each other has a worker that answers, and no authority does. */
+  /**
+   * B950. Three replicas are gone, each other has a worker that answers, and no authority does, so
+   * there are no lights.
+   */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void whicheverWorkersAreDownSheGetsTheBoardsWord(boolean looksUp) {
