@@ -46,8 +46,7 @@ final class CallingTest {
   @ParameterizedTest
   @CsvSource({"3, 45, 5000", "10, 15, 7000"})
   void aLargerCrowdWaitsAtHomeAndNotInTheLine(double load, int seconds, int meanLine) {
-    Outcome run =
-        new CalledCrowd(1, 1, 1, 100, 1_100).run(BEFORE, new Phase(seconds, load), AFTER);
+    Outcome run = new CalledCrowd(1, 1, 1, 100, 1_100).run(BEFORE, new Phase(seconds, load), AFTER);
     assertTrue(run.meanLine() < meanLine, run.toString());
   }
 

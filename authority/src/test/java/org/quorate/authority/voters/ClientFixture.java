@@ -1,8 +1,5 @@
 package org.quorate.authority.voters;
 
-import org.quorate.protocol.lights.LightFile;
-import org.quorate.protocol.lights.Light;
-import org.quorate.voter.casting.SiteLights;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.time.Duration;
@@ -21,8 +18,11 @@ import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
+import org.quorate.protocol.lights.Light;
+import org.quorate.protocol.lights.LightFile;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.voter.casting.Prepared;
+import org.quorate.voter.casting.SiteLights;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
 import org.quorate.voter.visit.MemberTimes;

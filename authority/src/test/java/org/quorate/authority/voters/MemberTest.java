@@ -1,6 +1,5 @@
 package org.quorate.authority.voters;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -18,13 +17,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.voters.Cluster.Call;
 import org.quorate.net.Response;
-import org.quorate.protocol.lights.Light;
-import org.quorate.protocol.lights.LightFile;
 import org.quorate.protocol.line.OpenHeaders;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.OpenRequest;
 import org.quorate.voter.casting.Prepared;
-import org.quorate.voter.casting.SiteLights;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
 import org.quorate.voter.visit.Observer;

@@ -26,7 +26,8 @@ import org.quorate.voter.visit.PlayedSite.Serves;
 /** Writes the files of testdata/visits into the folder that its argument names. */
 final class MakeVisitTraces {
   static final int FAULTS_END = 40_000;
-  private static final int TRACES = 96;
+  private static final int DRAWN = 96;
+  private static final int TRACES = DRAWN + 8;
   private static final List<NodeConduct> FAULTS = List.of(SILENT, REFUSES, BUSY, SLOW);
 
   private MakeVisitTraces() {}
@@ -51,8 +52,8 @@ final class MakeVisitTraces {
   }
 
   private static String trace(int seed) {
-    PlayedVisit her = seed % 4 == 3 ? refused(seed) : drawn(seed);
-    her.pass(FAULTS_END + 20_000);
+    PlayedVisit her = seed >= DRAWN ? rare(seed) : seed % 4 == 3 ? refused(seed) : drawn(seed);
+    her.pass(seed >= DRAWN ? 200_000 : FAULTS_END + 20_000);
     PlayedNodes nodes = her.nodes;
     return "world %d %d %d %d %d\n%s\n"
         .formatted(
@@ -93,6 +94,31 @@ final class MakeVisitTraces {
       her.after(
           from + dice.nextInt(15_000),
           dice.nextBoolean() ? her::comeOnline : () -> her.isOffline = false);
+    }
+    return her;
+  }
+
+  /** What the draws seldom bring: a search of siblings, and a cast session's lost responds. */
+  private static PlayedVisit rare(int seed) {
+    PlayedVisit her = new PlayedVisit(seed);
+    her.after(0, her::arrive);
+    if (seed % 2 == 0) {
+      her.site.serves = Serves.NONE;
+      her.nodes.serversEach = seed % 4 == 0 ? 3 : 20;
+      her.nodes.conduct = (node, time) -> time > 60_000 && node.index() == 2 ? WELL : SILENT;
+      her.after(seed % 3 == 0 ? 150_000 : 0, () -> her.cast(YES));
+    } else {
+      her.receiver =
+          request -> {
+            if (request.ask instanceof Ask.Respond
+                && her.count(Ask.Respond.class) <= 3 * (seed - DRAWN)) {
+              her.lose(request);
+            } else {
+              her.nodes.receive(request);
+            }
+          };
+      her.after(0, () -> her.check(YES));
+      her.after(0, () -> castEachMark(her, 0));
     }
     return her;
   }
