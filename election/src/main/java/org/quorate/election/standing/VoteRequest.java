@@ -181,6 +181,7 @@ public final class VoteRequest {
         sketch.replicas().stream().map(Card::of).toList());
   }
 
+  @SuppressWarnings("NullAway") // It misses the @Nullable of officerKey in a compiled record.
   private Definition seated(List<Card> ofAuthorities, List<Card> ofReplicas) {
     List<Definition.Authority> counting = new ArrayList<>();
     for (Organisation one : authorities) {
