@@ -92,6 +92,8 @@ final class Repair {
     boolean early = hasVoted && round != roundAtLastBeat && now >= lastBeatAt + timing.beatMs() / 2;
     hasVoted = false;
     boolean beat = early || effects.due(nextBeatAt(), now);
+    // In a round that drags, a heartbeat can wait for a full link as the other repeats do.
+    boolean drags = beat && !idle && round == roundAtLastBeat && lastBeatAt != -Timing.NEVER;
     if (beat) {
       if (round == roundAtLastBeat) {
         repeat(tree.at(round), now, effects);
@@ -118,8 +120,7 @@ final class Repair {
         // No call is 0, so the peer does not take this status as a fresh report.
         long echo = joining.getAsBoolean() ? 0 : peers.call(peer);
         long abstains = recovery.abstainsThrough();
-        effects.send(
-            peer,
+        Status own =
             new Status(
                 recovery.incarnation(),
                 saidCall,
@@ -130,7 +131,12 @@ final class Repair {
                 abstains,
                 idle,
                 slowLeaders,
-                syncMs));
+                syncMs);
+        if (drags && !reply) {
+          effects.repeat(peer, own);
+        } else {
+          effects.send(peer, own);
+        }
       }
     }
     calling = 0;

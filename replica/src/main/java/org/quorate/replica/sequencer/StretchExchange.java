@@ -37,6 +37,9 @@ final class StretchExchange {
 
   private static final long LOOK_MS = 100;
 
+  /** While no peer has the next stretch, the gap between looks doubles up to this. */
+  private static final long SLOWEST_LOOK_MS = 1600;
+
   /** A source that answers within this is kept, and asked for more at a time. */
   private static final long PROMPT_MS = 700;
 
@@ -76,6 +79,7 @@ final class StretchExchange {
   private long repeatAt;
   private long timeout = LEAST_TIMEOUT_MS;
   private long lookAt = Timing.NEVER;
+  private long lookGap = LOOK_MS;
   private long repairAt = -Timing.NEVER;
   private long stuckSince = Timing.NEVER;
   private long mendAt = -Timing.NEVER;
@@ -150,14 +154,22 @@ final class StretchExchange {
     if (awaited == null) {
       ask(now, outbox);
     }
-    lookAt = behind ? Math.min(lookAt, now + LOOK_MS) : Timing.NEVER;
+    lookGap = behind && peersLackTheNext() ? lookGap : LOOK_MS;
+    lookAt = behind ? Math.min(lookAt, now + lookGap) : Timing.NEVER;
     if (awaited == null && now >= lookAt) {
-      lookAt = now + LOOK_MS;
+      lookGap = Math.min(2 * lookGap, SLOWEST_LOOK_MS);
+      lookAt = now + lookGap;
       byte[] question =
           new StretchMessage(Kind.ASK_DIGESTS, next, StretchMessage.MAX_COUNT, List.of()).encode();
       Arrays.stream(others).forEach(peer -> outbox.send(peer, question));
     }
     return Math.min(answerAt, now + LOOK_MS);
+  }
+
+  /** Whether more than f peers are heard, and none claims it. One that has none does not answer. */
+  private boolean peersLackTheNext() {
+    return Arrays.stream(others).filter(heard).count() > faults
+        && Arrays.stream(others).allMatch(peer -> claim(peer, next) == null);
   }
 
   private void followUp(Question question, long now, Outbox outbox) {

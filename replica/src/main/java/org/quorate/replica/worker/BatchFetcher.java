@@ -39,11 +39,34 @@ final class BatchFetcher {
 
   private final PeerPorts peers;
   private final int worker;
+  private final SlowHolders slow;
+  private final boolean onlyTheQuick;
 
   /** {@code worker} counts from 0. */
   BatchFetcher(PeerPorts peers, int worker) {
+    this(peers, worker, new SlowHolders(peers), false);
+  }
+
+  private BatchFetcher(PeerPorts peers, int worker, SlowHolders slow, boolean onlyTheQuick) {
     this.peers = peers;
     this.worker = worker;
+    this.slow = slow;
+    this.onlyTheQuick = onlyTheQuick;
+  }
+
+  /** The same, but it asks none of the {@link SlowHolders}. */
+  BatchFetcher amongTheQuick() {
+    return new BatchFetcher(peers, worker, slow, true);
+  }
+
+  /** Fetches the batches, and mends those that no holder has whole. */
+  Map<Digest, Batch> fetchOrMend(Collection<Source> wanted, Duration patience) {
+    Map<Digest, Batch> found = fetch(wanted, patience);
+    List<Source> left = wanted.stream().filter(one -> !found.containsKey(one.digest())).toList();
+    if (!left.isEmpty()) {
+      found.putAll(mend(left, patience));
+    }
+    return found;
   }
 
   /** Asks only the workers of this replica whose lanes they are, all at once. */
@@ -215,13 +238,16 @@ final class BatchFetcher {
       Map<Endpoint, Request> questions, Duration patience, CompletableFuture<?> enough) {
     Map<Endpoint, CompletableFuture<Response>> answers = new LinkedHashMap<>();
     questions.forEach(
-        (holder, request) ->
-            answers.put(
-                holder,
-                peers.send(
-                    holder,
-                    request.untilStalled(SILENCE).allowingAnswerOf(Request.LONGEST_ANSWER),
-                    patience)));
+        (holder, request) -> {
+          if (!Thread.currentThread().isInterrupted()
+              && (!onlyTheQuick || slow.mayBeQuick(holder))) {
+            Request flowing =
+                request.untilStalled(SILENCE).allowingAnswerOf(Request.LONGEST_ANSWER);
+            CompletableFuture<Response> answer = peers.send(holder, flowing, patience);
+            slow.watch(holder, answer);
+            answers.put(holder, answer);
+          }
+        });
     Map<Endpoint, byte[]> bodies = new LinkedHashMap<>();
     try {
       Futures.awaitAll(answers.values(), patience, enough);

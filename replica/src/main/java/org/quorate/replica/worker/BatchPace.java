@@ -62,6 +62,12 @@ final class BatchPace {
   /** A worker that rests sees the log grow in jumps, so a pause shorter than this says nothing. */
   private static final long STILL_NANOS = 350_000_000;
 
+  /** A healthy board orders a ballot within this, however far apart its replicas are. */
+  private static final long ORDERED_MS = 500;
+
+  /** The longest period, on a board that is stalled. */
+  private static final int STALLED_MS = 2 * CROWDED_MS;
+
   private final boolean oneCore;
   private long lastSize;
   private long lastNanos;
@@ -69,6 +75,8 @@ final class BatchPace {
   private double rate;
   private volatile int periodMs;
   private volatile boolean light;
+  private volatile int stalledPeriodMs;
+  private volatile boolean busy;
 
   /** Machines of one core spend half of it on packets, so their batches are fewer. */
   BatchPace(int cores) {
@@ -92,6 +100,7 @@ final class BatchPace {
     lastNanos = nanos;
     rate += SMOOTHING * (entriesPerSecond - rate);
     periodMs = rate < QUIET_RATE ? 0 : Math.max(leastPeriod(), period(certifyMs - bestMs, bestMs));
+    busy = rate >= BUSY_RATE;
     light = periodMs > 0 && rate * periodMs / 1000 <= LIGHT_BEAT;
   }
 
@@ -115,8 +124,21 @@ final class BatchPace {
     return rate < BUSY_RATE ? BUSY_MS / 2 : rate < PEAK_RATE ? BUSY_MS : PEAK_MS;
   }
 
+  /**
+   * Takes how long this worker's oldest ballot has been on its way. A log that has stopped growing
+   * looks like a quiet one, and a batch for each ballot would put the board further behind.
+   */
+  void oldestWaits(long millis) {
+    stalledPeriodMs = millis <= ORDERED_MS ? 0 : millis <= 2 * ORDERED_MS ? CROWDED_MS : STALLED_MS;
+  }
+
   int periodMs() {
-    return periodMs;
+    return Math.max(periodMs, stalledPeriodMs);
+  }
+
+  /** Whether the log grows so fast that a beat's batches hold several ballots. */
+  boolean isBusy() {
+    return busy;
   }
 
   /**
@@ -128,7 +150,7 @@ final class BatchPace {
   }
 
   long nanosToNext(Instant now) {
-    long period = periodMs * 1_000_000L;
+    long period = periodMs() * 1_000_000L;
     long sinceEpoch = now.getEpochSecond() * 1_000_000_000L + now.getNano();
     return period == 0 ? 0 : period - Math.floorMod(sinceEpoch, period);
   }

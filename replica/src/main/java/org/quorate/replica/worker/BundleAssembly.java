@@ -39,6 +39,14 @@ final class BundleAssembly {
     entries = new byte[missing][];
   }
 
+  /** One that has the same entries so far, for another thread. */
+  BundleAssembly copy() {
+    BundleAssembly copy = new BundleAssembly(log, from, to());
+    System.arraycopy(entries, 0, copy.entries, 0, entries.length);
+    copy.missing = missing;
+    return copy;
+  }
+
   long from() {
     return from;
   }

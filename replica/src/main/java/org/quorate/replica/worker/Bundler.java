@@ -165,6 +165,8 @@ final class Bundler {
                   settle(bundle, askOthers, slot);
                 } catch (IOException e) {
                   failure.set(e);
+                } catch (InterruptedException stopping) {
+                  Thread.currentThread().interrupt();
                 } catch (UncheckedIOException e) {
                   failure.set(e.getCause());
                 } catch (RuntimeException e) {
@@ -184,10 +186,11 @@ final class Bundler {
     }
   }
 
-  private void settle(long bundle, boolean askOthers, DownloadWindow.Slot slot) throws IOException {
+  private void settle(long bundle, boolean askOthers, DownloadWindow.Slot slot)
+      throws IOException, InterruptedException {
     BundleAssembly found = finder.nearby(bundle * Tile.WIDTH, (bundle + 1) * Tile.WIDTH);
     if (!found.isComplete() && askOthers) {
-      finder.elsewhere(found, window.patience());
+      found = finder.elsewhereInARace(found, window.patience());
       slot.measure();
       wanted.put(bundle, nanos.getAsLong() + WAIT_NANOS);
     }

@@ -125,13 +125,13 @@ final class EntryFinder {
     for (int owner : owners.in(peers.self(), found.bundle())) {
       Endpoint sibling = peers.worker(peers.self(), owner, 0);
       if (owner != worker && !peers.shunned(sibling)) {
-        askOwner(sibling, found, BatchFetcher.SILENCE);
+        askOwner(sibling, found, fetcher, BatchFetcher.SILENCE);
       }
     }
     if (!found.isComplete()) {
       offer(found, fetcher.fromSiblings(found.missingBatches()));
     }
-    askStandIns(peers.self(), found, BatchFetcher.SILENCE);
+    askStandIns(peers.self(), found, fetcher, BatchFetcher.SILENCE);
     return found;
   }
 
@@ -141,38 +141,52 @@ final class EntryFinder {
    * @param patience the most that one answer may take, however steadily it comes
    */
   BundleAssembly elsewhere(BundleAssembly found, Duration patience) {
+    return elsewhere(found, fetcher, patience);
+  }
+
+  /** The same in a {@link SearchRace}, for a patience that may be long. It may return a copy. */
+  BundleAssembly elsewhereInARace(BundleAssembly found, Duration patience)
+      throws InterruptedException {
+    BundleAssembly briefly = found.copy();
+    return SearchRace.run(
+        () -> elsewhere(found, patience),
+        () -> elsewhere(briefly, fetcher.amongTheQuick(), SlowHolders.BRIEF),
+        BundleAssembly::isComplete);
+  }
+
+  private BundleAssembly elsewhere(BundleAssembly found, BatchFetcher via, Duration patience) {
     boolean bundlesFirst = found.lacksMost();
     if (bundlesFirst) {
-      askOtherOwners(found, patience);
+      askOtherOwners(found, via, patience);
     }
     if (!found.isComplete()) {
-      offer(found, fetcher.fetch(found.missingBatches(), patience));
+      offer(found, via.fetch(found.missingBatches(), patience));
     }
     if (!bundlesFirst) {
-      askOtherOwners(found, patience);
+      askOtherOwners(found, via, patience);
     }
     for (int replica = 1; replica <= peers.count(); replica++) {
       if (replica != peers.self()) {
-        askStandIns(replica, found, patience);
+        askStandIns(replica, found, via, patience);
       }
     }
     if (!found.isComplete() && isFull(found.bundle())) {
-      mendBundle(found, patience);
+      mendBundle(found, via, patience);
     }
     if (!found.isComplete()) {
-      offer(found, fetcher.mend(found.missingBatches(), patience));
+      offer(found, via.mend(found.missingBatches(), patience));
     }
     return found;
   }
 
-  private void mendBundle(BundleAssembly found, Duration patience) {
+  private void mendBundle(BundleAssembly found, BatchFetcher via, Duration patience) {
     long first = found.bundle() * Tile.WIDTH;
     Request whole = Request.get(PeerProtocol.ENTRIES + first + "/" + (first + Tile.WIDTH));
     Map<Endpoint, Request> questions = new LinkedHashMap<>();
     for (int replica = 1; replica <= peers.count(); replica++) {
       ownersIn(replica, found).forEach(owner -> questions.put(owner, whole));
     }
-    found.offerDamagedBundles(List.copyOf(fetcher.askAll(questions, patience).values()));
+    found.offerDamagedBundles(List.copyOf(via.askAll(questions, patience).values()));
   }
 
   private static void offer(BundleAssembly found, Map<Digest, Batch> batches) {
@@ -181,9 +195,9 @@ final class EntryFinder {
     found.offerBatches(entries);
   }
 
-  private void askOtherOwners(BundleAssembly found, Duration patience) {
-    for (int replica : fetcher.othersInTurn(other -> ownersIn(other, found).getFirst())) {
-      ownersIn(replica, found).forEach(owner -> askOwner(owner, found, patience));
+  private void askOtherOwners(BundleAssembly found, BatchFetcher via, Duration patience) {
+    for (int replica : via.othersInTurn(other -> ownersIn(other, found).getFirst())) {
+      ownersIn(replica, found).forEach(owner -> askOwner(owner, found, via, patience));
     }
   }
 
@@ -191,7 +205,7 @@ final class EntryFinder {
    * Any of the definition's workers may keep the bundle while its owners are down. An added one
    * never does.
    */
-  private void askStandIns(int replica, BundleAssembly found, Duration patience) {
+  private void askStandIns(int replica, BundleAssembly found, BatchFetcher via, Duration patience) {
     if (found.isComplete() || !isFull(found.bundle())) {
       return;
     }
@@ -205,7 +219,7 @@ final class EntryFinder {
                 .filter(standIn -> !peers.shunned(standIn))
                 .toList());
     for (Endpoint next; !found.isComplete() && (next = standIns.next(patience)) != null; ) {
-      askOwner(next, found, patience);
+      askOwner(next, found, via, patience);
     }
   }
 
@@ -215,10 +229,10 @@ final class EntryFinder {
         .toList();
   }
 
-  private void askOwner(Endpoint owner, BundleAssembly found, Duration patience) {
+  private void askOwner(Endpoint owner, BundleAssembly found, BatchFetcher via, Duration patience) {
     if (!found.isComplete() && isFull(found.bundle())) {
       Request request = Request.get(PeerProtocol.ENTRIES + found.from() + "/" + found.to());
-      byte[] answer = fetcher.ask(owner, request, patience);
+      byte[] answer = via.ask(owner, request, patience);
       found.offerBundle(found.from(), answer);
       if (answer.length > 0 && !found.isComplete()) {
         peers.shun(owner);

@@ -73,12 +73,15 @@ final class OpenBundle {
       return 0;
     }
     try (DownloadWindow.Slot slot = window.enter(0)) {
-      Map<Digest, Batch> found = fetcher.fetch(lacking.values(), window.patience());
+      List<Source> wanted = List.copyOf(lacking.values());
+      Map<Digest, Batch> found =
+          SearchRace.run(
+              () -> fetcher.fetchOrMend(wanted, window.patience()),
+              () -> fetcher.amongTheQuick().fetchOrMend(wanted, SlowHolders.BRIEF),
+              some -> some.size() == wanted.size());
       // A search that ran out of time counts too, so that a later one gets more.
       slot.measure();
-      if (!keep(lacking, found)) {
-        keep(lacking, fetcher.mend(lacking.values(), window.patience()));
-      }
+      keep(lacking, found);
     }
     return lacking.size();
   }

@@ -4,9 +4,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.quorate.consensus.Block;
+import org.quorate.consensus.BlockId;
+import org.quorate.consensus.Message;
+import org.quorate.consensus.Status;
 import org.quorate.replica.sequencer.BatchHeader;
 import org.quorate.replica.sequencer.Certificate;
 import org.quorate.replica.sequencer.Envelope;
@@ -50,7 +55,7 @@ class RepeatQueueTest {
   }
 
   @Test
-  void certificatesThatHaveArrivedRestAndNothingElseDoes() {
+  void certificatesThatHaveArrivedRestAndHeadsDoNot() {
     repeats.add(CERTIFICATE);
     now = 1000;
     arrival.complete(true);
@@ -62,6 +67,41 @@ class RepeatQueueTest {
     now = 9000;
     repeats.add(CERTIFICATE);
     assertEquals(List.of(CERTIFICATE, other, CERTIFICATE), sent);
+  }
+
+  private static Envelope saying(Message... messages) {
+    return new Envelope(List.of(), List.of(messages), List.of());
+  }
+
+  private static Status status(long round) {
+    return new Status(1, 1, 1, round, 0, 0, 0, false, 0, 0);
+  }
+
+  @Test
+  void aBlockThatHasArrivedRestsAndOnlyTheLatestStatusFollows() {
+    Block block = new Block(1, BlockId.GENESIS, new byte[0]);
+    repeats.add(saying(block, status(2)));
+    repeats.add(saying(block, status(1)));
+    repeats.add(saying(status(2)));
+    now = 100;
+    arrival.complete(true);
+    arrival.complete(true);
+    now = 900;
+    repeats.add(saying(block));
+    assertEquals(List.of(saying(block, status(2)), saying(status(2)), saying(block)), sent);
+  }
+
+  @Test
+  void certificatesGoInLargerLotsWhileTheyArrivePromptly() {
+    List<Certificate> many = Collections.nCopies(100, CERTIFICATE.certificates().getFirst());
+    for (long took : List.of(10L, 10L, 1000L, 1000L, 1000L)) {
+      repeats.add(new Envelope(many, List.of(), List.of()));
+      now += took;
+      arrival.complete(true);
+      now += 10_000;
+    }
+    assertEquals(
+        List.of(4, 8, 16, 8, 4), sent.stream().map(one -> one.certificates().size()).toList());
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,14 +43,19 @@ public record SimElection(
   }
 
   static SimElection create(Path folder, Duration open) throws IOException {
+    return create(folder, open, REPLICAS, WORKERS, 1);
+  }
+
+  static SimElection create(Path folder, Duration open, int replicas, int workers, int questions)
+      throws IOException {
     LocalElection election =
         LocalElection.builder(
                 IntStream.range(0, 3)
                     .mapToObj(j -> AuthorityAddresses.single(address(0, j)))
                     .toList(),
-                IntStream.rangeClosed(1, REPLICAS).mapToObj(SimElection::addresses).toList())
+                IntStream.rangeClosed(1, replicas).mapToObj(r -> addresses(r, workers)).toList())
             .members(MEMBERS)
-            .questions(1)
+            .questions(questions)
             .opens(OPENS)
             .closes(OPENS.plus(open))
             .create(folder);
@@ -65,11 +71,13 @@ public record SimElection(
             IntStream.rangeClosed(1, 3)
                 .mapToObj(j -> election.authorityKeys(j).secrets())
                 .toList());
-    List<boolean[]> answers = Collections.nCopies(MEMBERS, new boolean[] {true});
+    boolean[] yes = new boolean[questions];
+    Arrays.fill(yes, true);
+    List<boolean[]> answers = Collections.nCopies(MEMBERS, yes);
     List<byte[]> ballots = caster.cast(members, answers);
     return new SimElection(
         election,
-        IntStream.rangeClosed(1, REPLICAS).mapToObj(election::replicaKeys).toList(),
+        IntStream.rangeClosed(1, replicas).mapToObj(election::replicaKeys).toList(),
         ballots,
         caster.cast(members, answers),
         IntStream.range(0, MEMBERS)
@@ -80,9 +88,9 @@ public record SimElection(
             .toList());
   }
 
-  private static ReplicaAddresses addresses(int replica) {
+  private static ReplicaAddresses addresses(int replica, int workers) {
     return new ReplicaAddresses(
-        IntStream.rangeClosed(1, WORKERS)
+        IntStream.rangeClosed(1, workers)
             .mapToObj(w -> new WorkerAddresses(address(replica, w), address(replica, 10 + w)))
             .toList(),
         address(replica, 0));

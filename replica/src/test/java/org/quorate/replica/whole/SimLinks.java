@@ -52,11 +52,17 @@ final class SimLinks {
   /** Pairs of parties, of which the first cannot call the second. Its answers still arrive. */
   final Set<List<Integer>> barred = new HashSet<>();
 
+  /** What limits the traffic between replicas, or null for nothing. */
+  SimUplinks uplinks;
+
   int jitterMs = 2;
   double loss;
 
   /** The replica that spoils what its peers fetch from it, or -1. */
   int liar = -1;
+
+  /** The replica whose answers to its peers' searches keep coming and never end, or -1. */
+  int trickler = -1;
 
   /** A sum over all deliveries and their times, by which two runs can be compared. */
   long trace;
@@ -72,11 +78,38 @@ final class SimLinks {
     this.seed = seed;
   }
 
+  private boolean isLimited(Host from, Host to) {
+    return uplinks != null && isBetweenReplicas(from, to);
+  }
+
+  private static boolean isBetweenReplicas(Host from, Host to) {
+    return from.replica != to.replica && from.replica != VOTERS && to.replica != VOTERS;
+  }
+
+  /** As {@link #carry}, through the sender's uplink. {@code left} runs when the last byte has. */
+  private void carry(Host from, Host to, String what, int bytes, Runnable left, Runnable arrival) {
+    if (isLimited(from, to)) {
+      uplinks.send(
+          from.replica,
+          from.number << 16 | to.number,
+          what,
+          bytes,
+          () -> from.closed || to.closed,
+          () -> {
+            left.run();
+            threads.after(SimUplinks.DELAY_NANOS, () -> carry(from, to, arrival));
+          });
+    } else {
+      carry(from, to, arrival);
+    }
+  }
+
   private void carry(Host from, Host to, Runnable arrival) {
     int pair = from.number << 16 | to.number;
     Link link = links.computeIfAbsent(pair, _ -> new Link(seed << 32 | pair));
-    boolean between = from.replica != to.replica && from.replica != VOTERS && to.replica != VOTERS;
-    boolean cut = between && (cutOff.contains(from.replica) || cutOff.contains(to.replica));
+    boolean cut =
+        isBetweenReplicas(from, to)
+            && (cutOff.contains(from.replica) || cutOff.contains(to.replica));
     if (!from.closed && !cut && link.random.nextDouble() >= loss) {
       long wait = 100_000 + link.random.nextLong(jitterMs * 1_000_000L);
       link.lastArrival = Math.max(link.lastArrival + 1, threads.nanos + wait);
@@ -125,6 +158,32 @@ final class SimLinks {
     }
 
     @Override
+    public void tell(Endpoint to, Request request) {
+      Port port = closed ? null : ports.get(to.address());
+      if (port == null || !isLimited(this, port.host())) {
+        Network.super.tell(to, request);
+        return;
+      }
+      Host server = port.host();
+      carry(
+          this,
+          server,
+          request.path(),
+          request.body().length,
+          () -> {},
+          () -> server.serve(port.handler(), received(request), _ -> {}));
+    }
+
+    private Request received(Request request) {
+      return new Request(
+          request.method(),
+          request.path(),
+          request.body(),
+          request.headers(),
+          new Caller(number, pin));
+    }
+
+    @Override
     public CompletableFuture<Response> send(Endpoint to, Request request, Duration timeout) {
       if (VERBOSE) {
         threads.print(
@@ -132,37 +191,58 @@ final class SimLinks {
                 .formatted(replica, number, to.address(), request, request.body().length));
       }
       CompletableFuture<Response> answer = new CompletableFuture<>();
-      // An answer comes whole, so a request that is watched for progress has had none until then.
-      Request.Progress watch = request.progress();
-      Duration limit = watch == null ? timeout : Collections.min(List.of(timeout, watch.silence()));
       Port port = closed ? null : ports.get(to.address());
-      Cancel timer =
-          threads.after(
-              port == null ? 1_000_000 : limit.toNanos(),
-              () ->
-                  answer.completeExceptionally(
-                      port == null
-                          ? Unreachable.refusal("no answer")
-                          : new Unreachable("no answer", true)));
-      Futures.then(answer, (_, _) -> timer.cancel());
-      if (port != null && !barred.contains(List.of(replica, port.host().replica))) {
-        Request received =
-            new Request(
-                    request.method(),
-                    request.path(),
-                    request.body(),
-                    request.headers(),
-                    new Caller(number, pin))
-                .withHold(farEnd(request.hold(), port.host(), answer));
+      boolean limited = port != null && isLimited(this, port.host());
+      // An answer comes whole, so a request that is watched for progress has had none until then.
+      // A full uplink always shows progress.
+      boolean trickles =
+          port != null
+              && port.host().replica == trickler
+              && replica != trickler
+              && request.path().matches("/peer/1/(fetch|remains|entries/.*)");
+      Request.Progress watch = limited || trickles ? null : request.progress();
+      Duration limit = watch == null ? timeout : Collections.min(List.of(timeout, watch.silence()));
+      Runnable startTimer =
+          () -> {
+            Cancel timer =
+                threads.after(
+                    port == null
+                        ? 1_000_000
+                        : limit.toNanos()
+                            + (limited && request.hold().hearsBeats()
+                                ? SimUplinks.ALLOWED_SILENCE_NANOS
+                                : 0),
+                    () ->
+                        answer.completeExceptionally(
+                            port == null
+                                ? Unreachable.refusal("no answer")
+                                : new Unreachable("no answer", true)));
+            Futures.then(answer, (_, _) -> timer.cancel());
+          };
+      // As in the real transport, a request that listens for beats is timed once it has been sent.
+      boolean timedLater = limited && request.hold().hearsBeats();
+      if (!timedLater) {
+        startTimer.run();
+      }
+      if (port != null && !trickles && !barred.contains(List.of(replica, port.host().replica))) {
+        Request received = received(request).withHold(farEnd(request.hold(), port.host(), answer));
         Host server = port.host();
+        Consumer<Response> back =
+            reply ->
+                carry(
+                    server,
+                    this,
+                    request.path() + " answer",
+                    reply.body().length,
+                    () -> {},
+                    () -> answer.complete(reply));
         carry(
             this,
             server,
-            () ->
-                server.serve(
-                    port.handler(),
-                    received,
-                    reply -> carry(server, this, () -> answer.complete(reply))));
+            request.path(),
+            request.body().length,
+            timedLater ? startTimer : () -> {},
+            () -> server.serve(port.handler(), received, back));
       }
       return answer;
     }

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.replica.SourceEdit;
 
 /** The quick fixed set of seeds, and the proof that this simulator can fail. */
@@ -78,6 +79,21 @@ class WholeBoardTest {
                 .invoke(null, election, folder.toRealPath(), syncMs, slow);
     System.out.printf("syncs of %d ms at %s: median wait %d ms%n", syncMs, slow, median);
     assertTrue(median < 10L * syncMs, "the median wait is " + median + " ms");
+  }
+
+  /** B2280. Three ballots stay in the open bundle, and 254 complete the first. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 254})
+  @ResourceLock("product")
+  void aTricklerDoesNotProlongAnOutage(int missed) throws Throwable {
+    long tookMs =
+        (long)
+            product
+                .loadClass(TricklerRun.class.getName())
+                .getMethod("run", SimElection.class, Path.class, int.class)
+                .invoke(null, election, folder.toRealPath(), missed);
+    System.out.printf("%d ballots missed: healthy %d ms after the outage%n", missed, tookMs);
+    assertTrue(tookMs < 20_000, "it was healthy " + tookMs + " ms after the outage");
   }
 
   @Test

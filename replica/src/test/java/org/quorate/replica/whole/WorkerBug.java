@@ -18,7 +18,8 @@ enum WorkerBug {
 
   BELIEVES_FETCHED_ENTRIES(
       "BundleAssembly", "&& Merkle.leaf(entry).equals(log.tree().leaf(position))", ""),
-  NEVER_FETCHES_A_BUNDLE("Bundler", "finder.elsewhere(found, window.patience());", ""),
+  NEVER_FETCHES_A_BUNDLE(
+      "Bundler", "found = finder.elsewhereInARace(found, window.patience());", ""),
   KEEPS_EACH_BUNDLE_ONCE("BundleOwners", "place >= 0 &&", "false &&"),
   NEVER_FETCHES_THE_TAIL("OpenBundle", "fetch(from, anew ? size : sizeAtLastLook)", "0"),
 

@@ -56,6 +56,15 @@ class BatchPaceTest {
   }
 
   @Test
+  void aStalledLogIsNotTakenForAQuietOne() {
+    periodAfterTwoSeconds(9000, 5);
+    beat.oldestWaits(2000);
+    assertEquals(192, periodAfterTwoSeconds(0, 5));
+    beat.oldestWaits(200);
+    assertEquals(32, periodAfterTwoSeconds(9000, 5));
+  }
+
+  @Test
   void distanceIsNotTakenForQueueing() {
     bestMs = 65;
     assertEquals(16, periodAfterTwoSeconds(9000, 70));
