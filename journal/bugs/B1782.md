@@ -8,4 +8,4 @@ State: fixed
 - **Fix:** It counts every search, as `Bundler` does. In the same case the replica was healthy after 46 s, in one run.
 - **Test:** `SlowLinksTest.aStartGetsTheLastBundlesBallotsThoughTheyComeSlowly`.
 - **Cost:** After failed searches, a holder that is slow on purpose is waited for longer. A tester's wiped replica, with 1.6 MB to fetch at 1 Mbit/s, was healthy after 41 s, and after 108 s with one peer that trickled.
-  By reading, the wait has no limit of its own, so a long outage with only such a peer in reach should delay health by a like time afterwards. That was not run.
+  [B2280](B2280.md) has the fix.

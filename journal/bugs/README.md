@@ -634,7 +634,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B1782](B1782.md) | On slow links, a worker never gets the ballots of the last bundle | fixed |
 | [B1790](B1790.md) | After a migration, a newcomer who gets her id is mailed her first code | fixed |
 | [B1791](B1791.md) | A second export keeps a spare that the log has given to another, and a revoked code votes | fixed |
-| [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | open |
+| [B1792](B1792.md) | On full links, a board that has crashed takes over a minute to give its receipts | fixed |
 | [B1793](B1793.md) | A drill times a repeated hello as one that connects, and fails a test on a busy machine | fixed |
 | [B2000](B2000.md) | The copy of the secret that the manual asked for gives every member's code | fixed |
 | [B2010](B2010.md) | `roll backup` replaces a backup that has other changes | fixed |
@@ -681,3 +681,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2120](B2120.md) | Sites that freeze in turn hold up every other site's members | fixed |
 | [B2140](B2140.md) | Ballots that are echoed on new connections go on being spread twice | fixed |
 | [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |
+| [B2280](B2280.md) | One replica that trickles its answers prolongs a worker's outage | fixed |
