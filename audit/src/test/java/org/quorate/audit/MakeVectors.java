@@ -38,13 +38,13 @@ import org.quorate.protocol.entries.CloseSignature;
 import org.quorate.protocol.entries.Extension;
 import org.quorate.protocol.entries.ExtensionSignature;
 import org.quorate.protocol.entries.Notice;
-import org.quorate.protocol.line.Beat;
 import org.quorate.protocol.line.Greeting;
 import org.quorate.protocol.line.Ticket;
 import org.quorate.protocol.masking.AuthoritySecrets;
 import org.quorate.protocol.masking.CastingRequest;
 import org.quorate.protocol.masking.CommitReply;
 import org.quorate.protocol.masking.Delivery;
+import org.quorate.protocol.masking.HiddenSeeds;
 import org.quorate.protocol.masking.MaskJob;
 import org.quorate.protocol.masking.MaskNote;
 import org.quorate.protocol.masking.OpenReply;
@@ -203,7 +203,6 @@ public final class MakeVectors {
     RehearsalChannel channel = new RehearsalChannel(election, VectorSession.AWAY);
     Ticket ticket = Ticket.issue(manifest, 3, election.secrets(3), 2, 1_800_000_000_000L);
     put("greeting", new Greeting(ticket, List.of(4, 5), new byte[0]).encode());
-    put("beat", new Beat(Beat.Cause.CROWD, 70_000, 45_000).encode());
     byte[] ballot =
         session.cast(
             answers,
@@ -219,7 +218,8 @@ public final class MakeVectors {
             HexFormat.of().parseHex(formats.get("open_delivery")));
     byte[] id =
         OpenReply.decode(parameters.shape(2), put("open_reply", opened.openReply())).session();
-    MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey());
+    byte[] seed = HiddenSeeds.of(manifest, channel.sealerSecret()).get(3);
+    MaskJob job = new MaskJob(2, 1, id, session.key.wrapKey(), seed);
     put("relay_frame", new RelayFrame(1, List.of(job)).encode());
     byte[] note = opened.notes().get(3);
     put("relay_reply", new RelayFrame.Reply(List.of(), List.of(note)).encode());
