@@ -383,7 +383,7 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B766](B766.md) | A registrar's backup that is as old as the restored copy loses a revocation | a limit remains |
 | [B767](B767.md) | A worker whose disk is full cannot free its old batches | fixed |
 | [B810](B810.md) | After a tie, a withheld question's stand-ins show the papers that made it | fixed |
-| [B811](B811.md) | Three slow replicas more than triple the p99 of ordering | open |
+| [B811](B811.md) | Three slow replicas more than triple the p99 of ordering | fixed |
 | [B900](B900.md) | `roll issue` leaves members out of the register's index | fixed |
 | [B901](B901.md) | A pending change of code hides a correction, and then undoes it | fixed |
 | [B902](B902.md) | Approving a new name undoes a later correction of her address | fixed |

@@ -9,6 +9,7 @@ import org.quorate.base.RunningMedian;
 final class AckPatience {
   private static final int LATE_FACTOR = 3;
   private static final int SLOW_FACTOR = 2;
+  private static final double DOUBT_FACTOR = 1.25;
   private static final long LEAST_WORK_MS = 7;
   private static final long MOST_MS = 1000;
 
@@ -51,7 +52,14 @@ final class AckPatience {
     return allowing(SLOW_FACTOR);
   }
 
-  private long allowing(int factor) {
+  /**
+   * A replica that is silent for this long is no first choice. That costs no work, so it is soon.
+   */
+  long doubtMs() {
+    return allowing(DOUBT_FACTOR);
+  }
+
+  private long allowing(double factor) {
     double work = Math.max(usualMs() - roundTripMs(), Math.max(LEAST_WORK_MS, roundTripMs() / 6));
     return Math.min(MOST_MS, (long) (roundTripMs() + factor * work));
   }

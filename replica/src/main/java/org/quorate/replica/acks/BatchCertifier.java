@@ -143,6 +143,7 @@ public final class BatchCertifier<B> {
   private final VerifierTurns turns;
 
   private final List<List<WorkerRecord>> records = new ArrayList<>();
+  private final List<OwedAcks> owed = new ArrayList<>();
   private final Set<Flight<B>> flights = new LinkedHashSet<>();
   private List<Ask<B>> asks = new ArrayList<>();
   private List<Certificate> certificates = new ArrayList<>();
@@ -163,6 +164,7 @@ public final class BatchCertifier<B> {
     members = new Membership(workerCounts.size());
     turns = new VerifierTurns(members.others(self));
     workerCounts.forEach(_ -> records.add(new ArrayList<>()));
+    workerCounts.forEach(_ -> owed.add(new OwedAcks()));
     resize(workerCounts);
   }
 
@@ -244,6 +246,9 @@ public final class BatchCertifier<B> {
   public Actions<B> answered(Ask<B> ask, byte @Nullable [] signature, long now) {
     Flight<B> flight = ask.flight;
     boolean signed = signature != null && signature.length == Signatures.BYTES;
+    if (signed) {
+      owed.get(ask.replica - 1).signed(ask.sentAt);
+    }
     if (signed && ask.verify && flight.ballots) {
       record(ask.replica, ask.worker).verifiedIn(now - ask.sentAt);
     }
@@ -327,7 +332,7 @@ public final class BatchCertifier<B> {
         others.add(replica);
       }
     }
-    others.sort(Comparator.comparingInt(replica -> rank(flight, replica)));
+    others.sort(Comparator.comparingInt(replica -> rank(flight, replica, now)));
     for (int replica : others) {
       boolean verify = verifiers <= members.faults() && mayVerify(flight, replica);
       verify = replica == self ? flight.originVerifies : verify || !flight.ballots;
@@ -421,13 +426,16 @@ public final class BatchCertifier<B> {
   }
 
   /** Orders would-be verifiers: this replica, those that have stored the batch, the quick. */
-  private int rank(Flight<B> flight, int replica) {
+  private int rank(Flight<B> flight, int replica, long now) {
     if (replica == self) {
       return -2;
     }
     int worker = freeWorker(flight, replica, true);
     int rank = worker < 0 ? Integer.MAX_VALUE : record(replica, worker).rank();
-    return rank == 0 && flight.acks[replica] != null ? -1 : rank;
+    if (rank == 0 && flight.acks[replica] != null) {
+      return -1;
+    }
+    return Math.max(rank, owed.get(replica - 1).isSilentSince(now - patience.doubtMs()) ? 1 : 0);
   }
 
   /**
@@ -472,6 +480,9 @@ public final class BatchCertifier<B> {
     ask.isStored = flight.signed.getOrDefault(record(replica, worker), false);
     flight.asks.add(ask);
     asks.add(ask);
+    if (flight.ballots) {
+      owed.get(replica - 1).asked(now);
+    }
     if (verify && replica != self) {
       turns.asked(replica, record(replica, worker).turnLength());
     }

@@ -98,7 +98,9 @@ final class BatchPace {
     grewAt = logSize > lastSize ? nanos : grewAt;
     lastSize = logSize;
     lastNanos = nanos;
-    rate += SMOOTHING * (entriesPerSecond - rate);
+    rate +=
+        SMOOTHING
+            * ((stalledPeriodMs > 0 ? Math.max(rate, entriesPerSecond) : entriesPerSecond) - rate);
     periodMs = rate < QUIET_RATE ? 0 : Math.max(leastPeriod(), period(certifyMs - bestMs, bestMs));
     busy = rate >= BUSY_RATE;
     light = periodMs > 0 && rate * periodMs / 1000 <= LIGHT_BEAT;
@@ -126,14 +128,15 @@ final class BatchPace {
 
   /**
    * Takes how long this worker's oldest ballot has been on its way. A log that has stopped growing
-   * looks like a quiet one, and a batch for each ballot would put the board further behind.
+   * looks like a quiet one, and a batch for each ballot would put the board further behind. So a
+   * busy board keeps its rate meanwhile, and a quiet one gets a long period.
    */
   void oldestWaits(long millis) {
     stalledPeriodMs = millis <= ORDERED_MS ? 0 : millis <= 2 * ORDERED_MS ? CROWDED_MS : STALLED_MS;
   }
 
   int periodMs() {
-    return Math.max(periodMs, stalledPeriodMs);
+    return busy ? periodMs : Math.max(periodMs, stalledPeriodMs);
   }
 
   /** Whether the log grows so fast that a beat's batches hold several ballots. */

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quorate.base.testing.KnownBug;
 import org.quorate.consensus.Timing;
 
 /**
@@ -172,8 +171,8 @@ class PeakTest {
     threeReplicasTurnSlow(50);
   }
 
+  /** B811. */
   @Test
-  @KnownBug(id = "B811", failsWith = "healthy 16, around 50, lasting 19")
   void threeReplicasTurnSlowBy300Ms() {
     threeReplicasTurnSlow(300);
   }

@@ -59,9 +59,11 @@ class BatchPaceTest {
   void aStalledLogIsNotTakenForAQuietOne() {
     periodAfterTwoSeconds(9000, 5);
     beat.oldestWaits(2000);
-    assertEquals(192, periodAfterTwoSeconds(0, 5));
-    beat.oldestWaits(200);
-    assertEquals(32, periodAfterTwoSeconds(9000, 5));
+    assertEquals(32, periodAfterTwoSeconds(0, 5));
+    beat.oldestWaits(0);
+    assertEquals(0, periodAfterTwoSeconds(0, 5));
+    beat.oldestWaits(2000);
+    assertEquals(192, beat.periodMs());
   }
 
   @Test

@@ -1,0 +1,29 @@
+package org.quorate.replica.acks;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * What one replica has been sent since the last request that any of its workers signed. Every batch
+ * goes to every replica, so this shows a failed one though it was not asked to verify.
+ */
+final class OwedAcks {
+  /** Any later answer settles these too, so the oldest are enough. */
+  private static final int MOST = 32;
+
+  private final Deque<Long> askedAt = new ArrayDeque<>();
+
+  void asked(long now) {
+    if (askedAt.size() < MOST) {
+      askedAt.add(now);
+    }
+  }
+
+  void signed(long wasAskedAt) {
+    askedAt.removeIf(at -> at <= wasAskedAt);
+  }
+
+  boolean isSilentSince(long time) {
+    return !askedAt.isEmpty() && askedAt.getFirst() < time;
+  }
+}
