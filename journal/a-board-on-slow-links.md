@@ -63,4 +63,32 @@ An independent check of the first row's 2,440 ballots found no broken promise. A
 
 In the runs of ten, members posted straight to replicas, and we counted what the replicas sent. With no crash, batches were 10 MB, where one copy of each ballot to each peer is 4.6 MB.
 Consensus was about 24 MB, mostly blocks and batches' certificates, which are repeated while a round drags. After the kill, copying the unordered batches added 8 MB.
-The links stay full until that ends. We changed nothing, since each of those repeats also mends a loss.
+The links stay full until that ends.
+
+## The fix for a crash
+
+The whole-board simulator got thin links: each replica's uplink carries 1 Mbit/s, its connections take turns, and a message costs 150 bytes more than its body. Replicas are 100 ms apart.
+Three sealers post 300 ballots of 1.7 KB within a second, and every replica loses power 3 s later. That showed the bug, and where the bytes went:
+
+- **Chatter at a fixed rate took about half of every link.** Statuses and polls for stretches went to every peer ten times a second, and each status of a replica that lagged was answered with certificates.
+- **The burst left as a batch for each ballot,** since the log was not growing and so the board seemed quiet. A certificate is 500 bytes, and goes to nine peers in gossip and again in each block.
+- Blocks of 10 KB then took seconds to leave, so their rounds failed, and each next leader sent the same again.
+
+Seconds from the board's return, for one seed each. The middle rows leave out one change.
+
+| | first receipt | half | all 300 |
+|---|---|---|---|
+| Before | 11.5 | 50 | 173 |
+| Without: what has arrived rests, and certificates go in small lots | 9.3 | 28 | 43 |
+| Without: a status in a round that drags waits for the link | 5.2 | 31 | 54 |
+| Without: polls for stretches slow down while no peer has one | 5.1 | 32 | 43 |
+| Without: ballots gather behind four uncertified batches | 6.7 | 31 | 50 |
+| Without that, and without a long beat in a stall | 5.6 | 30 | 53 |
+| With all | 5.7 | 26 | 42 |
+
+So no one change is needed, and differences of a few seconds may be the seed's. What matters is that the links are no longer full of chatter.
+With members posting straight to replicas, the first receipt took 3.4 s and the last 29. With no crash all had theirs in 14 s.
+These are simulated links, with no loss and no TCP. The runs on shaped links were not repeated.
+
+**What is left.** Consensus still sends 30 MB in that run, against 7 MB of batches. A third of it is quorum certificates, which every replica passes to every other as it ends a round.
+Restarted workers copy 5 MB of unordered batches, since they ask several holders at once. Smaller blocks after failed rounds were not built: on a fast board they would slow the recovery from every stall.
