@@ -685,3 +685,4 @@ A test of an open bug asserts the right behaviour, and is marked `@KnownBug` in 
 | [B2202](B2202.md) | After the close, a member who has voted is told only that voting has closed | fixed |
 | [B2260](B2260.md) | With a site dead, the tally waits 30 s for nodes that have long been silent | fixed |
 | [B2280](B2280.md) | One replica that trickles its answers prolongs a worker's outage | fixed |
+| [B2281](B2281.md) | A worker with a slow, busy disk says that it hangs | fixed |

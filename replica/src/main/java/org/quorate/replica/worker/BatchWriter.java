@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 import org.quorate.base.Batcher;
 import org.quorate.base.DiskWatch;
 import org.quorate.consensus.Digest;
@@ -39,6 +40,10 @@ final class BatchWriter implements AutoCloseable {
   private final Batcher<Job, byte[]> writer;
   private final Batcher<Job, byte[]> signer;
   private final Map<Digest, CompletableFuture<?>> beingStored = new ConcurrentHashMap<>();
+
+  /** Writers take turns, and only the one at the disk is timed: a wait behind others is no hang. */
+  private final ReentrantLock turn = new ReentrantLock(true);
+
   private volatile boolean closed;
 
   /** {@code worker} counts from 0. */
@@ -120,6 +125,10 @@ final class BatchWriter implements AutoCloseable {
     if (closed) {
       throw new IllegalStateException("the store is closed");
     }
+    if (batches.stream().allMatch(batch -> store.has(batch.digest()))) {
+      return;
+    }
+    turn.lock();
     try (var _ = disk.begin()) {
       store.put(batches);
     } catch (IOException e) {
@@ -128,6 +137,8 @@ final class BatchWriter implements AutoCloseable {
         replica.onFatal().accept(e);
       }
       throw new UncheckedIOException(e);
+    } finally {
+      turn.unlock();
     }
   }
 
