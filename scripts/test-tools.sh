@@ -43,6 +43,15 @@ ensure_postfix() {
     die "the tests of mail need Postfix. On Debian: sudo apt-get install ${packages[*]}"
 }
 
+# line.test.ts drives WebKitGTK, which needs a display.
+ensure_webkit() {
+  local packages=(webkit2gtk-driver xvfb xauth)
+  command -v "${WEBKIT_DRIVER:-WebKitWebDriver}" >/dev/null && command -v xvfb-run >/dev/null &&
+    command -v xauth >/dev/null && return
+  install_packages "${packages[@]}" ||
+    die "these tests need WebKitGTK's driver and Xvfb. On Debian: sudo apt-get install ${packages[*]}"
+}
+
 install_npm_packages() {
   command -v npm >/dev/null || die "these tests need Node.js 20 or later, with npm (https://nodejs.org)."
   (cd "$1" && npm ci --silent --no-audit --no-fund) || die "\`npm ci\` failed in $1."
@@ -65,6 +74,7 @@ ensure_tools() {
     web/page)
       ensure_program CHROMIUM chromium chromium-browser google-chrome
       ensure_program FIREFOX firefox-esr firefox
+      ensure_webkit
       ;;&
     web/*) ensure_program CURL curl && install_npm_packages "$1" ;;
   esac

@@ -77,10 +77,10 @@ test("with storage blocked, her ticket and her ballot outlast Enter and a reload
     await page.waitForFunction("!window.isOld");
     await see(page, shows);
   };
-  await page.waitForFunction("Object.keys(history.state.tickets ?? {}).length > 0");
-  const tickets = await page.evaluate("history.state.tickets");
+  await page.waitForFunction("Object.keys(history.state.arrivals ?? {}).length > 0");
+  const tickets = await page.evaluate("history.state.arrivals");
   await enterAndReload("Enter your voting code");
-  assert.deepEqual(await page.evaluate("history.state.tickets"), tickets);
+  assert.deepEqual(await page.evaluate("history.state.arrivals"), tickets);
   await page.type("#code", at(cluster.codes, 1));
   await tap(page, "form button");
   await tap(page, "label");

@@ -20,7 +20,7 @@ import {
 } from "../src/protocol/bytes.ts";
 import { checkEscrowKeys } from "../src/protocol/escrow/keys.ts";
 import { Point } from "../src/protocol/group.ts";
-import { readBeat, readGreeting } from "../src/protocol/line.ts";
+import { readGreeting } from "../src/protocol/line.ts";
 import { type Manifest, readManifest } from "../src/protocol/manifest.ts";
 import { readMasks, readOpened, UnwrapKey } from "../src/protocol/relay.ts";
 import { FalseMasks } from "../src/protocol/session.ts";
@@ -127,26 +127,19 @@ test("a sealer's damaged delivery is refused or read, and its notes never open",
   assert.ok(notes > 0);
 });
 
-test("a damaged beat or greeting is refused or read", () => {
+test("a damaged greeting is refused or read", () => {
   const { formats } = JSON.parse(
     readFileSync(`${ROOT}testdata/vectors/version-2/vectors.json`, "utf8"),
   );
   const manifest = { authorities: { length: 5 } } as Manifest;
-  const readers = {
-    beat: readBeat,
-    greeting: (bytes: Uint8Array) => readGreeting(manifest, bytes),
-  };
-  for (const [format, read] of Object.entries(readers)) {
-    const right = Uint8Array.from(Buffer.from(formats[format], "hex"));
-    read(right);
-    const refused = times(500, () => {
-      const changed = right.with(below(Math.min(80, right.length)), below(256));
-      return (
-        unlessInvalid(() => read(changed.slice(0, below(2) ? undefined : below(80)))) === undefined
-      );
-    });
-    assert.deepEqual(new Set(refused), new Set([true, false]), format);
-  }
+  const right = Uint8Array.from(Buffer.from(formats.greeting, "hex"));
+  readGreeting(manifest, right);
+  const refused = times(500, () => {
+    const changed = right.with(below(Math.min(80, right.length)), below(256));
+    const cut = changed.slice(0, below(2) ? undefined : below(80));
+    return unlessInvalid(() => readGreeting(manifest, cut)) === undefined;
+  });
+  assert.deepEqual(new Set(refused), new Set([true, false]));
 });
 
 /** One byte is changed, or the end is cut off or lengthened. */

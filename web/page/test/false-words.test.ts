@@ -3,12 +3,13 @@
 import assert from "node:assert/strict";
 import { before, test } from "node:test";
 import type { Browser, Page, Route } from "playwright-core";
-import { at, concat, u8, u32 } from "../src/protocol/bytes.ts";
+import { at } from "../src/protocol/bytes.ts";
 import { readGreeting } from "../src/protocol/line.ts";
 import { watchBallots, watchTickets } from "./support/ballots.ts";
 import {
   answer,
   cast,
+  greeted,
   heading,
   launch,
   newDevice,
@@ -22,7 +23,11 @@ import { manifestOf, nodeNetwork } from "./support/member.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
 const headers = { "access-control-allow-origin": "*" };
-const CAUSE = { authorities: 2, early: 4, late: 5 };
+const OPENS = /\/open(\/look-up)?$/;
+const REFUSALS = { busy: 503, early: 425, late: 410 };
+
+const refuse = (status: number) => (route: Route) =>
+  route.fulfill({ status, headers, contentType: "text/plain", body: "no" });
 
 const cluster = new Cluster();
 let browser: Browser;
@@ -113,12 +118,11 @@ test("a lying replica and one that is behind do not hide the extension", async (
   await page.getByText("Deadline, extended").waitFor();
 });
 
-test("no beat of one sealer's takes the place of her review", async () => {
-  for (const cause of Object.values(CAUSE)) {
+test("no refusal of one sealer's takes the place of her review", async () => {
+  for (const status of Object.values(REFUSALS)) {
     const page = await newDevice(browser);
     const titles = await watchTitles(page);
-    const beat = Buffer.from(concat(u8(cause), u8(0), u32(29_000)));
-    await oneLiar(page, /\/open$/, (route) => route.fulfill({ status: 202, headers, body: beat }));
+    await oneLiar(page, OPENS, refuse(status));
     await page.goto(`${cluster.site}#${nextCode()}`);
     await heading(page, "Your ballot");
     await page.getByRole("radio", { name: "Yes" }).check();
@@ -130,8 +134,7 @@ test("no beat of one sealer's takes the place of her review", async () => {
 
 test("enough sealers' word that she is late is shown above her review", async () => {
   const page = await newDevice(browser);
-  const beat = Buffer.from(concat(u8(CAUSE.late), u8(0), u32(29_000)));
-  await page.route("**/open", (route) => route.fulfill({ status: 202, headers, body: beat }));
+  await page.route(OPENS, refuse(REFUSALS.late));
   await page.goto(`${cluster.site}#${nextCode()}`);
   await answer(page, () => true);
   await page.getByText("The servers say that it is too late to begin").waitFor();
@@ -148,8 +151,7 @@ test("a sealer that says that it is too early does not stop one whose clock is s
     const script = await (await route.fetch()).text();
     await route.fulfill({ contentType: "text/javascript", body: slow + script });
   });
-  const beat = Buffer.from(concat(u8(CAUSE.early), u8(0), u32(29_000)));
-  await oneLiar(page, /\/open$/, (route) => route.fulfill({ status: 202, headers, body: beat }));
+  await oneLiar(page, OPENS, refuse(REFUSALS.early));
   await vote(page, nextCode());
   assert.ok(!(await titles()).includes("Voting has not opened yet"));
 });
@@ -202,7 +204,7 @@ test("her first ticket outlasts the tab", async () => {
   for (const _ of ["first tab", "second tab"]) {
     const page = await device.newPage();
     const tickets = watchTickets(page);
-    await page.goto(`${cluster.site}#${code}`);
+    await greeted(page, `${cluster.site}#${code}`);
     await Promise.all([page.waitForRequest("**/respond"), answer(page, () => true)]);
     shown.push(...tickets);
     await page.close();

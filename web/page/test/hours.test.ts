@@ -9,6 +9,7 @@ import { Client } from "../src/client/client.ts";
 import { type Network, NO_REPLY } from "../src/client/network.ts";
 import { at, times, u8, utf8 } from "../src/protocol/bytes.ts";
 import { readManifest } from "../src/protocol/manifest.ts";
+import { hoursGap } from "../src/ui/site.ts";
 import { ROOT } from "./support/programs.ts";
 
 const bytes = readFileSync(`${ROOT}/testdata/vectors/registrars/election/manifest`);
@@ -60,7 +61,7 @@ test("while she casts, ten healthy replicas are not taken for silent", async () 
   const posted = client.post(0, u8(0));
 
   // However often it asks, a silent server is never taken for one that answered.
-  const checks = await Promise.all(times(20, () => client.hoursMayHaveChanged(manifest.closes)));
+  const checks = await Promise.all(times(20, () => client.hours()));
   const [ending] = await Promise.all([client.ending(), client.deadline()]);
   release();
   await posted;
@@ -99,13 +100,15 @@ test("an authority that is only asked for the hours does not hear her index", as
   const hellos: string[] = [];
   const network: Network = async ({ path }) => {
     if (path.startsWith("/hello")) hellos.push(path);
-    return path === "/ballots" ? { ...NO_REPLY, status: 422 } : NO_REPLY;
+    return NO_REPLY;
   };
   const client = new Client(real, network, 0);
   client.attend(2, undefined, { delayed() {}, deadlineMoved() {}, keep() {} });
-  const before = hellos.length;
-  const asked = [client.anotherKnowsMore(real.closes), client.hoursMayHaveChanged(real.closes)];
-  const sent = hellos.slice(before);
-  await Promise.all([...asked, client.post(2, u8(0))]);
-  assert.deepEqual(sent, ["/hello/0", "/hello/0"]);
+  await Promise.all([client.hours(true), client.hours()]);
+  assert.deepEqual(hellos, ["/hello/0", "/hello/0"]);
+});
+
+test("the larger the roll, the less often an open page asks for the hours", () => {
+  const gaps = [20, 5000, 4_200_000].map((members) => hoursGap({ members }));
+  assert.deepEqual(gaps, [10_000, 50_000, 120_000]);
 });

@@ -113,6 +113,8 @@ async function journey(tag: string): Promise<void> {
   await page.getByLabel(t["code.label"]).fill(code);
   await press(page, t["code.continue"]);
   await press(page, t["questions.review"]);
+  await script("observer.checked('later')");
+  await page.getByText(t["unchecked.later"]).waitFor();
   await see(t["questions.unanswered"], "questions");
   const [motion, directors] = [page.getByRole("group").first(), page.getByRole("group").last()];
   assert.match(await motion.innerText(), /recommends it.\nIt would.* 55\s?%/s);
@@ -123,15 +125,17 @@ async function journey(tag: string): Promise<void> {
   await directors.getByLabel("Bo").check();
   await press(page, t["questions.review"]);
 
-  await script("observer.delayed('busy')");
+  await script("observer.delayed('busy', { since: 0 })");
   await see(t["line.unknown"], "review");
-  await press(page, t["review.cast"]);
-  await script("observer.delayed('busy', 170)");
+  await press(page, t["review.cast.unchecked"]);
+  await script("observer.delayed('busy', { since: 0, seconds: 170 })");
   await heading(page, t["line.title"]);
   await see(t["line.minutes"].replace("{count}", "3"), "line");
-  await script("observer.delayed('busy', 12)");
+  await script("observer.delayed('busy', { since: 0, seconds: 12 })");
   await page.getByText(t["line.seconds"].replace("{count}", "20")).waitFor();
   await script("finish(new Uint8Array(16))");
+  await script("observer.held(true)");
+  await page.getByText(t["wait.held"]).waitFor();
   await see(t["wait.slow"], "posting");
   await script(
     "finish({ kind: 'receipt', logged: { position: 1234567, proof: '', entry: new Uint8Array(16) } })",

@@ -1,18 +1,18 @@
-// Chromium members in a real line. One of two authorities is paused, so the sessions that the other
-// has let in get no masks, and its gate shuts. The tests run in order.
+// Members at the front door, with real lights. A line forms when the two authorities are cut off from
+// each other, since the opens that they have let in then keep their seats. The tests run in order.
 import assert from "node:assert/strict";
 import { after, afterEach, before, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { SessionSteps } from "../src/client/session-steps.ts";
 import { at } from "../src/protocol/bytes.ts";
-import { FIRST_BEAT } from "../src/protocol/casting-limits.ts";
 import { readCode } from "../src/protocol/code.ts";
 import { memberKey } from "../src/protocol/credential.ts";
 import { EscrowSession } from "../src/protocol/escrow/session.ts";
-import { notFresh, watchBallots, watchTickets } from "./support/ballots.ts";
+import { notFresh, watchBallots } from "./support/ballots.ts";
 import {
   answer,
+  cast,
   heading,
   launch,
   newDevice,
@@ -20,149 +20,299 @@ import {
   press,
   scan,
   stored,
+  watchWords,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
+import { openTabs, type Tab } from "./support/engines.ts";
 import { manifestOf, nodeNetwork } from "./support/member.ts";
-import { eventually, quorate } from "./support/programs.ts";
+import { quorate } from "./support/programs.ts";
 
-/** The gate of a server with one core lets in so many, and fewer once a step has been slow. */
-const LET_IN = 96;
-const AHEAD = 40;
+/** More opens than a server with one core has seats. */
+const CROWD = 120;
+
+/** In milliseconds. Browsers give a handshake up after 30 s, and so does a server. */
+const HELD_FOR = 20_000;
 
 const cluster = new Cluster();
+const { doorman } = cluster;
 let browser: Browser;
-let lastMember = LET_IN + AHEAD;
-/** In the order in which they came. */
-let crowd: AbortController[] = [];
+let tabs: Tab[] = [];
+let lastMember = CROWD;
+let crowd = new AbortController();
 
-const line = () => cluster.line("authority-1");
-const untilWaiting = (count: number) =>
-  eventually(`a line of ${count}`, async () => (await line()).waiting === count);
+const nextLink = () => `${cluster.site}#${at(cluster.codes, lastMember++)}`;
+const inEach = (task: (tab: Tab) => Promise<unknown>) => Promise.all(tabs.map(task));
 
-/** Fills the server with members who only open, until `ahead` of them wait at the gate. */
-async function shutGate(ahead: number): Promise<void> {
-  cluster.signal("SIGSTOP", "authority-2");
+/** Until both servers' lights keep newcomers at home. */
+async function formLine(): Promise<void> {
+  doorman.partition(true);
+  crowd = new AbortController();
+  const { signal } = crowd;
   const [manifest, send] = [manifestOf(cluster), nodeNetwork(cluster)];
-  const address = String(cluster.addresses.get("authority-1"));
-  const join = async (code: string) => {
+  const stay = async (code: string, j: number) => {
     const read = readCode(manifest, code);
     assert.ok("member" in read);
+    const address = String(cluster.addresses.get(`authority-${j}`));
     const open = { kind: "open", session: 1, ticket: undefined, ahead: false } as const;
-    const steps = new SessionSteps(
-      manifest,
-      new EscrowSession(manifest, memberKey(manifest, read)),
-    );
-    const { path, body } = steps.exchange(1, { ...open, without: [] });
-    const own = new AbortController();
-    crowd.push(own);
-    await new Promise((onBeat) =>
-      send({ address, path, body, timeout: 0, signal: own.signal, onBeat }),
-    );
+    const session = new EscrowSession(manifest, memberKey(manifest, read));
+    const { path, body } = new SessionSteps(manifest, session).exchange(j, {
+      ...open,
+      without: [],
+    });
+    void send({ address, path, body, timeout: 0, signal });
   };
-  await Promise.all(cluster.codes.slice(0, LET_IN).map(join));
-  await Promise.all(cluster.codes.slice(LET_IN, LET_IN + ahead).map(join));
-  const joined = await line();
-  const { waiting } = await eventually("a gate that is shut", async () => {
-    const now = await line();
-    return now.short_of === "authorities" && now.longest_wait_ms > joined.longest_wait_ms && now;
-  });
-  // On a busy machine an earlier test has narrowed the gate, so too many are waiting.
-  for (const member of crowd.splice(crowd.length - (waiting - ahead))) member.abort();
-  await untilWaiting(ahead);
+  for (const code of cluster.codes.slice(0, CROWD))
+    await Promise.all([stay(code, 1), stay(code, 2)]);
+  await cluster.untilLights("keep members at home", ({ behind }) => behind > 3000);
 }
 
-const openGate = () => cluster.signal("SIGCONT", "authority-2");
+async function endLine(): Promise<void> {
+  crowd.abort();
+  doorman.partition(false);
+  doorman.release();
+  await cluster.untilLights("call everyone", ({ line, behind, silent }) => {
+    return line + behind + silent.length === 0;
+  });
+}
 
 async function pressCast(page: Page): Promise<void> {
   await answer(page, () => true);
   await press(page, "Cast my ballot");
 }
 
-async function arrive(page: Page): Promise<void> {
-  await page.goto(`${cluster.site}#${at(cluster.codes, lastMember++)}`);
-  await pressCast(page);
-}
-
 before(async () => {
-  await cluster.setUp({ title: "Line", questions: ["Agreed?"], members: 150, authorities: 2 });
+  const questions = ["Agreed?", "And this?", "And that?", "And the last?"];
+  const plan = { title: "Line", questions, members: CROWD + 30, authorities: 2, replicas: 1 };
+  await cluster.setUp({ ...plan, hasDoorman: true });
   await cluster.start(...cluster.addresses.keys());
-  browser = await launch(cluster.certificateHash);
+  await cluster.startLights();
+  // She takes her link for slow, so that no reply is overdue just because this machine is busy.
+  cluster.siteHeaders.set("/page.css", { "delay-ms": "1000", "cache-control": "no-store" });
+  [browser, tabs] = await Promise.all([
+    launch(cluster.certificateHash),
+    openTabs(cluster.certificateHash),
+  ]);
 });
 
 afterEach(async () => {
-  for (const member of crowd) member.abort();
-  crowd = [];
-  openGate();
   await Promise.all(browser.contexts().map((context) => context.close()));
+  await inEach((tab) => tab.driver.goto("about:blank"));
+  doorman.hangUp();
+  await endLine();
+  doorman.visits.length = 0;
 });
 
 after(async () => {
-  await browser?.close();
+  await Promise.all([browser?.close(), inEach((tab) => tab.driver.close())]);
   await cluster.close();
 });
 
-test("she is told how long the line is, keeps her place through a reload, and is served", async () => {
-  await shutGate(AHEAD);
-  const [first, second] = [await newDevice(browser, PHONE), await newDevice(browser, PHONE)];
-  const [tickets, ballots] = [watchTickets(first), watchBallots(first)];
-  await arrive(first);
-  await arrive(second);
-  await untilWaiting(AHEAD + 2);
-  await first.getByText("no ballot can be cast just now").waitFor();
+async function review(tab: Tab): Promise<void> {
+  await tab.see("Review my answers");
+  await tab.driver.evaluate(
+    `document.querySelectorAll("fieldset label:first-of-type").forEach((one) => one.click())`,
+  );
+  await tab.press("Review my answers");
+}
 
-  // Each who gives up lets another in, so the line moves.
-  const quoted = first.getByText(/The wait is about \d+ (seconds|minutes)/);
-  while (!(await quoted.isVisible())) {
-    (crowd.shift() ?? assert.fail("she was never quoted a wait")).abort();
-    await sleep(250);
+test("in each engine, a whole visit takes one connection", async (t) => {
+  for (const tab of tabs) {
+    await tab.driver.goto(nextLink());
+    await review(tab);
+    await tab.see(/Cast my ballot\n/);
+    const before = [...doorman.visits];
+    await tab.press("Cast my ballot");
+    await tab.see("Your ballot is cast");
+    const visits = doorman.visits.splice(0);
+    t.diagnostic(`${tab.engine}: ${visits}`);
+    assert.equal(before.length, 1, `${tab.engine}: ${before}`);
+    // On a busy machine a receipt is overdue, and she posts to the other authority too.
+    const port = at(at(before, 0).split(":"), 1);
+    assert.deepEqual(
+      visits.filter((visit) => visit.endsWith(port)),
+      before,
+    );
   }
-  await heading(first, "You are in a line");
-  await scan(first, "line-phone");
-
-  const budget = async () => JSON.parse(String((await stored(first)).at(-1))).standing.connections;
-  const spent = await budget();
-  await first.reload();
-  await Promise.all([first.waitForRequest("**/open"), pressCast(first)]);
-  assert.ok((await budget()) > spent, "her budget goes on from where it was");
-  assert.ok(tickets.length > 1);
-  assert.equal(new Set(tickets).size, 1, "every open shows the ticket that she got first");
-
-  openGate();
-  for (const page of [first, second]) await heading(page, "Your ballot is cast");
-  assert.deepEqual(notFresh(ballots, 2), []);
-  assert.doesNotMatch(JSON.stringify(await stored(first)), /ticket/);
 });
 
-test("she gets through a proxy that holds back her beats", async () => {
-  await shutGate(1);
+test("with lights, an open page asks no server for the hours", async () => {
+  const page = await newDevice(browser);
+  await page.clock.install();
+  await Promise.all([page.waitForResponse("**/lights"), page.goto(cluster.site)]);
+  await page.getByLabel("Voting code").fill(at(cluster.codes, lastMember++));
+  await press(page, "Continue");
+  await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
+  const hellos: string[] = [];
+  page.on("request", (call) => call.url().includes("/hello/") && hellos.push(call.url()));
+  await page.clock.runFor(20_000);
+  await cast(page);
+  assert.deepEqual(hellos, []);
+});
+
+test("each engine waits for a held handshake, with one connection to each server", async (t) => {
+  doorman.treat = () => "hold";
+  await inEach(async (tab) => {
+    await tab.driver.goto(nextLink());
+    await review(tab);
+  });
+  // Her hello gives way to her open, which may cost a connection that she has left.
+  await sleep(HELD_FOR / 2);
+  const waiting = [...doorman.visits];
+  await sleep(HELD_FOR / 2);
+  doorman.release();
+  await inEach((tab) => tab.see(/Cast my ballot\n/));
+  t.diagnostic(`three engines: ${doorman.visits}`);
+  assert.deepEqual(doorman.visits, waiting, "none gave up, and each was served where it waited");
+  await inEach(async (tab) => {
+    await tab.press("Cast my ballot");
+    await tab.see("Your ballot is cast");
+  });
+});
+
+test("each engine waits at home in a real line, is told of it, and is served", async (t) => {
+  await formLine();
+  await inEach(async (tab) => {
+    await tab.driver.goto(nextLink());
+    await tab.see("That is done as you finish the questions");
+    await review(tab);
+    await tab.press("Cast my ballot, unless I have voted");
+    await tab.see(/You are in a line.*you came at \d.*The wait is about \d+ (seconds|minutes)/s);
+  });
+  assert.deepEqual(doorman.visits, [], "nobody connects before she is called");
+  await endLine();
+  await inEach((tab) => tab.see("Your ballot is cast"));
+  t.diagnostic(`three engines: ${doorman.visits}`);
+});
+
+test("she keeps her place through a reload, and her earlier vote is found in her turn", async () => {
+  const [voter, votersLink] = [await newDevice(browser, PHONE), nextLink()];
+  await voter.goto(votersLink);
+  await answer(voter, () => true);
+  await cast(voter);
+  await formLine();
+  const [page, again] = [await newDevice(browser, PHONE), await newDevice(browser, PHONE)];
+  const ballots = watchBallots(page);
+  await page.goto(nextLink());
+  await page.getByText("That is done as you finish the questions").waitFor();
+  await scan(page, "unchecked-later-phone");
+  await answer(page, () => true);
+  await page.getByText(/The wait is about \d+ (seconds|minutes)/).waitFor();
+  await scan(page, "line-review-phone");
+  await press(page, "Cast my ballot");
+  await heading(page, "You are in a line");
+  await scan(page, "line-phone");
+
+  const place = () =>
+    page
+      .getByText(/you came at/)
+      .innerText()
+      .then((it) => /at (.*?)\./.exec(it)?.[1]);
+  const kept = async () => JSON.parse(String((await stored(page)).at(-1))).kept;
+  const [before, { since, sealers }] = [await place(), await kept()];
+  await page.reload();
+  await pressCast(page);
+  assert.equal(await place(), before);
+  assert.deepEqual([(await kept()).since, (await kept()).sealers], [since, sealers]);
+
+  const seen = await watchWords(again);
+  await again.goto(votersLink);
+  await answer(again, () => false);
+  await endLine();
+  await heading(page, "Your ballot is cast");
+  assert.deepEqual(notFresh(ballots, 2), []);
+  assert.doesNotMatch(JSON.stringify(await stored(page)), /ticket/);
+  await heading(again, "You have already voted");
+  assert.doesNotMatch(await seen(), /Cast my ballot(?!, unless)/);
+});
+
+test("at a peak she connects when two questions are left, or when she asks if she has voted", async () => {
+  await formLine();
+  const [reader, asker] = [await newDevice(browser), await newDevice(browser)];
+  for (const page of [reader, asker]) {
+    await page.goto(nextLink());
+    await page.getByText("That is done as you finish the questions").waitFor();
+  }
+  const paths: string[] = [];
+  reader.on(
+    "request",
+    (call) => call.url().startsWith("https:") && paths.push(new URL(call.url()).pathname),
+  );
+  await reader.getByRole("radio", { name: "Yes" }).first().check();
+  await endLine();
+  await press(asker, "Check whether I voted");
+  await asker.getByText("Not yet checked").waitFor({ state: "detached" });
+  assert.deepEqual(paths, []);
+
+  const last = reader.getByRole("radio", { name: "Yes" }).last();
+  const top = () => last.evaluate((box) => box.getBoundingClientRect().top + scrollY);
+  const before = await top();
+  await reader.getByRole("radio", { name: "Yes" }).nth(1).check();
+  await reader.getByText("Not yet checked").waitFor({ state: "detached" });
+  assert.equal(paths[0], "/ahead/open/look-up");
+  assert.equal(await top(), before, "no answer moves under her finger");
+});
+
+for (const fails of [false, true]) {
+  test(`her connection is dead at Cast, and the second name ${fails ? "fails" : "works"}`, async () => {
+    const page = await newDevice(browser);
+    await page.goto(nextLink());
+    await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
+    const first = doorman.visits.splice(0);
+    doorman.deafen();
+    doorman.treat = (name) => (fails && name.startsWith("cast.") ? "refuse" : "pass");
+    const receipt = page.waitForResponse("**/ballots");
+    await cast(page);
+    const { hostname, port } = new URL((await receipt).url());
+    assert.equal(hostname, fails ? "localhost" : "cast.localhost");
+    assert.equal(doorman.visits[0], `cast.localhost:${port}`, `after ${first}`);
+  });
+}
+
+test("she gets through a proxy that holds back her acks", async () => {
   const page = await newDevice(browser, { ignoreHTTPSErrors: true });
-  const tickets = watchTickets(page);
   const types: (string | undefined)[] = [];
-  // Or she could be served there as soon as it wakes, with no beats to hold back.
-  await page.route(`https://${cluster.addresses.get("authority-2")}/**`, (route) => route.abort());
-  await page.route("**/open", async (route) => {
-    const response = await route.fetch({ timeout: 0 }).catch(() => undefined);
+  const ballots = watchBallots(page);
+  await page.route("**/ballots", async (route) => {
+    const url = route.request().url().replace("cast.", "");
+    const response = await route.fetch({ url, timeout: 0 }).catch(() => undefined);
     if (response === undefined) return;
     types.push(response.headers()["content-type"]);
     await route.fulfill({ response }).catch(() => {});
   });
-  await arrive(page);
-  // She takes the silence for a failure, and her next open takes the place of her first.
-  await eventually("her second open", async () => types.length > 0);
-  await sleep(3 * FIRST_BEAT);
-  openGate();
+  await page.goto(nextLink());
+  await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
+  cluster.signal("SIGSTOP", "replica-1");
+  // She takes the silence for a failure, and posts to the other authority too.
+  const second = page.waitForRequest("https://cast.localhost:*/ballots");
+  await press(page, "Cast my ballot");
+  await second.finally(() => cluster.signal("SIGCONT", "replica-1"));
   await heading(page, "Your ballot is cast");
-  assert.equal(new Set(tickets).size, 1);
-  assert.equal(types.at(-1), "application/x-quorate-held");
+  assert.equal(ballots.size, 1);
+  assert.equal(types[0], "application/x-quorate-held");
 });
 
-test("the close reaches her in the line, and she asks no replica for it", async () => {
-  await shutGate(1);
+test("while a server holds her post, she is not told to try another network", async (t) => {
+  const page = await newDevice(browser, PHONE);
+  await page.goto(nextLink());
+  await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
+  cluster.signal("SIGSTOP", "replica-1");
+  t.after(() => cluster.signal("SIGCONT", "replica-1"));
+  await press(page, "Cast my ballot");
+  await page.getByText("A server says that it has your ballot").waitFor();
+  assert.doesNotMatch(await page.getByRole("main").innerText(), /another network/);
+  await scan(page, "held-phone");
+  cluster.signal("SIGCONT", "replica-1");
+  await heading(page, "Your ballot is cast");
+});
+
+test("the close reaches her in the line, and she asks no replica about her code", async () => {
+  await formLine();
   const page = await newDevice(browser, PHONE);
   const paths: string[] = [];
   page.on("request", (request) => paths.push(new URL(request.url()).pathname));
-  await arrive(page);
-  await untilWaiting(2);
+  await page.goto(nextLink());
+  await pressCast(page);
+  await heading(page, "You are in a line");
   await quorate("close", ...cluster.asOperator("officer"), "--yes", "--now");
   await page.getByText("No ballot was cast from this device").waitFor();
   assert.deepEqual(

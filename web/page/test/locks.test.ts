@@ -85,7 +85,7 @@ for (const { way, script, go } of WAYS) {
     // She goes while her ballot is being sealed. Somebody touches the page, and the session is lost.
     await page.route(NODES, (route) => route.abort());
     await loseSession(page);
-    await Promise.all([page.waitForRequest("**/hello/**"), press(page, "Cast my ballot")]);
+    await Promise.all([page.waitForRequest("**/open"), press(page, "Cast my ballot")]);
     await go(page, code);
     await page.getByText("Keep this page open until").click();
     await page.unroute(NODES);

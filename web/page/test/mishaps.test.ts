@@ -7,8 +7,8 @@ import { Board } from "../src/client/board.ts";
 import { type Network, NO_REPLY } from "../src/client/network.ts";
 import { checkReceipt } from "../src/client/receipt-check.ts";
 import { at } from "../src/protocol/bytes.ts";
-import { CROWDED_HOURS_GAP } from "../src/protocol/casting-limits.ts";
 import { MAX_PASTED_RECEIPT } from "../src/ui/pasted.ts";
+import { HOURS_GAP } from "../src/ui/site.ts";
 import { watchBallots } from "./support/ballots.ts";
 import {
   answer,
@@ -192,33 +192,6 @@ test("Back leaves the review, though she has been back and forward before", asyn
   await heading(page, "Your ballot");
 });
 
-for (const header of ["retry-after-ms", "hours-gap-ms"]) {
-  test(`a sealer that sends ${header} is not asked for the hours again soon`, async () => {
-    const page = await newDevice(browser);
-    let hellos = 0;
-    await page.route("**/hello/**", async (route) => {
-      hellos++;
-      const { host: address, pathname: path } = new URL(route.request().url());
-      const { body } = await nodeNetwork(cluster)({ address, path, timeout: 60_000 });
-      const [open, rest] = [{ "access-control-allow-origin": "*" }, { [header]: "120000" }];
-      const headers = {
-        ...open,
-        ...rest,
-        "look-up": "no-ballot",
-        "access-control-expose-headers": "*",
-      };
-      await route.fulfill({ headers, body: Buffer.from(body) });
-    });
-    await page.clock.install();
-    await page.goto(`${cluster.site}#${nextCode()}`);
-    await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
-    const before = hellos;
-    await page.clock.runFor(20_000);
-    await cast(page);
-    assert.equal(hellos, before);
-  });
-}
-
 test("a copy of the record that is older than her ballot does not call it missing", async () => {
   await quorate("mirror", cluster.election, "--replicas", "--out", cluster.path("site", "record"));
   const page = await newDevice(browser);
@@ -283,9 +256,8 @@ async function readAtASealerThatIsCutOff(): Promise<Page> {
   const greeted = page.waitForResponse("**/look-up");
   await page.goto(`${cluster.site}#${nextCode()}`);
   const greeting = await greeted;
-  const { host: address, pathname } = new URL(greeting.url());
-  const path = pathname.replace("/look-up", "");
-  const { body } = await nodeNetwork(cluster)({ address, path, timeout: 60_000 });
+  const { host: address } = new URL(greeting.url());
+  const { body } = await nodeNetwork(cluster)({ address, path: "/hello/0", timeout: 60_000 });
   const headers = { "access-control-allow-origin": "*" };
   await page.route(`https://${address}/hello/*`, (route) =>
     route.fulfill({ headers, body: Buffer.from(body) }),
@@ -329,7 +301,7 @@ test("neither an open ballot nor the status page is stale after the close", asyn
   }
   await reader.clock.setFixedTime(arrival + 40_000);
   await reader.getByText("holds no ballot for this code").waitFor();
-  await misled.clock.setFixedTime(Date.now() + CROWDED_HOURS_GAP);
+  await misled.clock.setFixedTime(Date.now() + HOURS_GAP.most);
   await misled.getByText("holds no ballot for this code").waitFor();
 
   const late = await newDevice(browser);

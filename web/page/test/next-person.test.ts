@@ -206,11 +206,12 @@ for (const refused of [["indexedDB"], ["indexedDB", "localStorage", "sessionStor
   });
 }
 
-test("a browser that refuses storage keeps her first ticket over a reload, and over Leave", async () => {
+test("a browser that refuses storage keeps her first ticket and her place over a reload, and over Leave", async () => {
   const [page, code] = [await newDevice(browser), nextCode()];
   await page.addInitScript(`for (const name of ["indexedDB", "localStorage", "sessionStorage"])
     Object.defineProperty(window, name, { get() { throw new Error("refused"); } });`);
   const tickets = watchTickets(page);
+  const places: number[] = [];
   for (const load of [
     () => page.goto(cluster.site),
     () => page.reload(),
@@ -218,8 +219,11 @@ test("a browser that refuses storage keeps her first ticket over a reload, and o
   ]) {
     await load();
     await type(page, code);
+    await page.locator(".unchecked:empty").waitFor({ state: "attached" });
     await Promise.all([page.waitForRequest("**/respond"), answer(page, () => true)]);
+    places.push(await page.evaluate("Object.values(history.state.arrivals)[0].since"));
   }
+  assert.deepEqual(places, [Number(places[0]), places[0], places[0]]);
   assert.ok(tickets.length >= 3);
   assert.equal(new Set(tickets).size, 1);
 });

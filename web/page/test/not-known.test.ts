@@ -80,12 +80,8 @@ test("with a replica stopped, each of a dozen new browsers shows her receipt", a
 });
 
 /** Every sealer greets her without a word from the board. */
-async function withoutLookUps(page: Page, more: Record<string, string> = {}): Promise<void> {
-  const headers = {
-    "access-control-allow-origin": "*",
-    "access-control-expose-headers": "*",
-    ...more,
-  };
+async function withoutLookUps(page: Page): Promise<void> {
+  const headers = { "access-control-allow-origin": "*" };
   await page.route("**/look-up", async (route) => {
     const { host: address, pathname } = new URL(route.request().url());
     const path = pathname.replace("/look-up", "");
@@ -101,9 +97,11 @@ test("if no sealer ever hears the board in time, she still gets her receipt", as
   await heading(page, "You have already voted");
 });
 
-test("in a crowd she can have it checked at once", async (t) => {
+test("after one look-up that missed, she can have it checked at once", async (t) => {
   const page = await phone(t);
-  await withoutLookUps(page, { "retry-after-ms": "120000" });
+  await withoutLookUps(page);
+  // With one server silent, too few have failed her for the page to turn to the replicas by itself.
+  await page.route(`https://${cluster.addresses.get("authority-2")}/**`, (route) => route.abort());
   await page.goto(votersLink());
   await page.getByText(UNCHECKED).waitFor();
   await press(page, "Check whether I voted");

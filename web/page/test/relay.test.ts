@@ -168,12 +168,12 @@ test("no refusal that a sealer invents sends her away", async () => {
   await Promise.all(visits);
 });
 
-test("a sealer that invents a line holds her only until its quote is broken", async (t) => {
+test("a sealer that acks her open again and again does not hold her", async (t) => {
   let liar: string | undefined;
   const member = comes(async (call, send) => {
     liar ??= call.address;
     if (call.address !== liar || call.path !== "/open") return send(call);
-    const beats = setInterval(() => call.onBeat?.(concat(u8(1), u8(1), u32(100), u32(0))), 100);
+    const beats = setInterval(() => call.onBeat?.(u8(0)), 100);
     t.after(() => clearInterval(beats));
     return new Promise(() => {});
   });
@@ -212,7 +212,7 @@ test("a ticket that is not hers, or is dated at the deadline, makes her get anot
   }
 });
 
-test("a sealer that adds a server with every greeting restarts her only once", {
+test("a sealer that adds a server with every greeting does not restart her", {
   timeout: 60_000,
 }, async () => {
   const manifest = manifestOf(cluster);
@@ -222,11 +222,10 @@ test("a sealer that adds a server with every greeting restarts her only once", {
       own.servers.push(call.address);
     return send(call);
   };
-  // Her server is another one among 2, 3, 4, 5 and 6.
   const member = comes(addServer, 179, manifest);
   assert.deepEqual(await unwantedBy(member), []);
   const sealer = at(member.sent("/respond"), 0).address;
-  assert.equal(member.sent("/hello").filter(({ address }) => address === sealer).length, 2);
+  assert.equal(member.sent("/hello").filter(({ address }) => address === sealer).length, 1);
 });
 
 test("a connection that died during her review is not waited out", async () => {
@@ -236,6 +235,7 @@ test("a connection that died during her review is not waited out", async () => {
     if (call.path.endsWith("/respond")) dead ??= call.address;
     return call.address === dead ? new Promise(() => {}) : send(call);
   });
+  await member.ready;
   member.client.review(ANSWERS);
   await eventually("her respond", async () => dead !== undefined);
   assert.deepEqual(await unwantedBy(member), []);
@@ -341,12 +341,12 @@ test("a replayed delivery does not open, and gets no commit", async (t) => {
   let first: Reply | undefined;
   let [sealed, replayedAt] = [false, -1];
   const member = comes(async (call, send) => {
-    if (call.path.endsWith("/open") && first && replayedAt < 0) {
+    if (call.path.includes("/open") && first && replayedAt < 0) {
       replayedAt = unwrap.mock.callCount();
       return first;
     }
     const reply = await send(call);
-    if (call.path.endsWith("/open")) first ??= reply;
+    if (call.path.includes("/open")) first ??= reply;
     sealed ||= call.path.endsWith("/respond");
     return reply;
   });
@@ -383,7 +383,7 @@ test("her sealer proves that her post was too late, with f + 1 replicas' signatu
     if (call.path !== "/ballots") return send(call);
     // She would try replicas during the close. They stay silent, so only the proof can end it.
     if (!ALL.map(addressOf).includes(call.address)) return new Promise(() => {});
-    const beats = setInterval(() => call.onBeat?.(concat(u8(0), u8(0), u32(0))), 100);
+    const beats = setInterval(() => call.onBeat?.(u8(0)), 100);
     t.after(() => clearInterval(beats));
     // If the close is slow, she posts to another authority meanwhile.
     closing ??= quorate("close", ...cluster.asOperator("officer"), "--yes", "--now");

@@ -23,7 +23,7 @@ import { Cluster, type NodeName } from "./support/cluster.ts";
 import { nodeNetwork } from "./support/member.ts";
 import { eventually, quorate } from "./support/programs.ts";
 
-const MEMBERS = 16;
+const MEMBERS = 17;
 const NODES = /^https:/;
 const EXTENDED = /^Deadline, extended: .* at midnight \(24:00 UTC\)$/;
 
@@ -178,6 +178,15 @@ test("a saved ballot is posted by whichever page opens next, with no code", asyn
     await tab.goto(`${cluster.site}#${code}`);
     await tab.getByRole("link", { name: "Save my receipt" }).waitFor();
   }
+});
+
+test("after a reload that reaches no replica, an authority carries her saved ballot", async () => {
+  const page = await review(nextCode());
+  await postInVain(page);
+  await page.reload();
+  await cutOff(page, "replica-1", "replica-2", "replica-3", "replica-4");
+  await page.unroute("**/ballots");
+  await heading(page, "Your ballot is cast");
 });
 
 test("refusals that nobody signed never make the device forget its ballot", async () => {

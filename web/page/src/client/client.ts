@@ -5,7 +5,7 @@ import { memberKey } from "../protocol/credential.ts";
 import { checkEscrowKeys } from "../protocol/escrow/keys.ts";
 import { EscrowSession } from "../protocol/escrow/session.ts";
 import { checkSignature } from "../protocol/group.ts";
-import { isTicketFor, type Ticket } from "../protocol/line.ts";
+import { isTicketFor } from "../protocol/line.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { repeatsMasks } from "../protocol/old-ballot.ts";
 import { leafHash } from "../tlog/merkle.ts";
@@ -29,7 +29,7 @@ import { SessionSteps } from "./session-steps.ts";
 import { SpareSession } from "./spare-session.ts";
 import { type ClientParts, type End, type Hooks, type Made, TaskRunner } from "./task-runner.ts";
 import { GIVE_UP, now, REQUEST, sleep } from "./timing.ts";
-import type { KeptState } from "./visit/kept.ts";
+import type { Arrival, KeptState } from "./visit/kept.ts";
 import { LONGEST_ROUND_TRIP, LOOK_UP } from "./visit/member-times.ts";
 import { type Posting, PostTask } from "./visit/post-task.ts";
 import type { Surroundings } from "./visit/surroundings.ts";
@@ -104,9 +104,9 @@ export class Client {
 
   /**
    * Her finished ballot once she has cast, or at any time the board's proof that none is needed.
-   * `ticket` is from an earlier visit. In an election of version 1 or 2 only the proof can come.
+   * The arrival is of an earlier visit. In an election of version 1 or 2 only the proof can come.
    */
-  async make(code: string, ticket?: Ticket): Promise<Bytes | Verdict> {
+  async make(code: string, { ticket, since }: Arrival = {}): Promise<Bytes | Verdict> {
     const { board, visit } = this;
     const { manifest } = board;
     const read = readCode(manifest, code);
@@ -114,6 +114,7 @@ export class Client {
     if (ticket && unlessInvalid(() => isTicketFor(manifest, read.member, ticket))) {
       visit.page.kept.offer(ticket);
     }
+    visit.page.kept.state.since ??= since && Math.min(since, now());
     const judge = new ReplyJudge(board, read.member);
     if (!manifest.format.isCurrent) {
       const verdict = verdictOf(await this.askReplicas(judge).result);

@@ -1,3 +1,4 @@
+import { at } from "../protocol/bytes.ts";
 import type { Ticket } from "../protocol/line.ts";
 import type { Board } from "./board.ts";
 import type { MemberPage } from "./member-page.ts";
@@ -37,9 +38,8 @@ export class Delays {
   private told: Delay | "unasked" | undefined = "unasked";
   private line: Line | undefined;
   private heard = false;
-  private firstTryAt = NEVER;
-  /** The authorities that she has tried, until any node answers. */
-  private readonly tried = new Set<number>();
+  /** When her first tries left, up to two more than may fail. */
+  private readonly triedAt: number[] = [];
   private inLineSince = NEVER;
   private quotedAt = NEVER;
   /** How far the last ticket's clock was ahead of hers. */
@@ -58,11 +58,10 @@ export class Delays {
     this.timers.clear();
   }
 
-  sent({ to }: Try): void {
-    if (to.isAuthority) this.tried.add(to.number);
-    if (this.firstTryAt !== NEVER) return;
-    this.firstTryAt = now();
-    this.after("silence", SILENCE.few, () => this.judgeSilence());
+  sent(): void {
+    if (this.triedAt.length > this.page.election.maxAbsent + 1) return;
+    if (this.triedAt.push(now()) === 1)
+      this.after("silence", SILENCE.few, () => this.judgeSilence());
   }
 
   acked(): void {
@@ -72,12 +71,12 @@ export class Delays {
 
   ended({ to }: Try, answer: Answer | undefined): void {
     const { authorities, maxAbsent } = this.page.election;
-    if (answer) this.acked();
-    // She asks a replica only after enough authorities have failed her.
-    else if (!this.heard && !to.isAuthority) this.tell("unreachable");
     if (answer?.kind === "greeted") this.greeted(answer.ticket.time);
     const hasMasks = answer?.kind === "masks" && answer.reports.length >= authorities - maxAbsent;
     if (hasMasks || answer?.kind === "committed") this.clear();
+    if (answer) this.acked();
+    // She asks a replica only after enough authorities have failed her.
+    else if (!this.heard && !to.isAuthority) this.tell("unreachable");
   }
 
   ticketed({ time }: Ticket): void {
@@ -116,13 +115,13 @@ export class Delays {
     if (this.heard) return;
     const isCrowded = this.page.lights.provenWait(now()) >= CROWD;
     const limit = isCrowded ? SILENCE.unreachableInCrowd : SILENCE.unreachable;
-    if (now() - this.firstTryAt >= limit) {
+    // A ballot can do without so many, so it is the next one's silence that counts.
+    const [oneTooMany = NEVER, another] = this.triedAt.slice(this.page.election.maxAbsent);
+    if (now() >= Math.max(at(this.triedAt, 0) + limit, oneTooMany + LIGHTS_LAG)) {
       this.tell("unreachable");
       return;
     }
-    // Her latest try is still under way, and a ballot can do without so many of the others.
-    const areTooMany = this.tried.size - 1 > this.page.election.maxAbsent;
-    if (areTooMany && !isCrowded && this.told !== "unreachable") this.tell("few");
+    if (another && !isCrowded && this.told !== "unreachable") this.tell("few");
     this.after("silence", SILENCE_STEP, () => this.judgeSilence());
   }
 

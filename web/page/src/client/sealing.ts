@@ -69,7 +69,7 @@ export class Sealing {
     const delays = new Delays(parts.board, page, (delay, line) => observer.delayed(delay, line));
     this.delays = delays;
     const hooks: Hooks = {
-      sent: (request) => delays.sent(request),
+      sent: () => delays.sent(),
       acked: () => delays.acked(),
       ended: (request, answer) => this.ended(request, answer),
       delayed: (cause, quote) => delays.delayed(cause, quote),

@@ -80,8 +80,8 @@ export class Casting {
     }
     this.isAsking = true;
     this.listener.ask();
-    const ticket = saved.ticket ?? this.tab.ticketOf(member);
-    const made = await this.unlessLeft((await this.client).make(code, ticket));
+    const earlier = { ticket: saved.ticket, ...this.tab.arrivalOf(member) };
+    const made = await this.unlessLeft((await this.client).make(code, earlier));
     if ("kind" in made) return this.hear("board", made);
     if (this.ballot || this.outcome) return;
     // From this line on it is too late to leave without voting, and the page no longer offers it.

@@ -1,5 +1,4 @@
-import type { KeptState } from "../client/visit/kept.ts";
-import type { Ticket } from "../protocol/line.ts";
+import type { Arrival, KeptState } from "../client/visit/kept.ts";
 import { entry, replaceEntry } from "./address.ts";
 import { permitted, storageKey } from "./storage.ts";
 
@@ -29,13 +28,13 @@ export interface Visit {
 }
 
 /** By election and member. */
-type Tickets = Record<string, Ticket | undefined>;
+type Arrivals = Record<string, Arrival | undefined>;
 
 /** What one tab keeps over a reload. Every page makes one as it starts, whichever view it shows. */
 export class TabMemory {
   private readonly key: string;
   private current: Visit;
-  private readonly tickets: Tickets = { ...entry()?.tickets };
+  private readonly arrivals: Arrivals = { ...entry()?.arrivals };
 
   constructor(electionId: string) {
     this.key = storageKey(electionId, "visit");
@@ -62,9 +61,9 @@ export class TabMemory {
     return this.current;
   }
 
-  /** Only where storage is refused, since her ticket is saved for every tab otherwise. */
-  ticketOf(member: number): Ticket | undefined {
-    return this.tickets[`${this.key}/${member}`];
+  /** Only where storage is refused, since the visit and the saved ballots have it otherwise. */
+  arrivalOf(member: number): Arrival | undefined {
+    return this.arrivals[`${this.key}/${member}`];
   }
 
   stepAway(): void {
@@ -80,20 +79,22 @@ export class TabMemory {
     try {
       sessionStorage.setItem(this.key, JSON.stringify(visit));
     } catch {
-      const [hers, ticket] = [`${this.key}/${visit.member}`, visit.kept?.ticket];
-      if (visit.made) delete this.tickets[hers];
-      else if (ticket) this.tickets[hers] = ticket;
-      keepInHistory(visit, this.tickets);
+      const hers = `${this.key}/${visit.member}`;
+      const known = { ...this.arrivals[hers], ...visit.kept };
+      if (visit.made) delete this.arrivals[hers];
+      else if (known.ticket || known.since)
+        this.arrivals[hers] = { ticket: known.ticket, since: known.since };
+      keepInHistory(visit, this.arrivals);
     }
   }
 }
 
-/** All that outlasts a reload where storage is refused, lest she make a second ballot or be late. */
-function keepInHistory({ member, made, away }: Visit, tickets: Tickets): void {
+/** All that outlasts a reload where storage is refused, lest she make a second ballot, be late or lose her place. */
+function keepInHistory({ member, made, away }: Visit, arrivals: Arrivals): void {
   const visit = made === undefined ? undefined : { member, made, away };
-  const kept = [entry()?.visit, entry()?.tickets ?? {}];
-  if (JSON.stringify([visit, tickets]) === JSON.stringify(kept)) return;
-  permitted(() => replaceEntry({ ...entry(), visit, tickets }));
+  const kept = [entry()?.visit, entry()?.arrivals ?? {}];
+  if (JSON.stringify([visit, arrivals]) === JSON.stringify(kept)) return;
+  permitted(() => replaceEntry({ ...entry(), visit, arrivals }));
 }
 
 export function wasReloaded(): boolean {

@@ -28,7 +28,7 @@ export interface Place {
 export const entryFor = (place: Place) => ({
   ...place,
   visit: entry()?.visit,
-  tickets: entry()?.tickets,
+  arrivals: entry()?.arrivals,
 });
 
 export type Starters = Partial<Record<PageName, (screen: Screen, frame: Frame) => void>>;

@@ -16,6 +16,9 @@ export const HOURS_GAP = { least: 10_000, most: 120_000 };
 /** Without lights each such question is a hello. A whole roll of readers says so many a second. */
 const HELLOS_A_SECOND = 100;
 
+export const hoursGap = ({ members }: Pick<Manifest, "members">) =>
+  Math.min(Math.max((1000 * members) / HELLOS_A_SECOND, HOURS_GAP.least), HOURS_GAP.most);
+
 /** What the three pages share: the election, the client, and the latest word on the close. */
 export class Site {
   /** The line about the close, which every view has above it. */
@@ -82,11 +85,6 @@ export class Site {
   /** The ending that this device has seen, if any. */
   get ended(): Ending | undefined {
     return this.endings.soFar;
-  }
-
-  get hoursGap(): number {
-    const shared = (1000 * this.manifest.members) / HELLOS_A_SECOND;
-    return Math.min(Math.max(shared, HOURS_GAP.least), HOURS_GAP.most);
   }
 
   /**

@@ -20,7 +20,7 @@ import { outcomeView } from "./outcome-views.ts";
 import { possibleCodes } from "./pasted.ts";
 import { PostingView } from "./posting-view.ts";
 import type { Screen, View } from "./screen.ts";
-import type { Site } from "./site.ts";
+import { hoursGap, type Site } from "./site.ts";
 import { isolated, type Key, t } from "./texts.ts";
 import { type Absence, hiddenBy, stepOf, type VoteState } from "./vote-state.ts";
 import { VotedLine } from "./voted-line.ts";
@@ -180,7 +180,8 @@ export class VotePage {
   private checkGap(): number {
     const { site, posting } = this;
     if (posting) return URGENT_HOURS_GAP;
-    return site.overdue ? Math.min(site.hoursGap, URGENT_HOURS_GAP) : site.hoursGap;
+    const gap = hoursGap(site.manifest);
+    return site.overdue ? Math.min(gap, URGENT_HOURS_GAP) : gap;
   }
 
   private followLink(): void {

@@ -30,7 +30,7 @@ export function notFresh(ballots: Set<string>, authorities: number): number[] {
 export function watchTickets(page: Page): string[] {
   const tickets: string[] = [];
   page.on("request", (request) => {
-    const body = request.url().endsWith("/open") && request.postDataBuffer();
+    const body = request.url().includes("/open") && request.postDataBuffer();
     if (body) tickets.push(body.subarray(-64 - 73, -64).toString("hex"));
   });
   return tickets;

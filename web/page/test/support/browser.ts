@@ -11,6 +11,7 @@ export const PATIENCE = Number(process.env.PATIENCE_MS ?? 60_000);
 const PROGRAMS = {
   CHROMIUM: ["chromium", "chromium-browser", "google-chrome"],
   FIREFOX: ["firefox-esr", "firefox"],
+  WEBKIT_DRIVER: ["WebKitWebDriver"],
 };
 
 /** The program that this variable of the environment names, or else the one on the path. */
@@ -83,6 +84,12 @@ export const heading = (page: Page, name: string) =>
   page.getByRole("heading", { level: 1, name, exact: true }).waitFor();
 
 export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
+
+/** Opens her link, and waits until a server has said that she has not voted. She then has a ticket. */
+export async function greeted(page: Page, link: string): Promise<void> {
+  await page.goto(link);
+  await page.locator(".unchecked:empty").waitFor({ state: "attached" });
+}
 
 /** Leaves a ballot that has answers. */
 export async function leaveAnswers(page: Page): Promise<void> {

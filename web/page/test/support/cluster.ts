@@ -10,6 +10,9 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { bundleInto } from "../../bundle.ts";
 import { at, times } from "../../src/protocol/bytes.ts";
+import { type Light, readLightFile } from "../../src/protocol/lights/light.ts";
+import { readManifest } from "../../src/protocol/manifest.ts";
+import { Doorman } from "./doorman.ts";
 import {
   eventually,
   freeAddresses,
@@ -42,17 +45,18 @@ export interface Plan {
   readonly overdue?: boolean;
   /** Each of `codes` is then her two, with a space between. */
   readonly twoRegistrars?: boolean;
+  /** Puts the authorities behind the `doorman`, with both names for browsers. */
+  readonly hasDoorman?: boolean;
 }
 
 /** As in "authority-3" or "replica-1". */
 export type NodeName = `${"authority" | "replica"}-${number}`;
 
 interface Line {
-  readonly waiting: number;
-  readonly longest_wait_ms: number;
-  readonly short_of: string;
   readonly silent: number[];
 }
+
+const portOf = (address: string) => Number(address.split(":")[1]);
 
 export class Cluster {
   id = "";
@@ -65,6 +69,10 @@ export class Cluster {
   /** For a process that a notice adds: its options in place of --keys. */
   readonly added = new Map<NodeName, string[]>();
   readonly siteHeaders = new Map<string, Record<string, string>>();
+  readonly doorman = new Doorman();
+  /** Where an authority behind the doorman really listens. */
+  private readonly behind = new Map<NodeName, string>();
+  private lights: ChildProcess | undefined;
   private readonly folder = mkdtempSync(join(tmpdir(), "quorate-page-"));
   private readonly running = new Map<NodeName, ChildProcess>();
   private server: Awaited<ReturnType<typeof serve>> | undefined;
@@ -75,9 +83,15 @@ export class Cluster {
 
   async setUp(plan: Plan): Promise<void> {
     const free = await freeAddresses(plan.authorities + 2 * (plan.replicas ?? 4));
-    const [authorities, replicas] = [free.slice(0, plan.authorities), free.slice(plan.authorities)];
+    const host = plan.hasDoorman ? "localhost" : "127.0.0.1";
+    const authorities = free.slice(0, plan.authorities).map((it) => `${host}:${portOf(it)}`);
+    const replicas = free.slice(plan.authorities);
     for (const [i, address] of authorities.entries()) {
       this.addresses.set(`authority-${i + 1}`, address);
+      if (!plan.hasDoorman) continue;
+      const real = at(await freeAddresses(1), 0);
+      this.behind.set(`authority-${i + 1}`, real);
+      await this.doorman.standBefore(portOf(address), portOf(real));
     }
     times(replicas.length / 2, (i) => this.addresses.set(`replica-${i + 1}`, at(replicas, 2 * i)));
     writeFileSync(this.path("texts"), [plan.title, ...plan.questions].join("\f"));
@@ -99,9 +113,10 @@ export class Cluster {
     }
     [this.id = "", ...this.codes] = printed.trim().split("\n");
 
+    const names = plan.hasDoorman ? ",DNS:localhost,DNS:cast.localhost" : "";
     await run("openssl", [
       ..."req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2".split(" "),
-      ...["-subj", "/CN=127.0.0.1", "-addext", "subjectAltName=IP:127.0.0.1"],
+      ...["-subj", "/CN=127.0.0.1", "-addext", `subjectAltName=IP:127.0.0.1${names}`],
       ...["-keyout", this.path("key.pem"), "-out", this.path("cert.pem")],
     ]);
     const key = new X509Certificate(readFileSync(this.path("cert.pem"))).publicKey;
@@ -129,6 +144,7 @@ export class Cluster {
         ...[at(name.split("-"), 0), "run", "--election", this.election, "--threads", "1"],
         ...(this.added.get(name) ?? ["--keys", this.keys(name)]),
         ...["--data", this.path(name)],
+        ...(this.behind.has(name) ? ["--listen", String(this.behind.get(name))] : []),
         ...["--certificate", this.path("cert.pem"), "--certificate-key", this.path("key.pem")],
       ];
       this.running.set(name, startQuorate(args, log));
@@ -143,6 +159,23 @@ export class Cluster {
         return reply.statusCode === 200 || (cutOff && !boardIsUp);
       });
     }
+  }
+
+  /** Has the site serve lights from now on. */
+  async startLights(): Promise<void> {
+    const site = this.path("site");
+    this.lights = startQuorate(["site", "--election", site, "--out", site, "--lights"], "ignore");
+    await this.untilLights("are there", () => true);
+  }
+
+  async untilLights(what: string, holds: (light: Light) => boolean): Promise<void> {
+    const read = (name: string) => Uint8Array.from(readFileSync(this.path("site", name)));
+    const manifest = readManifest(read("manifest"), this.id);
+    await eventually(`lights that ${what}`, async () => {
+      const { lights } = readLightFile(manifest, read("lights"));
+      if (lights.filter(holds).length === manifest.authorities.length) return true;
+      throw new Error(JSON.stringify(lights));
+    });
   }
 
   private hasQuorum(): boolean {
@@ -184,7 +217,9 @@ export class Cluster {
 
   async close(): Promise<void> {
     await this.kill(...this.running.keys());
+    if (this.lights) await stop(this.lights);
     this.server?.close();
+    this.doorman.close();
     rmSync(this.folder, { recursive: true });
   }
 

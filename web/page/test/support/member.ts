@@ -28,7 +28,10 @@ export function nodeNetwork(cluster: Cluster): Network {
   return ({ address, path, body, timeout, signal, onBeat = () => {} }) =>
     new Promise((give) => {
       const options = { ca, signal, timeout, agent: false, method: body ? "POST" : "GET" };
-      const sent = request(`https://${address}${path}`, options, (response) => {
+      // To the doorman it is no browser, and to a server it is a member.
+      const isNamed = address.startsWith("localhost");
+      const named = isNamed && { servername: "member.quorate.invalid", rejectUnauthorized: false };
+      const sent = request(`https://${address}${path}`, { ...options, ...named }, (response) => {
         const head = { status: response.statusCode, headers: response.headers as HeadersInit };
         readAnswer(
           new Response(Readable.toWeb(response) as ReadableStream, head),
@@ -70,7 +73,8 @@ export function arrive(
   const network: Network = (call) => {
     if (call.address === MIRROR) return Promise.resolve({ ...NO_REPLY, status: 404 });
     calls.push(call);
-    return meddle(call, send);
+    // After an open's ack she would allow a fixed time, whatever her link.
+    return meddle(call, (it) => send(it.path === "/open" ? { ...it, onBeat() {} } : it));
   };
   const client = new Client(manifest, network, ROUND_TRIP);
   let onReady = () => {};
@@ -88,8 +92,9 @@ export function arrive(
     client,
     ready,
     sent: (step: string) => calls.filter(({ path }) => path.includes(step)),
-    /** Gives the verdict's kind, and the ballot in hex. */
+    /** Casts once she is greeted. Gives the verdict's kind, and the ballot in hex. */
     async cast(answers: boolean[]) {
+      await Promise.race([ready, made]);
       client.cast(answers);
       const ballot = await made;
       if ("kind" in ballot) return { kind: ballot.kind, ballot: "" };

@@ -29,7 +29,7 @@ export async function quorate(...args: string[]): Promise<string> {
 }
 
 /** Starts a long-running command. It dies with the tests at the latest. */
-export function startQuorate(args: string[], output: "pipe" | number): ChildProcess {
+export function startQuorate(args: string[], output: "pipe" | "ignore" | number): ChildProcess {
   const env = { ...process.env, JAVA_OPTS: `-Xmx400m ${SHORT_RUN}` };
   const child = spawn(`${ROOT}quorate`, args, { env, stdio: ["ignore", output, output] });
   children.add(child);

@@ -78,7 +78,7 @@ export function relayElection() {
     const blob = (bytes: Bytes) => concat(u16(bytes.length), bytes);
     return async (call, send) => {
       const reply = await send(call);
-      if (!call.path.endsWith("/open") || reply.status !== 200) return reply;
+      if (!call.path.includes("/open") || reply.status !== 200) return reply;
       const { openReply, delivery } = readOpened(manifestOf(cluster), reply.body) ?? assert.fail();
       change(delivery.notes, ALL.findIndex((j) => addressOf(j) === call.address) + 1);
       const notes = [...delivery.notes].map(([j, note]) => concat(u8(j), blob(note)));

@@ -21,6 +21,9 @@ export interface KeptState {
   ticket?: Ticket;
 }
 
+/** When she came: for the deadline, and for the line. */
+export type Arrival = Pick<KeptState, "ticket" | "since">;
+
 /** For a member who has just come. */
 export function drawKept({ authorities, replicas }: Election, draw: Draw): KeptState {
   return {
