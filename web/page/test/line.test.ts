@@ -1,7 +1,7 @@
 // Members at the front door, with real lights. A line forms when the two authorities are cut off from
 // each other, since the opens that they have let in then keep their seats. The tests run in order.
 import assert from "node:assert/strict";
-import { after, afterEach, before, test } from "node:test";
+import { after, afterEach, before, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
 import { SessionSteps } from "../src/client/session-steps.ts";
@@ -94,12 +94,13 @@ before(async () => {
   ]);
 });
 
+beforeEach(() => void doorman.visits.splice(0));
+
 afterEach(async () => {
   await Promise.all(browser.contexts().map((context) => context.close()));
   await inEach((tab) => tab.driver.goto("about:blank"));
   doorman.hangUp();
   await endLine();
-  doorman.visits.length = 0;
 });
 
 after(async () => {
