@@ -1,5 +1,8 @@
 package org.quorate.authority.voters;
 
+import org.quorate.protocol.lights.LightFile;
+import org.quorate.protocol.lights.Light;
+import org.quorate.voter.casting.SiteLights;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.time.Duration;
@@ -18,18 +21,18 @@ import org.quorate.net.ForwardingNetwork;
 import org.quorate.net.Network;
 import org.quorate.net.Request;
 import org.quorate.net.Response;
-import org.quorate.protocol.line.CastingLimits;
 import org.quorate.protocol.masking.Delivery;
 import org.quorate.voter.casting.Prepared;
 import org.quorate.voter.casting.Visit;
 import org.quorate.voter.casting.VotingClient;
+import org.quorate.voter.visit.MemberTimes;
 import org.quorate.voter.visit.Observer;
 import org.quorate.voter.visit.Verdict;
 
 /** The real client in front of the cluster, whose time passes by itself. */
 abstract class ClientFixture extends ClusterFixture {
   /** A link so long that a busy test machine never makes her try a second node. */
-  static final Duration PATIENT = Duration.ofMillis(CastingLimits.LONGEST_ROUND_TRIP);
+  static final Duration PATIENT = Duration.ofMillis(MemberTimes.LONGEST_ROUND_TRIP);
 
   VotingClient client;
 
@@ -42,6 +45,32 @@ abstract class ClientFixture extends ClusterFixture {
   @AfterEach
   void stopClient() {
     client.close();
+  }
+
+  /** Busy servers with no line that find those silent. Their deadline is far off by any clock. */
+  SiteLights peak(List<Integer> silent) {
+    return new SiteLights() {
+      @Override
+      public CompletableFuture<Reading> read(String name) {
+        long now = System.currentTimeMillis();
+        List<Light> lights =
+            Parties.ALL.stream()
+                .filter(j -> !silent.contains(j))
+                .map(
+                    j ->
+                        new Light(j, 1, now, 0, 0, 0, silent, Light.LATEST, false, false)
+                            .signed(parties.manifest, parties.secrets(j)))
+                .toList();
+        byte[] file = LightFile.of(lights, "").encode(parties.manifest);
+        return CompletableFuture.completedFuture(
+            new Reading(LightFile.decode(parties.manifest, file), true));
+      }
+
+      @Override
+      public CompletableFuture<byte[]> notices() {
+        return SiteLights.NONE.notices();
+      }
+    };
   }
 
   /** A voter in a booth. */

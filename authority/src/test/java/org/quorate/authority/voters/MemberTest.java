@@ -13,12 +13,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quorate.authority.voters.Cluster.Call;
-import org.quorate.base.NewDoor;
 import org.quorate.net.Response;
 import org.quorate.protocol.lights.Light;
 import org.quorate.protocol.lights.LightFile;
@@ -33,28 +31,9 @@ import org.quorate.voter.visit.Observer;
 import org.quorate.voter.visit.Observer.Delay;
 import org.quorate.voter.visit.Verdict;
 
-/** The new member's driver, with real arithmetic, against real servers behind the new door. */
-class NewDoorMemberTest extends ClientFixture {
+/** A member's driver, with real arithmetic, against real servers, at a peak. */
+class MemberTest extends ClientFixture {
   private static final Duration SHORT = Duration.ZERO;
-
-  /** Busy servers with no line, whose deadline is far off by any clock. */
-  private static final SiteLights PEAK =
-      new SiteLights() {
-        @Override
-        public CompletableFuture<Reading> read(String name) {
-          long now = System.currentTimeMillis();
-          List<Light> lights =
-              Parties.ALL.stream()
-                  .map(j -> new Light(j, 1, now, 0, 0, 0, List.of(), Light.LATEST, false, false))
-                  .toList();
-          return completedFuture(new Reading(LightFile.of(lights, ""), true));
-        }
-
-        @Override
-        public CompletableFuture<byte[]> notices() {
-          return SiteLights.NONE.notices();
-        }
-      };
 
   private static final class Heard implements Observer {
     final CompletableFuture<Delay> delay = new CompletableFuture<>();
@@ -71,24 +50,8 @@ class NewDoorMemberTest extends ClientFixture {
     }
   }
 
-  @Override
-  @BeforeEach
-  void startCluster() {
-    try (var _ = NewDoor.turnedOn()) {
-      super.startCluster();
-    }
-  }
-
-  @Override
-  @BeforeEach
-  void startClient() {
-    try (var _ = NewDoor.turnedOn()) {
-      super.startClient();
-    }
-  }
-
   private VotingClient home(Duration roundTrip) {
-    VotingClient hers = client.atHome(cluster.from(0), roundTrip).readingLights(PEAK);
+    VotingClient hers = client.atHome(cluster.from(0), roundTrip).readingLights(peak(List.of()));
     hers.preferSealer(1);
     return hers;
   }
