@@ -1,6 +1,7 @@
 // Members at the front door, with real lights. A line forms when the two authorities are cut off from
 // each other, since the opens that they have let in then keep their seats. The tests run in order.
 import assert from "node:assert/strict";
+import { setMaxListeners } from "node:events";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Browser, Page } from "playwright-core";
@@ -24,7 +25,7 @@ import {
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { openTabs, type Tab } from "./support/engines.ts";
-import { manifestOf, nodeNetwork } from "./support/member.ts";
+import { arrive, manifestOf, nodeNetwork } from "./support/member.ts";
 import { quorate } from "./support/programs.ts";
 
 /** More opens than a server with one core has seats. */
@@ -41,6 +42,11 @@ let lastMember = CROWD;
 let crowd = new AbortController();
 
 const nextLink = () => `${cluster.site}#${at(cluster.codes, lastMember++)}`;
+/** By their offers of ciphers. */
+const engines = new Map<string, string>();
+const hostsOf = ({ engine }: Tab) =>
+  doorman.visits.filter(({ ciphers }) => engines.get(ciphers) === engine).map(({ host }) => host);
+const tally = () => tabs.map((tab) => `${tab.engine}: ${hostsOf(tab).join(" ")}`).join("; ");
 const inEach = (task: (tab: Tab) => Promise<unknown>) => Promise.all(tabs.map(task));
 
 /** Until both servers' lights keep newcomers at home. */
@@ -48,6 +54,7 @@ async function formLine(): Promise<void> {
   doorman.partition(true);
   crowd = new AbortController();
   const { signal } = crowd;
+  setMaxListeners(0, signal);
   const [manifest, send] = [manifestOf(cluster), nodeNetwork(cluster)];
   const stay = async (code: string, j: number) => {
     const read = readCode(manifest, code);
@@ -59,11 +66,18 @@ async function formLine(): Promise<void> {
       ...open,
       without: [],
     });
-    void send({ address, path, body, timeout: 0, signal });
+    // An open that has waited for 30 s is refused, and comes again.
+    void (async () => {
+      while (!signal.aborted)
+        await Promise.all([send({ address, path, body, timeout: 0, signal }), sleep(1000)]);
+    })();
   };
   for (const code of cluster.codes.slice(0, CROWD))
     await Promise.all([stay(code, 1), stay(code, 2)]);
-  await cluster.untilLights("keep members at home", ({ behind }) => behind > 3000);
+  await cluster.untilLights(
+    "keep members at home",
+    ({ behind, line }) => behind > 3000 && line > 15_000,
+  );
 }
 
 async function endLine(): Promise<void> {
@@ -82,10 +96,13 @@ async function pressCast(page: Page): Promise<void> {
 
 before(async () => {
   const questions = ["Agreed?", "And this?", "And that?", "And the last?"];
-  const plan = { title: "Line", questions, members: CROWD + 30, authorities: 2, replicas: 1 };
+  const plan = { title: "Line", questions, members: CROWD + 34, authorities: 2, replicas: 1 };
   await cluster.setUp({ ...plan, hasDoorman: true });
   await cluster.start(...cluster.addresses.keys());
   await cluster.startLights();
+  // Or the first visit would find cold servers.
+  for (const member of [0, 1, 2, 3])
+    await arrive(cluster, CROWD + 30 + member).cast([true, true, true, true]);
   // She takes her link for slow, so that no reply is overdue just because this machine is busy.
   cluster.siteHeaders.set("/page.css", { "delay-ms": "1000", "cache-control": "no-store" });
   [browser, tabs] = await Promise.all([
@@ -116,24 +133,20 @@ async function review(tab: Tab): Promise<void> {
   await tab.press("Review my answers");
 }
 
-test("in each engine, a whole visit takes one connection", async (t) => {
+test("in each engine, a whole visit takes one connection to her sealer", async (t) => {
   for (const tab of tabs) {
     await tab.driver.goto(nextLink());
     await review(tab);
     await tab.see(/Cast my ballot\n/);
-    const before = [...doorman.visits];
+    for (const { ciphers } of doorman.visits)
+      engines.set(ciphers, engines.get(ciphers) ?? tab.engine);
     await tab.press("Cast my ballot");
     await tab.see("Your ballot is cast");
-    const visits = doorman.visits.splice(0);
-    t.diagnostic(`${tab.engine}: ${visits}`);
-    assert.equal(before.length, 1, `${tab.engine}: ${before}`);
-    // On a busy machine a receipt is overdue, and she posts to the other authority too.
-    const port = at(at(before, 0).split(":"), 1);
-    assert.deepEqual(
-      visits.filter((visit) => visit.endsWith(port)),
-      before,
-    );
+    // On a busy machine a look-up misses or a receipt is overdue, and she calls the other one too.
+    const hosts = hostsOf(tab);
+    assert.ok(hosts.length > 0 && new Set(hosts).size === hosts.length, tally());
   }
+  t.diagnostic(tally());
 });
 
 test("with lights, an open page asks no server for the hours", async () => {
@@ -158,12 +171,12 @@ test("each engine waits for a held handshake, with one connection to each server
   });
   // Her hello gives way to her open, which may cost a connection that she has left.
   await sleep(HELD_FOR / 2);
-  const waiting = [...doorman.visits];
+  const waiting = tally();
   await sleep(HELD_FOR / 2);
   doorman.release();
   await inEach((tab) => tab.see(/Cast my ballot\n/));
-  t.diagnostic(`three engines: ${doorman.visits}`);
-  assert.deepEqual(doorman.visits, waiting, "none gave up, and each was served where it waited");
+  t.diagnostic(tally());
+  assert.equal(tally(), waiting, "none gave up, and each was served where it waited");
   await inEach(async (tab) => {
     await tab.press("Cast my ballot");
     await tab.see("Your ballot is cast");
@@ -182,7 +195,7 @@ test("each engine waits at home in a real line, is told of it, and is served", a
   assert.deepEqual(doorman.visits, [], "nobody connects before she is called");
   await endLine();
   await inEach((tab) => tab.see("Your ballot is cast"));
-  t.diagnostic(`three engines: ${doorman.visits}`);
+  t.diagnostic(tally());
 });
 
 test("she keeps her place through a reload, and her earlier vote is found in her turn", async () => {
@@ -198,6 +211,7 @@ test("she keeps her place through a reload, and her earlier vote is found in her
   await scan(page, "unchecked-later-phone");
   await answer(page, () => true);
   await page.getByText(/The wait is about \d+ (seconds|minutes)/).waitFor();
+  assert.equal(await page.getByRole("button", { name: "Check whether" }).count(), 0);
   await scan(page, "line-review-phone");
   await press(page, "Cast my ballot");
   await heading(page, "You are in a line");
@@ -258,14 +272,14 @@ for (const fails of [false, true]) {
     const page = await newDevice(browser);
     await page.goto(nextLink());
     await Promise.all([page.waitForResponse("**/respond"), answer(page, () => true)]);
-    const first = doorman.visits.splice(0);
+    doorman.visits.length = 0;
     doorman.deafen();
     doorman.treat = (name) => (fails && name.startsWith("cast.") ? "refuse" : "pass");
     const receipt = page.waitForResponse("**/ballots");
     await cast(page);
     const { hostname, port } = new URL((await receipt).url());
     assert.equal(hostname, fails ? "localhost" : "cast.localhost");
-    assert.equal(doorman.visits[0], `cast.localhost:${port}`, `after ${first}`);
+    assert.equal(doorman.visits[0]?.host, `cast.localhost:${port}`);
   });
 }
 

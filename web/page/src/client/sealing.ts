@@ -15,9 +15,9 @@ import type { Peer, Try } from "./visit/try.ts";
 
 /**
  * Whether her code is known not to have voted: "yes", or a look-up has "missed" and more follow, or
- * the servers are busy and she is to learn "later".
+ * one is "awaited", or the servers are busy and she is to learn "later".
  */
-export type Checked = "yes" | "missed" | "later";
+export type Checked = "yes" | "missed" | "awaited" | "later";
 
 /** What the page hears while her ballot is being made and posted. */
 export interface Observer {
@@ -74,7 +74,7 @@ export class Sealing {
       ended: (request, answer) => this.ended(request, answer),
       delayed: (cause, quote) => delays.delayed(cause, quote),
       greeted: (ticket) => delays.ticketed(ticket),
-      sawLights: () => this.runner.task.wantsCheck || this.tellChecked("later"),
+      sawLights: () => this.sawLights(),
       foundNoBallot: () => this.tellChecked("yes"),
       marked: (sealer, session) => this.marks.marked(sealer, session),
       changed: visit.report,
@@ -128,12 +128,20 @@ export class Sealing {
     const isGreeting = answer?.kind === "greeted";
     if (isGreeting || (answer?.kind === "masks" && request.question.kind === "open")) {
       this.server = request.to;
-      if (task.wantsCheck) this.tellChecked("missed");
+      if (request.looksUp) this.tellChecked("missed");
     }
     if (!isGreeting || task.isChecked) return;
     // One of t is honest, so the board may be there for her alone. A crowd must not all go to it.
     const haveFailed = this.missed.add(request.to.number).size >= task.election.threshold;
     if (haveFailed && !task.isLoadProven(now())) this.turnToReplicas();
+  }
+
+  /** After an open whose look-up missed she says hello, as soon as that adds to no crowd. */
+  private sawLights(): void {
+    const { task } = this.runner;
+    if (task.wantsCheck) return;
+    if (this.checked !== "missed") this.tellChecked(task.isNearEnd ? "awaited" : "later");
+    else if (!task.isLoadProven(now())) task.lookUp();
   }
 
   private turnToReplicas(): void {

@@ -127,6 +127,8 @@ export class BallotForm {
     if (delay === "late") return t("wait.late");
     if (this.line === undefined)
       return this.site.overdue && this.step !== "sealing" ? t("wait.overdue") : "";
+    // She would join it as she answers the last questions, and they must not move under her finger.
+    if (this.step === "questions") return "";
     const line = lineText(this.line);
     return this.step === "sealing" ? line : `${line} ${t("line.meanwhile")}`;
   }

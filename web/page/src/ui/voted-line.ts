@@ -6,7 +6,7 @@ import { t } from "./texts.ts";
 export class VotedLine {
   readonly element = h("div", { class: "unchecked", role: "status" });
   private readonly label = h("span");
-  private state: Checked | "first-try" = "first-try";
+  private state: Checked = "awaited";
   private isPressed = false;
 
   constructor(private readonly askNow: () => void) {}
@@ -37,7 +37,7 @@ export class VotedLine {
       ? h("p", {}, t("check.working"))
       : actions(button(t("closed.ask"), press, true));
     if (state === "yes") element.replaceChildren();
-    else if (state === "first-try") element.replaceChildren(t("unchecked.first"));
+    else if (state === "awaited") element.replaceChildren(t("unchecked.first"));
     else if (state === "later") element.replaceChildren(h("p", {}, t("unchecked.later")), next);
     else element.replaceChildren(notice("warn", t("unchecked.text")), next);
     return element;

@@ -42,8 +42,19 @@ final class Twin {
       SlowLink link = new SlowLink(real, roundTrip, new LinkedBlockingQueue<>());
       VotingClient home = client.atHome(link, roundTrip);
       boolean[] answers = manifest.parameters().layout().unmarked();
-      Visit visit = home.arrive(Credential.parse(manifest, args[1]), Observer.NONE);
-      link.awaitReplyTo("/hello/");
+      CompletableFuture<Boolean> checked = new CompletableFuture<>();
+      Observer observer =
+          new Observer() {
+            @Override
+            public void delayed(Delay delay, int quote) {}
+
+            @Override
+            public void foundNoBallot() {
+              checked.complete(true);
+            }
+          };
+      Visit visit = home.arrive(Credential.parse(manifest, args[1]), observer);
+      checked.get(1, TimeUnit.MINUTES);
       for (int review = 0; review < 2; review++) {
         answers[0] = !answers[0];
         System.out.println("review");

@@ -80,8 +80,14 @@ export async function newDevice(browser: Browser, options: BrowserContextOptions
   return context.newPage();
 }
 
-export const heading = (page: Page, name: string) =>
-  page.getByRole("heading", { level: 1, name, exact: true }).waitFor();
+export async function heading(page: Page, name: string): Promise<void> {
+  try {
+    await page.getByRole("heading", { level: 1, name, exact: true }).waitFor();
+  } catch (cause) {
+    const seen = await page.evaluate("document.body.innerText").catch(String);
+    throw new Error(`no heading "${name}". Last seen: ${seen}`, { cause });
+  }
+}
 
 export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
 

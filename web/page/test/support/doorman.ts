@@ -4,8 +4,8 @@ import { connect, createServer, type Server, type Socket } from "node:net";
 
 /** It knows each caller by the name in its TLS hello. A browser's ends in "localhost". */
 export class Doorman {
-  /** For each connection that a browser has made, the name that it called and the port. */
-  readonly visits: string[] = [];
+  /** Each connection that a browser has made. Its offer of ciphers tells the engines apart. */
+  readonly visits: { host: string; ciphers: string }[] = [];
   /** What becomes of a browser's new connection. "hold" lasts until `release`. */
   treat: (name: string) => "pass" | "hold" | "refuse" = () => "pass";
   private held: (() => void)[] = [];
@@ -53,7 +53,7 @@ export class Doorman {
     const name = /(cast\.)?localhost|[a-z.]+\.invalid/.exec(hello.toString("latin1"))?.[0] ?? "";
     const isBrowsers = name.endsWith("localhost");
     this.open.set(caller, name);
-    if (isBrowsers) this.visits.push(`${name}:${port}`);
+    if (isBrowsers) this.visits.push({ host: `${name}:${port}`, ciphers: ciphersOf(hello) });
     const pass = () => {
       if (caller.destroyed) return;
       const node = connect({ port: nodesPort, host: "127.0.0.1", noDelay: true });
@@ -70,6 +70,13 @@ export class Doorman {
 }
 
 const isPeers = (name: string) => name.includes("peer");
+
+/** In hex, less the values that Chromium draws at random. */
+function ciphersOf(hello: Buffer): string {
+  const start = 44 + hello.readUInt8(43);
+  const all = hello.toString("hex", start + 2, start + 2 + hello.readUInt16BE(start));
+  return all.replace(/^(.a){2}/, "");
+}
 
 /** The first TLS record. */
 function readHello(caller: Socket): Promise<Buffer> {

@@ -17,6 +17,7 @@ import { NEVER, type Peer, Try } from "./try.ts";
  * itself moves it forward, since receipt-freeness rests on that.
  */
 export class SealTask extends Task {
+  isNearEnd = false;
   isChecked = false;
   /** Whether she says hello until she is checked. Otherwise her open is to check it. */
   wantsCheck = false;
@@ -26,7 +27,6 @@ export class SealTask extends Task {
   private need: "nothing" | "hello" | "session" = "nothing";
   private needSince = 0;
   private checkAgainAt = 0;
-  private isNearEnd = false;
   private hasSeenLights = false;
   /** The authority that first greeted her. */
   private greeter: number | undefined;

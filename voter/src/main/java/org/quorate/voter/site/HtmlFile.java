@@ -11,7 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Objects;
 import org.quorate.election.SafeText;
 
-/** Mustache templates of the HTML files that people print. A template escapes every value. */
+/** Mustache templates of HTML files. A template escapes every value in two braces. */
 public final class HtmlFile {
   private HtmlFile() {}
 

@@ -8,7 +8,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.quorate.base.Json;
-import org.quorate.election.SafeText;
 import org.quorate.protocol.definition.Definition;
 import org.quorate.protocol.definition.Manifest;
 
@@ -33,24 +32,24 @@ public final class Preview {
     int authorities = definition.authorities().size();
     byte[] draft = Manifest.Draft.blank(definition).encode();
     String script = Site.text("preview.js");
-    return HtmlTemplate.fill(
-        Site.text("preview.html"),
-        Map.of(
-            "languages",
-            languages.stream().map(SiteLanguage::tag).collect(joining(" ")),
-            "words",
-            SafeText.html(Json.MAPPER.writeValueAsString(words)),
-            "pictures",
-            SafeText.html(Json.MAPPER.writeValueAsString(pictures)),
-            "draft",
-            HexFormat.of().formatHex(draft),
-            "authorities",
-            Integer.toString(authorities),
-            "style",
-            Site.text("page.css"),
-            "script",
-            script,
-            "scriptHash",
-            Site.policyHash(script)));
+    return HtmlFile.template(Site.class, "preview")
+        .execute(
+            Map.of(
+                "languages",
+                languages.stream().map(SiteLanguage::tag).collect(joining(" ")),
+                "words",
+                Json.MAPPER.writeValueAsString(words),
+                "pictures",
+                Json.MAPPER.writeValueAsString(pictures),
+                "draft",
+                HexFormat.of().formatHex(draft),
+                "authorities",
+                Integer.toString(authorities),
+                "style",
+                Site.text("page.css"),
+                "script",
+                script,
+                "scriptHash",
+                Site.policyHash(script)));
   }
 }

@@ -2,6 +2,7 @@ package org.quorate.voter.site;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.samskivert.mustache.Template;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -21,7 +22,6 @@ import org.quorate.base.Json;
 import org.quorate.base.PendingFile;
 import org.quorate.boardclient.addresses.AddressBook;
 import org.quorate.boardclient.addresses.Endpoints;
-import org.quorate.election.SafeText;
 import org.quorate.net.Endpoint;
 import org.quorate.net.Entrance;
 import org.quorate.protocol.definition.Definition;
@@ -82,7 +82,7 @@ public final class Site {
     // Each file's address names the whole set, so that a browser mixes in nothing that it cached.
     CRC32C edition = new CRC32C();
     files.values().forEach(edition::update);
-    languages.getFirst().texts().forEach((key, text) -> slots.put(key, SafeText.html(text)));
+    slots.putAll(languages.getFirst().texts());
     String preload = text("preload.js");
     slots.putAll(
         Map.of(
@@ -97,7 +97,7 @@ public final class Site {
     files.putAll(pages(slots));
   }
 
-  private Site(Site members, Map<String, String> kinds) throws IOException {
+  private Site(Site members, Map<String, String> kinds) {
     this.kinds = kinds;
     slots.putAll(members.slots);
     files.putAll(members.files);
@@ -110,12 +110,13 @@ public final class Site {
     return new Site(this, Map.of("index.html", "checker"));
   }
 
-  private Map<String, byte[]> pages(Map<String, String> slots) throws IOException {
+  private Map<String, byte[]> pages(Map<String, String> slots) {
     Map<String, byte[]> pages = new HashMap<>();
+    Template template = HtmlFile.template(Site.class, "page");
     Map<String, String> own = new HashMap<>(slots);
     for (var page : kinds.entrySet()) {
       own.put("page", page.getValue());
-      pages.put(page.getKey(), HtmlTemplate.fill(text("page.html"), own).getBytes(UTF_8));
+      pages.put(page.getKey(), template.execute(own).getBytes(UTF_8));
     }
     return pages;
   }
