@@ -93,6 +93,7 @@ function ask(view: LightView, [time, question = "", first, second, third]: strin
     out: () => view.isOut(number, now),
     server: () => view.server(number, now),
     "cast-name": () => view.hasCastName(number, now),
+    lit: () => view.isLit(number, Number(second), now),
     line: () => view.line(number, Number(second), now),
   };
   return (answers[question] ?? assert.fail(`no such question: ${question}`))();

@@ -240,10 +240,11 @@ test("she keeps her place through a reload, and her earlier vote is found in her
   assert.doesNotMatch(await seen(), /Cast my ballot(?!, unless)/);
 });
 
-test("at a peak she connects when two questions are left, or when she asks if she has voted", async () => {
+test("at a peak she connects when two questions are left, or asks if she has voted, or hides the tab", async () => {
   await formLine();
   const [reader, asker] = [await newDevice(browser), await newDevice(browser)];
-  for (const page of [reader, asker]) {
+  const sleeper = await newDevice(browser);
+  for (const page of [reader, asker, sleeper]) {
     await page.goto(nextLink());
     await page.getByText("That is done as you finish the questions").waitFor();
   }
@@ -256,6 +257,9 @@ test("at a peak she connects when two questions are left, or when she asks if sh
   await endLine();
   await press(asker, "Check whether I voted");
   await asker.getByText("Not yet checked").waitFor({ state: "detached" });
+  await sleeper.evaluate(`Object.defineProperty(document, "hidden", { value: true });
+    document.dispatchEvent(new Event("visibilitychange"))`);
+  await sleeper.waitForFunction(`Object.values(sessionStorage).join().includes("ticket")`);
   assert.deepEqual(paths, []);
 
   const last = reader.getByRole("radio", { name: "Yes" }).last();

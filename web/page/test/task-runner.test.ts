@@ -90,20 +90,22 @@ function played(t: TestContext, nodes: Network = silence) {
 /** Times may be late by the played clock's step. */
 const near = (time: number, due: number) => time >= due && time <= due + 2 * STEP;
 
-test("her sealer is silent at her post, so she posts to two others at once, and t before any replica", async (t) => {
-  const { calls, pass, post } = played(t);
+test("her sealer is silent at her post, so she greets the rest of t, and posts to the one that answers", async (t) => {
+  const { calls, pass, post } = played(t, async (call) =>
+    calls.length === 4 && call.path === "/hello/0" ? OK : silence(call),
+  );
   post();
-  await pass(700);
-  const [first, second, third, fourth] = calls;
+  await pass(200);
   assert.equal(manifest.threshold, 4);
+  assert.deepEqual(
+    calls.map(({ path }) => path),
+    ["/ballots", "/hello/0", "/hello/0", "/hello/0", "/ballots"],
+  );
+  const [first, ...later] = calls;
   assert.deepEqual([first?.address, first?.time], [SEALER, 0]);
-  assert.ok(near(second?.time ?? 0, 160) && third?.time === second?.time, `${second?.time}`);
-  assert.ok(near(fourth?.time ?? 0, 440), `${fourth?.time}`);
-  const posts = calls.slice(0, 4);
-  assert.equal(new Set(posts.map(({ address }) => address)).size, 4);
-  for (const { address, path, body } of posts) {
-    assert.deepEqual([SERVERS.includes(address), path, body], [true, "/ballots", BALLOT]);
-  }
+  assert.ok(later.every(({ time, address }) => near(time, 160) && SERVERS.includes(address)));
+  assert.equal(new Set(calls.map(({ address }) => address)).size, 4);
+  assert.deepEqual([at(calls, 4).address, at(calls, 4).body], [at(calls, 3).address, BALLOT]);
 });
 
 test("a sealer that acks her post keeps her for a receipt's time, and its post runs on", async (t) => {
@@ -150,7 +152,7 @@ for (const castName of [true, false]) {
     await pass(200);
     assert.deepEqual(
       calls.map(({ byCastName }) => byCastName),
-      [castName, castName, castName],
+      times(4, () => castName),
     );
   });
 }

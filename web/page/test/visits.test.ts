@@ -187,7 +187,7 @@ test("the page's times are Java's", () => {
 
 test("the page's member does what Java's does", async (t) => {
   const names = readdirSync(FOLDER).filter((name) => name.endsWith(".trace"));
-  assert.ok(names.length >= 96);
+  assert.ok(names.length >= 104);
   for (const name of names) {
     await t.test(name, () => replay(readFileSync(`${FOLDER}/${name}`, "utf8")));
   }

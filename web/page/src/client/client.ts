@@ -143,6 +143,11 @@ export class Client {
     for (const runner of this.parts.running) runner.tryNow(isReconnected);
   }
 
+  /** Her tab is hidden, and the browser may stop it. */
+  beforeSleep(): void {
+    this.sealing?.beforeSleep();
+  }
+
   /** So few questions are left that it is time to connect. */
   nearEnd(): void {
     this.sealing?.nearEnd();

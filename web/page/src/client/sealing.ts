@@ -69,7 +69,7 @@ export class Sealing {
     const delays = new Delays(parts.board, page, (delay, line) => observer.delayed(delay, line));
     this.delays = delays;
     const hooks: Hooks = {
-      sent: () => delays.sent(),
+      sent: ({ isSibling }) => isSibling || delays.sent(),
       acked: () => delays.acked(),
       ended: (request, answer) => this.ended(request, answer),
       delayed: (cause, quote) => delays.delayed(cause, quote),
@@ -120,6 +120,11 @@ export class Sealing {
   lookUp(): void {
     if (this.checked === "missed") this.turnToReplicas();
     this.runner.tell((task) => task.lookUp());
+  }
+
+  /** Her page may now sleep through the last minute, so she fetches her ticket. */
+  beforeSleep(): void {
+    if (!this.visit.page.kept.state.ticket) this.runner.tell((task) => task.lookUp());
   }
 
   private ended(request: Try, answer: Answer | undefined): void {

@@ -32,7 +32,7 @@ export interface ClientParts {
 /** Who hears of a task. Each is told after the task itself. */
 export interface Hooks
   extends Partial<Pick<Surroundings, "delayed" | "greeted" | "foundNoBallot" | "marked">> {
-  sent?(): void;
+  sent?(request: Try): void;
   acked?(): void;
   /** There is no answer if the connection failed. */
   ended?(request: Try, answer: Answer | undefined): void;
@@ -122,7 +122,7 @@ export class TaskRunner<T extends Task> implements Surroundings {
     });
     this.tell((task) => {
       task.sent(request);
-      hooks.sent?.();
+      hooks.sent?.(request);
     });
     const reply = await coming;
     if (!this.inFlight.delete(request)) return;

@@ -147,6 +147,10 @@ export class Casting {
     if (this.isAsking) this.attend().catch(() => {});
   }
 
+  async beforeSleep(): Promise<void> {
+    await (await this.client).beforeSleep();
+  }
+
   async nearEnd(): Promise<void> {
     await (await this.client).nearEnd();
   }

@@ -138,7 +138,8 @@ export class VotePage {
     // A tab that the browser had put to sleep may have missed the news.
     document.addEventListener("visibilitychange", () => {
       this.hideIfAbsent();
-      if (!document.hidden && this.casting) this.run(this.casting.catchUp());
+      const { casting } = this;
+      if (casting) this.run(document.hidden ? casting.beforeSleep() : casting.catchUp());
     });
     this.screen.element.addEventListener("change", () => {
       if (this.state.name !== "ballot") return;

@@ -20,6 +20,7 @@ const client: Partial<Client> = {
   tryNow() {},
   checkNow() {},
   nearEnd() {},
+  beforeSleep() {},
   review() {},
   cast() {},
   post: finished,

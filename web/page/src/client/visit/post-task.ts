@@ -5,14 +5,11 @@ import type { Kept } from "./kept.ts";
 import { ACK, LOOK_UP, RECEIPT, SEARCH_GAP, STEP } from "./member-times.ts";
 import type { Rotation } from "./rotation.ts";
 import { enough, type Surroundings } from "./surroundings.ts";
-import { Task } from "./task.ts";
+import { PROCESSES_AT_ONCE, Task } from "./task.ts";
 import { NEVER, type Peer, type Question, Try, worker } from "./try.ts";
 
 /** The slowest uplink that she allows for, in bytes a millisecond: 40 kbit/s. */
 const SLOWEST_UPLINK = 5;
-
-/** Replicas have no lights, so a search asks up to so many of one's workers at once. */
-const WORKERS_AT_ONCE = 16;
 
 /**
  * With `replica` she asks replicas, beginning with that one. Otherwise she posts through
@@ -44,7 +41,8 @@ export class PostTask extends Task {
   private readonly said = new Map<number, string>();
   /** The organisations of the preferred kind whose try has ended with no verdict. */
   private readonly failed = new Set<number>();
-  private sealer: Peer | undefined;
+  private readonly sealer: Peer | undefined;
+  private hasBegun = false;
   private unansweredTries = 0;
   private turns = 0;
   private wasLastPreferred = false;
@@ -62,11 +60,11 @@ export class PostTask extends Task {
 
   protected update(now: number): number {
     const { sealer } = this;
-    if (sealer) {
-      this.kept.carriers.putLast([sealer.number]);
+    if (sealer && !this.hasBegun) {
+      this.kept.carriers.turnToChosen(sealer, this.lights.isFresh(now));
       this.kept.carriers.spend(now, this.outside.draw);
       this.start(new Try(sealer, this.question, "connected"));
-      this.sealer = undefined;
+      this.hasBegun = true;
       this.unansweredTries = 1;
       this.wasLastPreferred = true;
     }
@@ -84,7 +82,7 @@ export class PostTask extends Task {
       return sent.sentAt + this.way(sent.way) + sent.forUpload + answersWithin;
     }
     const usual = this.lights.isFresh(now)
-      ? Math.floor((this.lights.provenBoard((2 * RECEIPT) / 3, now) * 3) / 2)
+      ? Math.floor((this.lights.provenBoard((4 * RECEIPT) / 5, now) * 5) / 4)
       : STEP;
     return sent.ackedAt + Math.floor((usual * (this.holders + 1)) / 2);
   }
@@ -102,16 +100,8 @@ export class PostTask extends Task {
     const other = prefersAuthorities && this.said.size > 0;
     this.wasLastPreferred =
       now >= preferredAt && !(now >= otherAt && (this.wasLastPreferred || other));
-    if (this.wasLastPreferred === prefersAuthorities) {
-      // Sites fail together. So when her sealer is silent she starts two, unless there is a crowd.
-      const isSealerSilent =
-        this.turns === 0 &&
-        this.unansweredTries === 1 &&
-        this.holders === 0 &&
-        !this.isCrowded(now);
-      this.tryAuthority(now);
-      if (isSealerSilent && now >= this.nextTryAt(true, now)) this.tryAuthority(now);
-    } else this.tryReplica(now);
+    if (this.wasLastPreferred === prefersAuthorities) this.tryAuthorities(now);
+    else this.tryReplica(now);
     if (this.rotationOf({ isAuthority: prefersAuthorities }).isPastQuick) {
       this.blame("BOARD_IS_SLOW", now);
     }
@@ -147,28 +137,55 @@ export class PostTask extends Task {
     return failing.size >= (this.prefersAuthorities ? enough(election) : election.faults + 1);
   }
 
-  private tryAuthority(now: number): void {
+  /**
+   * Sites fail together. So when her sealer is silent, and the lights show neither that nor a
+   * crowd, she greets enough others to reach one that runs. Only the first to answer gets a copy.
+   */
+  private tryAuthorities(now: number): void {
+    const { sealer } = this;
     const { carriers } = this.kept;
-    const server = this.turnToServer(at(this.candidates(true, now), 0), carriers, now);
-    this.leaveEarlierAt(server);
+    const isBlind =
+      sealer &&
+      this.turns === 0 &&
+      carriers.isUnanswered(sealer.number) &&
+      !this.lights.isOut(sealer.number, now) &&
+      !this.isCrowded(now);
+    const count = isBlind ? Math.max(1, enough(this.election) - 1) : 1;
+    for (const authority of this.candidates(true, now).slice(0, count)) {
+      const server = this.turnToServer(authority, carriers, now);
+      this.leaveEarlierAt(server);
+      const greets = isBlind || this.isSearching;
+      this.start(new Try(server, greets ? { kind: "hello" } : this.question, "first"));
+      this.unansweredTries++;
+    }
     carriers.spend(now, this.outside.draw);
-    this.start(new Try(server, this.isSearching ? { kind: "hello" } : this.question, "first"));
     this.turns++;
-    this.unansweredTries++;
   }
 
   private tryReplica(now: number): void {
     const first = this.turnToWorker(at(this.candidates(false, now), 0));
     this.leaveEarlierAt(first);
+    this.leaveOlderCopiesAtReplicas();
     const workers = this.outside.workers(first.number);
     const { isSearching } = this;
-    for (let i = 0; i < (isSearching ? Math.min(workers, WORKERS_AT_ONCE) : 1); i++) {
+    for (let i = 0; i < (isSearching ? Math.min(workers, PROCESSES_AT_ONCE) : 1); i++) {
       const to = worker(first.number, (first.index + i) % workers);
       this.start(new Try(to, isSearching ? { kind: "look-up" } : this.question, "first"));
     }
     this.kept.replicas.spend(now, this.outside.draw);
     this.turns++;
     this.unansweredTries++;
+  }
+
+  /** Replicas have two copies of her ballot at most: the latest, and the one that she now sends. */
+  private leaveOlderCopiesAtReplicas(): void {
+    const copies = this.tries.filter(
+      ({ to, question, hasLanded }) => !to.isAuthority && question.kind === "post" && !hasLanded,
+    );
+    for (const older of copies.slice(0, -1)) {
+      this.leave((one) => one === older);
+      this.take(older, undefined);
+    }
   }
 
   /** A post that an organisation holds runs on until her next try there. */

@@ -1,6 +1,6 @@
 import type { Draw } from "../random.ts";
 import { FIRST_GAP, LONGEST_GAP } from "./member-times.ts";
-import { NEVER } from "./try.ts";
+import { NEVER, type Peer } from "./try.ts";
 
 /** It is plain data, which the tab stores as JSON. */
 export interface RotationState {
@@ -52,16 +52,28 @@ export class Rotation {
   /**
    * She tries that organisation, so it goes to the end of her order. This gives the index of the
    * process. It is her usual one, or the next after one that has not answered her. Lights pick a
-   * process that runs, so with them she skips only the one that they picked last time.
+   * process that runs, so with them she skips only the one that they picked last time. Without
+   * them, each silent organisation moves her on by one, since the same process may be down at all.
    */
   turnTo(number: number, usual: number, isLit: boolean, processes: number): number {
     const last = this.state.unanswered[number];
     const skips = last && (!isLit || (last.wasLit && last.process === usual));
-    const process = skips ? (last.process + 1) % processes : usual;
-    this.putLast([number]);
-    this.state.unanswered[number] = { process, wasLit: isLit };
-    this.state.isLastAnswered = false;
+    const shift = isLit ? 0 : Object.keys(this.state.unanswered).length;
+    const process = (skips ? last.process + 1 : usual + shift) % processes;
+    this.turnToChosen({ number, index: process }, isLit);
     return process;
+  }
+
+  /** The same for a process that she has chosen herself. */
+  turnToChosen({ number, index }: Omit<Peer, "isAuthority">, isLit: boolean): void {
+    this.putLast([number]);
+    this.state.unanswered[number] = { process: index, wasLit: isLit };
+    this.state.isLastAnswered = false;
+  }
+
+  /** Whether she has tried that organisation, and has had no word since. */
+  isUnanswered(number: number): boolean {
+    return number in this.state.unanswered;
   }
 
   /** A try that had no answer at all costs her `unansweredGap` at most. */

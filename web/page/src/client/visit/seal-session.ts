@@ -12,11 +12,15 @@ export class SealSession {
   stage: Stage = "nothing";
   /** Its latest request, which may have ended. */
   request: Try | undefined;
+  /** The most milliseconds that its sealer has taken over an answer, beyond the way. */
+  slowest = 0;
   /** The answers of its commit, once that has left. */
   committed: boolean[] | undefined;
   /** In a device check, whether she has been shown its mark, and has pressed Cast since. */
   isShown = false;
   isReleased = false;
+  /** When she last did. */
+  releasedAt = 0;
   ballot: Bytes = new Uint8Array();
 
   constructor(

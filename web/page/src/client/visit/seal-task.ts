@@ -1,12 +1,20 @@
 import type { Ticket } from "../../protocol/line.ts";
 import type { Answer } from "./answer.ts";
 import { KnownHours } from "./known-hours.ts";
-import { ACK, FIRST_GAP, LIGHTS_LAG, LONGEST_GAP, LOOK_UP, STEP } from "./member-times.ts";
+import {
+  ACK,
+  FIRST_GAP,
+  LIGHTS_LAG,
+  LONGEST_GAP,
+  LOOK_UP,
+  QUICK_STEP,
+  STEP,
+} from "./member-times.ts";
 import type { Rotation } from "./rotation.ts";
 import { Sessions } from "./sessions.ts";
 import { enough } from "./surroundings.ts";
-import { Task } from "./task.ts";
-import { NEVER, type Peer, Try } from "./try.ts";
+import { PROCESSES_AT_ONCE, Task } from "./task.ts";
+import { NEVER, type Peer, server, Try } from "./try.ts";
 
 /**
  * A member's way to a ballot. She connects near the end of the paper, once a server calls her, and
@@ -164,16 +172,22 @@ export class SealTask extends Task {
     return sent.sentAt + Math.max(usual, withLoad);
   }
 
-  private answersWithin({ question, isHeard }: Try, isLit: boolean): number {
+  private answersWithin(sent: Try, isLit: boolean): number {
+    const { question, isHeard } = sent;
+    if ((question.kind === "commit" || question.kind === "respond") && this.sessions.isCast) {
+      return Math.min(Math.max(2 * this.sessions.sessionOf(sent).slowest, QUICK_STEP), STEP);
+    }
     if (question.kind === "open" && !question.ahead) return ACK;
     if (question.kind === "hello" || question.kind === "look-up") return LOOK_UP;
     return question.kind === "open" && !isHeard && isLit ? LOOK_UP : STEP;
   }
 
-  /** Two silent servers may be a crowd that the lights do not show yet. More tries would feed it. */
+  /** Two servers that are silent since Cast may be a crowd that the lights do not show yet. */
   private isSecondSilence(sent: Try, now: number): boolean {
     const earlier = this.tries.slice(0, this.tries.indexOf(sent));
-    return earlier.some(({ isHeard, to }) => !isHeard && !this.lights.isOut(to.number, now));
+    return earlier
+      .filter(({ question }) => question.kind === "open" && !question.ahead)
+      .some(({ isHeard, to }) => !isHeard && !this.lights.isOut(to.number, now));
   }
 
   /** While she needs a ticket, she leaves herself the time to reach an honest server. */
@@ -229,6 +243,7 @@ export class SealTask extends Task {
   private ask(now: number): boolean {
     const { sessions } = this;
     const { sealers, state } = this.kept;
+    this.leave((one) => one.isSibling && !one.hasLanded);
     const opens = this.need === "session";
     const order = sealers.among((j) => !this.awaitsWordOf(true, j) && !sessions.isLiar(j));
     const called =
@@ -238,13 +253,25 @@ export class SealTask extends Task {
       state.hasWaited ||= opens && this.isCrowded(now);
       return false;
     }
-    const server = this.spendOn(called, now);
+    const searches = !this.lights.isFresh(now) && sealers.isUnanswered(called);
+    const to = this.spendOn(called, now);
     if (opens) {
       state.hasWaited ||= sealers.isPastQuick;
       sessions.resendReleased();
-      sessions.begin(server, sessions.isCast && !state.hasWaited ? "first" : "in-line");
-    } else this.start(new Try(server, { kind: "hello" }, "in-line", !this.isChecked));
+      sessions.begin(to, sessions.isCast && !state.hasWaited ? "first" : "in-line");
+    } else this.start(new Try(to, { kind: "hello" }, "in-line", !this.isChecked));
+    if (searches) this.greetSiblings(to);
     return true;
+  }
+
+  /** With no lights, only their answers can show which of a silent authority's servers run. */
+  private greetSiblings(first: Peer): void {
+    const { length } = this.outside.servers(first.number);
+    for (let i = 1; i < Math.min(length, PROCESSES_AT_ONCE); i++) {
+      const sibling = server(first.number, (first.index + i) % length);
+      this.kept.sealers.turnToChosen(sibling, false);
+      this.start(new Try(sibling, { kind: "hello" }, "in-line")).isSibling = true;
+    }
   }
 
   /** An honest server that has had a line in the last minute will want no ticket. */
@@ -256,10 +283,10 @@ export class SealTask extends Task {
   }
 
   private spendOn(authority: number, now: number): Peer {
-    const server = this.turnToServer(authority, this.kept.sealers, now);
+    const to = this.turnToServer(authority, this.kept.sealers, now);
     this.kept.sealers.spend(now, this.outside.draw);
     this.unansweredTries++;
-    return server;
+    return to;
   }
 
   protected take(ended: Try, answer: Answer | undefined): void {
@@ -272,6 +299,9 @@ export class SealTask extends Task {
       return;
     }
     let isNewWord = answer !== undefined && this.note(to, answer);
+    if (ended.isSibling && answer?.kind === "greeted" && this.need === "session") {
+      this.sessions.begin(to, "connected");
+    }
     if ("session" in question && this.sessions.take(ended, answer)) isNewWord = true;
     if (isNewWord) this.kept.sealers.refund();
   }

@@ -1,5 +1,5 @@
 import type { Answer } from "./answer.ts";
-import { CHECKED_RESPOND } from "./member-times.ts";
+import { CHECKED_RESPOND, SEARCH_GAP } from "./member-times.ts";
 import { SealSession, type Stage } from "./seal-session.ts";
 import type { SealTask } from "./seal-task.ts";
 import { SessionMasks } from "./session-masks.ts";
@@ -51,7 +51,10 @@ export class Sessions {
       this.isCast = true;
       this.choose(chosen, false);
     }
-    for (const session of this.all) session.isReleased = session.isShown;
+    for (const session of this.all) {
+      session.isReleased = session.isShown;
+      session.releasedAt = this.task.outside.now();
+    }
     this.resendReleased();
   }
 
@@ -131,8 +134,7 @@ export class Sessions {
   /** Takes a session's answer, if any came. It says whether she has collected a word that she needs. */
   take(ended: Try, answer: Answer | undefined): boolean {
     const { question } = ended;
-    const session = this.all.find(({ request }) => request === ended);
-    if (session === undefined) throw new Error("an answer has no session");
+    const session = this.sessionOf(ended);
     if (question.kind === "fetch") {
       // A helper's failure costs her only that helper.
       if (answer?.kind !== "masks") return false;
@@ -140,6 +142,8 @@ export class Sessions {
       this.haveMasks(session);
       return true;
     }
+    const took = this.task.outside.now() - ended.sentAt - this.task.way(ended.way);
+    session.slowest = Math.max(session.slowest, took);
     if (answer?.kind === "masks" && question.kind === "open") {
       const next = session.masks.opened(question.without, answer);
       if (next === "go-on") this.haveMasks(session);
@@ -158,6 +162,12 @@ export class Sessions {
       this.leave(session);
     }
     return answer?.kind === "sealer-lied" && grows(this.lyingSealers, [session.sealer.number]);
+  }
+
+  sessionOf(sent: Try): SealSession {
+    const session = this.all.find(({ request }) => request === sent);
+    if (session === undefined) throw new Error("a request has no session");
+    return session;
   }
 
   private haveMasks(session: SealSession): void {
@@ -190,12 +200,22 @@ export class Sessions {
   showMark(now: number): number {
     const next = this.all.find(({ stage, isReleased }) => stage === "committed" && !isReleased);
     if (!this.isChecking || next === undefined || next.isShown) return NEVER;
-    const cast = this.all.find((one) => one.isReleased && !this.isIdle(one))?.request;
-    if (cast?.hasLanded) return NEVER;
-    if (cast && now < cast.sentAt + CHECKED_RESPOND) return cast.sentAt + CHECKED_RESPOND;
+    const cast = this.all.find(({ isReleased }) => isReleased);
+    const keptUntil = cast?.request ? this.keepCast(cast, cast.request, now) : now;
+    if (keptUntil > now) return keptUntil;
     next.isShown = true;
     this.leaveAllBut(next);
     this.task.outside.marked(next.sealer, next.number);
+    return NEVER;
+  }
+
+  /** Goes on with the session that she has cast, and says until when at least. */
+  private keepCast(cast: SealSession, respond: Try, now: number): number {
+    if (!this.isIdle(cast)) return respond.hasLanded ? NEVER : respond.sentAt + CHECKED_RESPOND;
+    const givenUpAt = cast.releasedAt + CHECKED_RESPOND;
+    const resendAt = respond.sentAt === NEVER ? now : respond.sentAt + SEARCH_GAP;
+    if (now >= givenUpAt || now < resendAt) return Math.min(givenUpAt, resendAt);
+    this.goOn(cast);
     return NEVER;
   }
 

@@ -22,6 +22,9 @@ import { NEVER, type Peer, server, type Try, type Way, worker } from "./try.ts";
 /** A new connection's first answer takes so many round trips: TCP, TLS and the request. */
 const TRIPS_TO_CONNECT = 3;
 
+/** Where no lights show which of an organisation's processes run, she asks up to so many at once. */
+export const PROCESSES_AT_ONCE = 16;
+
 const LONG_AGO = Number.NEGATIVE_INFINITY;
 
 const PROGRESS: Answer["kind"][] = ["greeted", "masks", "no-ballot", "settled"];
@@ -203,19 +206,22 @@ export abstract class Task {
     if (one.sentAt === NEVER || one.hasLanded) return NEVER;
     if (one.isWrittenOff || (isAuthority && this.lights.isOut(number, now))) return 0;
     if (isAuthority && this.lights.isFresh(now)) {
-      const load = this.load(one, now);
+      const servers = this.outside.servers(number);
+      const server = at(servers, one.to.index % servers.length);
+      const load = this.load(one, server, now);
       // She is ahead of a newcomer. So if a line has gone and she is not served, she is not in it.
       const asNewcomer = now - one.sentAt + load + LIGHTS_LAG;
-      one.forLoad = Math.max(load, Math.min(one.forLoad, asNewcomer));
+      const allowed = Math.max(load, Math.min(one.forLoad, asNewcomer));
+      // A server that has stopped loses its light long before busy peers name it.
+      one.forLoad = this.lights.isLit(number, server, now) ? allowed : 0;
     }
     return Math.min(this.dueAt(one, now) + one.forLoad, this.latestDueAt(one, now));
   }
 
-  private load({ to, isHeard }: Try, now: number): number {
+  private load({ to, isHeard }: Try, server: number, now: number): number {
     const proven = this.lights.provenWait(now);
     if (proven === 0) return 0;
-    const servers = this.outside.servers(to.number);
-    const own = this.lights.line(to.number, at(servers, to.index % servers.length), now);
+    const own = this.lights.line(to.number, server, now);
     // Once it has let her in, its own line is no reason to be slower than the others.
     const line = isHeard ? Math.min(own, this.lights.provenLine(now)) : own;
     return Math.min(2 * line + LIGHTS_LAG, 2 * proven);
@@ -278,7 +284,7 @@ export abstract class Task {
   }
 
   /** The milliseconds that such a request and its answer spend on the way. */
-  protected way(way: Way): number {
+  way(way: Way): number {
     const trip = Math.min(Math.max(this.outside.roundTrip, LEAST_ROUND_TRIP), LONGEST_ROUND_TRIP);
     return way === "connected" ? trip : TRIPS_TO_CONNECT * trip;
   }

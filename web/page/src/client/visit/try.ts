@@ -51,6 +51,8 @@ export class Try {
   hasLanded = false;
   /** Whether she has stopped counting on it, whatever its times. */
   isWrittenOff = false;
+  /** Whether it is a hello that only goes along with her try at another server there. */
+  isSibling = false;
   /** The milliseconds that she allows on top, for her upload and for load. */
   forUpload = 0;
   forLoad = 0;

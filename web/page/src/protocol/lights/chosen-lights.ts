@@ -31,7 +31,8 @@ export class ChosenLights {
     const waits = lights.filter(({ authority }) => !named.includes(authority)).map(waitOf);
     // If all who have a light are named, the names tell her nothing.
     const allNamed = waits.length === 0;
-    this.out = allNamed ? [] : named;
+    // In a backlog every sealer is needed, so then none that has a light is out.
+    this.out = allNamed ? [] : named.filter((j) => this.provenWait <= SLACK || !this.of(j));
     this.fairWait = allNamed ? this.provenWait : Math.max(Math.min(...waits), this.provenWait);
   }
 

@@ -64,11 +64,14 @@ export class LightView {
 
   /** That server's line, or the proven wait if it has no live light. */
   line(authority: number, server: number, now: number): number {
-    const light = (this.isFresh(now) ? this.live(this.file.lights, now) : []).find(
-      (one) => one.authority === authority && one.server === server,
-    );
+    const light = this.lightOf(authority, server, now);
     const holds = light && (light.line === 0 || this.file.signed().includes(light));
     return holds ? light.line : this.provenWait(now);
+  }
+
+  /** Whether her file has a live light of that server. It is unchecked. */
+  isLit(authority: number, server: number, now: number): boolean {
+    return this.lightOf(authority, server, now) !== undefined;
   }
 
   /** Whether t authorities name it silent. A missing light is no evidence: the site may hide it. */
@@ -138,6 +141,11 @@ export class LightView {
     }
     const signed = this.stillLive(this.chosen(file.signed()), now);
     return signed ? question(signed) : harmless;
+  }
+
+  private lightOf(authority: number, server: number, now: number): Light | undefined {
+    const live = this.isFresh(now) ? this.live(this.file.lights, now) : [];
+    return live.find((one) => one.authority === authority && one.server === server);
   }
 
   private stillLive(chosen: ChosenLights | undefined, now: number): ChosenLights | undefined {
