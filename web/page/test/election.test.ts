@@ -18,6 +18,7 @@ import {
   scan,
   stored,
   tidyAfterTests,
+  untilChecked,
 } from "./support/browser.ts";
 import { Cluster, type NodeName } from "./support/cluster.ts";
 import { askIfNeedBe, lookUpInTime } from "./support/look-up.ts";
@@ -85,6 +86,8 @@ test("a member goes from a typed code to a saved receipt, by keyboard", async ()
   await page.keyboard.type(at(cluster.codes, 0).toLowerCase().replaceAll("-", " "));
   await page.keyboard.press("Enter");
   await heading(page, "Your ballot");
+  // Until then a button for it may come first.
+  await untilChecked(page);
   for (const q of QUESTIONS.keys()) {
     await page.keyboard.press("Tab");
     await page.keyboard.press(choice(0)(q) ? "Space" : "ArrowDown");

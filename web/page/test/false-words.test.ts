@@ -9,13 +9,13 @@ import { watchBallots, watchTickets } from "./support/ballots.ts";
 import {
   answer,
   cast,
-  greeted,
   heading,
   launch,
   newDevice,
   press,
   scan,
   tidyAfterTests,
+  untilChecked,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { lookUpInTime } from "./support/look-up.ts";
@@ -204,7 +204,8 @@ test("her first ticket outlasts the tab", async () => {
   for (const _ of ["first tab", "second tab"]) {
     const page = await device.newPage();
     const tickets = watchTickets(page);
-    await greeted(page, `${cluster.site}#${code}`);
+    await page.goto(`${cluster.site}#${code}`);
+    await untilChecked(page);
     await Promise.all([page.waitForRequest("**/respond"), answer(page, () => true)]);
     shown.push(...tickets);
     await page.close();

@@ -18,6 +18,7 @@ import {
   press,
   settings,
   tidyAfterTests,
+  untilChecked,
 } from "./support/browser.ts";
 import { Cluster } from "./support/cluster.ts";
 import { manifestOf } from "./support/member.ts";
@@ -219,7 +220,7 @@ test("a browser that refuses storage keeps her first ticket and her place over a
   ]) {
     await load();
     await type(page, code);
-    await page.locator(".unchecked:empty").waitFor({ state: "attached" });
+    await untilChecked(page);
     await Promise.all([page.waitForRequest("**/respond"), answer(page, () => true)]);
     places.push(await page.evaluate("Object.values(history.state.arrivals)[0].since"));
   }

@@ -20,7 +20,7 @@ import { FRESH } from "../src/protocol/fresh-slot.ts";
 import { decodeScalar, encodeScalars, Point, randomScalar, sign } from "../src/protocol/group.ts";
 import { encodeTicket, readGreeting } from "../src/protocol/line.ts";
 import { UnwrapKey } from "../src/protocol/relay.ts";
-import { answer, cast, greeted, newDevice, press } from "./support/browser.ts";
+import { answer, cast, newDevice, press, untilChecked } from "./support/browser.ts";
 import type { NodeName } from "./support/cluster.ts";
 import { type Meddler, manifestOf } from "./support/member.ts";
 import { eventually, java, quorate, ROOT } from "./support/programs.ts";
@@ -76,7 +76,8 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
       connections.set(connectionId, url);
   });
   // She acts only when the page has done all that it can, as the twin does.
-  await greeted(page, `${cluster.site}#${at(cluster.codes, newMember())}`);
+  await page.goto(`${cluster.site}#${at(cluster.codes, newMember())}`);
+  await untilChecked(page);
   for (const yes of [true, false]) {
     if (!yes) await press(page, "Change my answers");
     log.push("review");

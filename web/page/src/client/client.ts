@@ -96,10 +96,12 @@ export class Client {
   }
 
   /** Undefined if nobody answers. With `another` it does not ask the server that it asked before. */
-  hours(another = false): Promise<Hours | undefined> {
+  async hours(another = false): Promise<Hours | undefined> {
     const { hoursWatch, sealing } = this;
     if (sealing?.server) [hoursWatch.connected, sealing.server] = [sealing.server, undefined];
-    return hoursWatch.ask(this.page, another);
+    const hours = await hoursWatch.ask(this.page, another);
+    // Her task reads those lights too, and gets the proof from a server. So no crowd goes to the board.
+    return hours?.isAgreed && this.sealing ? { ...hours, seemsClosed: false } : hours;
   }
 
   /**
@@ -128,6 +130,7 @@ export class Client {
     this.sealing = new Sealing(this.parts, visit, requests, () => this.askReplicas(judge));
     void spare.warmUp();
     const end = await this.sealing.result;
+    this.sealing = undefined;
     if (end.kind !== "made") return end;
     this.made = end;
     return end.ballot;

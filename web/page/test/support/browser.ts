@@ -91,11 +91,9 @@ export async function heading(page: Page, name: string): Promise<void> {
 
 export const press = (page: Page, name: string) => page.getByRole("button", { name }).click();
 
-/** Opens her link, and waits until a server has said that she has not voted. She then has a ticket. */
-export async function greeted(page: Page, link: string): Promise<void> {
-  await page.goto(link);
-  await page.locator(".unchecked:empty").waitFor({ state: "attached" });
-}
+/** Until a server has said that she has not voted. She then has a ticket. */
+export const untilChecked = (page: Page) =>
+  page.locator(".unchecked:empty").waitFor({ state: "attached" });
 
 /** Leaves a ballot that has answers. */
 export async function leaveAnswers(page: Page): Promise<void> {
