@@ -20,7 +20,7 @@ import { FRESH } from "../src/protocol/fresh-slot.ts";
 import { decodeScalar, encodeScalars, Point, randomScalar, sign } from "../src/protocol/group.ts";
 import { encodeTicket, readGreeting } from "../src/protocol/line.ts";
 import { UnwrapKey } from "../src/protocol/relay.ts";
-import { answer, cast, newDevice, press } from "./support/browser.ts";
+import { answer, cast, newDevice, press, untilChecked } from "./support/browser.ts";
 import type { NodeName } from "./support/cluster.ts";
 import { type Meddler, manifestOf } from "./support/member.ts";
 import { eventually, java, quorate, ROOT } from "./support/programs.ts";
@@ -76,9 +76,8 @@ test("the page sends what a drill's voter at home sends, on one connection", asy
       connections.set(connectionId, url);
   });
   // She acts only when the page has done all that it can, as the twin does.
-  const greeted = page.waitForResponse("**/hello/*/look-up");
   await page.goto(`${cluster.site}#${at(cluster.codes, newMember())}`);
-  await greeted;
+  await untilChecked(page);
   for (const yes of [true, false]) {
     if (!yes) await press(page, "Change my answers");
     log.push("review");
@@ -168,12 +167,12 @@ test("no refusal that a sealer invents sends her away", async () => {
   await Promise.all(visits);
 });
 
-test("a sealer that invents a line holds her only until its quote is broken", async (t) => {
+test("a sealer that acks her open again and again does not hold her", async (t) => {
   let liar: string | undefined;
   const member = comes(async (call, send) => {
     liar ??= call.address;
     if (call.address !== liar || call.path !== "/open") return send(call);
-    const beats = setInterval(() => call.onBeat?.(concat(u8(1), u8(1), u32(100), u32(0))), 100);
+    const beats = setInterval(() => call.onBeat?.(u8(0)), 100);
     t.after(() => clearInterval(beats));
     return new Promise(() => {});
   });
@@ -212,7 +211,7 @@ test("a ticket that is not hers, or is dated at the deadline, makes her get anot
   }
 });
 
-test("a sealer that adds a server with every greeting restarts her only once", {
+test("a sealer that adds a server with every greeting does not restart her", {
   timeout: 60_000,
 }, async () => {
   const manifest = manifestOf(cluster);
@@ -222,11 +221,10 @@ test("a sealer that adds a server with every greeting restarts her only once", {
       own.servers.push(call.address);
     return send(call);
   };
-  // Her server is another one among 2, 3, 4, 5 and 6.
   const member = comes(addServer, 179, manifest);
   assert.deepEqual(await unwantedBy(member), []);
   const sealer = at(member.sent("/respond"), 0).address;
-  assert.equal(member.sent("/hello").filter(({ address }) => address === sealer).length, 2);
+  assert.equal(member.sent("/hello").filter(({ address }) => address === sealer).length, 1);
 });
 
 test("a connection that died during her review is not waited out", async () => {
@@ -236,6 +234,7 @@ test("a connection that died during her review is not waited out", async () => {
     if (call.path.endsWith("/respond")) dead ??= call.address;
     return call.address === dead ? new Promise(() => {}) : send(call);
   });
+  await member.ready;
   member.client.review(ANSWERS);
   await eventually("her respond", async () => dead !== undefined);
   assert.deepEqual(await unwantedBy(member), []);
@@ -341,12 +340,12 @@ test("a replayed delivery does not open, and gets no commit", async (t) => {
   let first: Reply | undefined;
   let [sealed, replayedAt] = [false, -1];
   const member = comes(async (call, send) => {
-    if (call.path.endsWith("/open") && first && replayedAt < 0) {
+    if (call.path.includes("/open") && first && replayedAt < 0) {
       replayedAt = unwrap.mock.callCount();
       return first;
     }
     const reply = await send(call);
-    if (call.path.endsWith("/open")) first ??= reply;
+    if (call.path.includes("/open")) first ??= reply;
     sealed ||= call.path.endsWith("/respond");
     return reply;
   });
@@ -383,7 +382,7 @@ test("her sealer proves that her post was too late, with f + 1 replicas' signatu
     if (call.path !== "/ballots") return send(call);
     // She would try replicas during the close. They stay silent, so only the proof can end it.
     if (!ALL.map(addressOf).includes(call.address)) return new Promise(() => {});
-    const beats = setInterval(() => call.onBeat?.(concat(u8(0), u8(0), u32(0))), 100);
+    const beats = setInterval(() => call.onBeat?.(u8(0)), 100);
     t.after(() => clearInterval(beats));
     // If the close is slow, she posts to another authority meanwhile.
     closing ??= quorate("close", ...cluster.asOperator("officer"), "--yes", "--now");

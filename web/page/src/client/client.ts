@@ -5,7 +5,7 @@ import { memberKey } from "../protocol/credential.ts";
 import { checkEscrowKeys } from "../protocol/escrow/keys.ts";
 import { EscrowSession } from "../protocol/escrow/session.ts";
 import { checkSignature } from "../protocol/group.ts";
-import { isTicketFor, type Ticket } from "../protocol/line.ts";
+import { isTicketFor } from "../protocol/line.ts";
 import type { Manifest } from "../protocol/manifest.ts";
 import { repeatsMasks } from "../protocol/old-ballot.ts";
 import { leafHash } from "../tlog/merkle.ts";
@@ -29,7 +29,7 @@ import { SessionSteps } from "./session-steps.ts";
 import { SpareSession } from "./spare-session.ts";
 import { type ClientParts, type End, type Hooks, type Made, TaskRunner } from "./task-runner.ts";
 import { GIVE_UP, now, REQUEST, sleep } from "./timing.ts";
-import type { KeptState } from "./visit/kept.ts";
+import type { Arrival, KeptState } from "./visit/kept.ts";
 import { LONGEST_ROUND_TRIP, LOOK_UP } from "./visit/member-times.ts";
 import { type Posting, PostTask } from "./visit/post-task.ts";
 import type { Surroundings } from "./visit/surroundings.ts";
@@ -96,17 +96,19 @@ export class Client {
   }
 
   /** Undefined if nobody answers. With `another` it does not ask the server that it asked before. */
-  hours(another = false): Promise<Hours | undefined> {
+  async hours(another = false): Promise<Hours | undefined> {
     const { hoursWatch, sealing } = this;
     if (sealing?.server) [hoursWatch.connected, sealing.server] = [sealing.server, undefined];
-    return hoursWatch.ask(this.page, another);
+    const hours = await hoursWatch.ask(this.page, another);
+    // Her task reads those lights too, and gets the proof from a server. So no crowd goes to the board.
+    return hours?.isAgreed && this.sealing ? { ...hours, seemsClosed: false } : hours;
   }
 
   /**
    * Her finished ballot once she has cast, or at any time the board's proof that none is needed.
-   * `ticket` is from an earlier visit. In an election of version 1 or 2 only the proof can come.
+   * The arrival is of an earlier visit. In an election of version 1 or 2 only the proof can come.
    */
-  async make(code: string, ticket?: Ticket): Promise<Bytes | Verdict> {
+  async make(code: string, { ticket, since }: Arrival = {}): Promise<Bytes | Verdict> {
     const { board, visit } = this;
     const { manifest } = board;
     const read = readCode(manifest, code);
@@ -114,6 +116,7 @@ export class Client {
     if (ticket && unlessInvalid(() => isTicketFor(manifest, read.member, ticket))) {
       visit.page.kept.offer(ticket);
     }
+    visit.page.kept.state.since ??= since && Math.min(since, now());
     const judge = new ReplyJudge(board, read.member);
     if (!manifest.format.isCurrent) {
       const verdict = verdictOf(await this.askReplicas(judge).result);
@@ -127,6 +130,7 @@ export class Client {
     this.sealing = new Sealing(this.parts, visit, requests, () => this.askReplicas(judge));
     void spare.warmUp();
     const end = await this.sealing.result;
+    this.sealing = undefined;
     if (end.kind !== "made") return end;
     this.made = end;
     return end.ballot;
@@ -140,6 +144,11 @@ export class Client {
   /** She has returned to the page, or with `isReconnected` her connection has. No try waits for its gap. */
   tryNow(isReconnected: boolean): void {
     for (const runner of this.parts.running) runner.tryNow(isReconnected);
+  }
+
+  /** Her tab is hidden, and the browser may stop it. */
+  beforeSleep(): void {
+    this.sealing?.beforeSleep();
   }
 
   /** So few questions are left that it is time to connect. */
