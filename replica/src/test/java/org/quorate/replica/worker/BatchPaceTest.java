@@ -56,6 +56,17 @@ class BatchPaceTest {
   }
 
   @Test
+  void aStalledLogIsNotTakenForAQuietOne() {
+    periodAfterTwoSeconds(9000, 5);
+    beat.oldestWaits(2000);
+    assertEquals(32, periodAfterTwoSeconds(0, 5));
+    beat.oldestWaits(0);
+    assertEquals(0, periodAfterTwoSeconds(0, 5));
+    beat.oldestWaits(2000);
+    assertEquals(192, beat.periodMs());
+  }
+
+  @Test
   void distanceIsNotTakenForQueueing() {
     bestMs = 65;
     assertEquals(16, periodAfterTwoSeconds(9000, 70));
