@@ -2,7 +2,7 @@
 
 Members now wait before the TLS handshake, in one line, and a server admits only what it can finish. [The specification](../docs/spec/front-door.md) has the rules.
 This page is about the server. The design has two more parts, and works only with them: the member connects once, near the end of the paper, and learns of load from signed *lights* on the site.
-All three are behind one switch, `QUORATE_DOOR=new`. It is off until the voting page follows the new rules.
+All three were built behind one switch. The old door and the switch were deleted once the page followed the new rules.
 
 ## The problem
 
@@ -91,7 +91,7 @@ The likely cause is a loop: their tries used up their sources' credit, a source 
 A member now earns 32, and the reported wait includes an open's wait for a round. The load generator was short of CPU and files in that run too, and the run was not repeated on so starved a host.
 
 Reading a flood's hellos, only to drop them, was costly too. Closing most of its sockets unread took members from 83 to 114 receipts a second.
-A flood that hangs up before its turn in a long line spends no credit, so all of its hellos are read. That is not cured.
+At first only a seat cost credit, which left two holes ([B2200](bugs/B2200.md)).
 
 ### The deadline
 
@@ -142,3 +142,31 @@ This was `rig-3x` with four replicas, `server_cores` 2, and 600 a second for 20 
 | Requests straight to replicas | 17,401 | 530 | 477 |
 
 The load generators were short of CPU in 0.6.0's run. The drill was not run again after the changes to credit.
+
+## The old door's fault tests
+
+Each was played against the new door, or went with its mechanism. They found [B2201](bugs/B2201.md) and [B2202](bugs/B2202.md), and two rules that were weaker than before:
+
+- A stalled board left one seat free at all times, so members trickled in as fast as masks came. One seat is now lent each 2 s, as the old gate did.
+- An open on a standing connection kept a loan of 100 ms beside its own seat. That only limited a booth's rate, so it now gives the loan back.
+
+| old test | now |
+|---|---|
+| `GateTest`: order, and those who have pressed Cast | `WaitingLineTest`; `FrontDoorTest.opensGoInTheOrderOfTheirComing...`. Tickets no longer order anyone |
+| `GateTest`: missing masks, a stalled board, overtaken posts | `LineTest`'s two stopped lines, with the old limits of 96 opens and 128 posts; `WaitingLineTest.requestsStopTheLine...`; `AwaitedPostsTest` |
+| `GateTest`: slow steps narrow the gate (B751) | `WaitingLineTest.theSeatsFollowAMachine...` |
+| `GateTest`, `LineTest`: a full line sends her away | `DoorTest.whileMembersFillTheLine...`: nobody is refused |
+| `GateTest`: the deadline; the quote | `LineTest` and `DoorHoursTest`; `WaitingLineTest`'s flood |
+| `TurnstileTest`, `HandshakeQueueTest`, `CpuShareTest` | `DoorTest.handshakesNeverOutnumberTheSeatsGiven...` |
+| `LineProofTest`, `WaitingStatementsTest`, `HomeTest.aFalseProofOfTheLine...` | `LightViewTest` and `LightFileTest`: forged, stale and repeated lights |
+| `PaceTest`, `GreeterTest`; a greeting that asks for a rest; a reader's repeated hello; a member who is sent away | Gone with their mechanisms |
+| `LineTest`: three tests of order by ticket; one who leaves costs no mask | `FrontDoorTest.opensGoInTheOrderOfTheirComing...`. A credential no longer has just one place: its rate and its source's credit bound it |
+| `LineTest`: an open out of hours is held; the close reaches all who wait | It gets 425 or 410; `FrontDoorTest.theCloseIsProven...` |
+| `HomeTest.aHeldMemberIsToldWhy...` | `MemberTest.sheIsToldThatSheIsEarlyByFour...` |
+| `SocketsTest`: a line shows in health | The line is made by masks that do not come, and not by the hours |
+| `StormTest` | She waits for a seat, and not for a turn. Nobody is shed before 30 s, where it was 3 |
+| `ConnectionLifeTest`: a paused server skips old hellos | It skips those whose senders have left, with the same limit of 50. An old hello whose sender waits is now served |
+| `BoothTest`: a greeting names a paused authority | Lights name it, with the same limit. Without lights, a seventh of members now try it first |
+| `TicketTest` | Four authorities' word may come on opens. The deadline passes once she has the honest ticket, and not once it is sent |
+| `TerminalTest`: a board that has moved; a liar who says "early" | Its servers now ack that they reach no replica, as real ones would; the lie is a 425 |
+| `PostingTest`: copies of a post at silent replicas | **Weaker:** four at most, where it was two |
