@@ -58,10 +58,10 @@ class ScheduleTest {
   }
 
   @Test
-  void thoseWhoStillReadLongAfterTheCloseHurryAndNobodyElseDoes() {
+  void thoseWhoStillReadLongAfterTheLastEventHurryAndNobodyElseDoes() {
     Workload open = Workloads.steady(20, 100, "'reading_s': 25");
-    List<Arrival> slow = Schedule.draw(open, 1, 1);
-    List<Arrival> hurried = Schedule.draw(open.with("close_at_s", 20), 1, 1);
+    List<Arrival> slow = Schedule.draw(open.with("close_at_s", 1000), 1, 1);
+    List<Arrival> hurried = Schedule.draw(open, 1, 1);
 
     for (int i = 0; i < slow.size(); i++) {
       assertEquals(
@@ -75,7 +75,8 @@ class ScheduleTest {
   @Test
   void readingTimesAreLogNormalAndChangeNoArrival() {
     Workload quick = Workloads.steady(10, 2000, "");
-    List<Arrival> readers = Schedule.draw(quick.with("reading_s", 60), 1, 1);
+    List<Arrival> readers =
+        Schedule.draw(quick.with("reading_s", 60).with("close_at_s", 10_000), 1, 1);
     double[] seconds =
         readers.stream().mapToDouble(a -> (a.castMicros() - a.atMicros()) / 1e6).sorted().toArray();
     assertEquals(60, seconds[seconds.length / 2], 1);
