@@ -169,4 +169,3 @@ Each was played against the new door, or went with its mechanism. They found [B2
 | `BoothTest`: a greeting names a paused authority | Lights name it, with the same limit. Without lights, a seventh of members now try it first |
 | `TicketTest` | Four authorities' word may come on opens. The deadline passes once she has the honest ticket, and not once it is sent |
 | `TerminalTest`: a board that has moved; a liar who says "early" | Its servers now ack that they reach no replica, as real ones would; the lie is a 425 |
-| `PostingTest`: copies of a post at silent replicas | **Weaker:** four at most, where it was two |
